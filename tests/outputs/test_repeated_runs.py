@@ -74,6 +74,39 @@ SCENARIOS = {
         "Path('out').write_text(str([e.is_symlink() for e in os.scandir('d')]))",
         ["mkdir d; echo 1 > d/in", 1, "mv d/in t; ln -s ../t d/in", 1],
     ),
+    "marker is touched after the output": (
+        "if not os.path.exists('done'): Path('out').write_text('PARAMETER'); Path('done').touch()",
+        [1, 2, "rm done", 2],
+    ),
+    "empty log is created after the output": (
+        "if not os.path.exists('log'): Path('out').write_text('PARAMETER'); open('log', 'a').close()",
+        [1, 2, "rm log", 2],
+    ),
+    "appended file is renamed": (
+        "with open('part', 'a') as file: file.write('PARAMETER')\nos.replace('part', 'out')",
+        [1, 1, "echo old > part", 2],
+    ),
+    "open file is moved and then written": (
+        "with open('in', 'r+') as file: os.rename('in', 'out'); file.write('PARAMETER')",
+        ["echo old > in", 1, "echo old > in", 1],
+    ),
+    "database is built and renamed": (
+        "import sqlite3; c = sqlite3.connect('new'); c.execute('create table t (x)'); c.commit(); c.close()\n"
+        "os.replace('new', 'db')",
+        [1, 2, 1],
+    ),
+    "link to an input is appended to": (
+        "os.link('in', 'linkPARAMETER')\nwith open('linkPARAMETER', 'a') as file: file.write('1')",
+        ["echo old > in", 1, 2],
+    ),
+    "directory is replaced before a link is made": (
+        "os.rename('out', 'oldPARAMETER'); os.mkdir('out'); os.symlink('../oldPARAMETER/f', 'out/f')",
+        ["mkdir out; echo 1 > out/f", 1, 2],
+    ),
+    "tree with a link is copied into a new directory": (
+        "os.system('mkdir -p outPARAMETER; cp -a in outPARAMETER/; cp in/f in/z outPARAMETER')",
+        ["mkdir in; echo 1 > in/f; ln -s f in/link; echo 2 > in/z", 1, 2],
+    ),
     "touch then write": ("Path('out').touch(); Path('out').write_text('PARAMETER')", [1, 2, 1, "rm out", 1]),
 }
 

@@ -16,6 +16,7 @@ class _Requirements(NamedTuple):
 
     needs_own_account: bool = False
     staging_directory: str = ""
+    needs_real_files: bool = False
     needs_execution: bool = False
 
 
@@ -34,6 +35,7 @@ class AbandonedTasks:
         requirements = _Requirements(
             previous.needs_own_account or failure.needs_own_account,
             previous.staging_directory or failure.staging_directory,
+            previous.needs_real_files or failure.needs_real_files,
             previous.needs_execution,
         )
         if requirements != previous:
@@ -71,6 +73,7 @@ class AbandonedTasks:
             view=replace(group.view, staging_directory=requirements.staging_directory),
             worker_owner=self._private_worker.owner if requirements.needs_own_account else "",
             cache=group.cache and not requirements.needs_execution,
+            is_unstaged=requirements.needs_real_files,
         )
 
     def _get_requirements(self, batch: Batch, index: int) -> _Requirements:

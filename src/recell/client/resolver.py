@@ -21,6 +21,7 @@ from recell.cluster.imports import wait_for_task_entries
 from recell.execution.messages import Call, Failure, Outcomes, TaskGroup
 from recell.execution.queue_client import QueueClient
 from recell.execution.submission import Submission
+from recell.execution.task_context import list_ancestors
 from recell.formats.entry import DIGEST_ONLY, NONDETERMINISTIC, EntryKind, make_key
 from recell.formats.errors import ContentMissingError
 from recell.tracing.environment.library_inputs import find_required_versions
@@ -131,6 +132,8 @@ class Resolver:
                 ]
                 for index, call in zip(indices, calls, strict=True) if batch.affinities else ():
                     call.affinity = batch.affinities[index]
+                for call in calls if (ancestors := list_ancestors()) else ():
+                    call.ancestors = ancestors
                 batch.first_missed_fingerprint = (
                     batch.first_missed_fingerprint or batch.fingerprints[indices[0]]
                 )

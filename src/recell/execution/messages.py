@@ -19,7 +19,7 @@ class TaskGroup(msgspec.Struct, frozen=True, omit_defaults=True):
     `retries` counts the attempts after a failed one, and `timeout` limits each attempt, in seconds.
     If `cache` is false, every call executes and its outcome is Volatile.
     `call_keywords` are the names under which the last arguments of each call are passed.
-    `worker_owner` is that of EncodedGroup.
+    `worker_owner` is that of EncodedGroup. If it `is_unstaged`, its tasks change the real files.
     """
 
     name: str
@@ -33,6 +33,14 @@ class TaskGroup(msgspec.Struct, frozen=True, omit_defaults=True):
     cache: bool = True
     call_keywords: list[str] = []
     worker_owner: str = ""
+    is_unstaged: bool = False
+
+
+class Ancestor(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """An attempt of the call `call_id` that has submitted a nested call, directly or indirectly."""
+
+    call_id: int
+    attempt_id: bytes
 
 
 class Call(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
@@ -50,6 +58,7 @@ class Call(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     rejected_variants: Sequence[bytes] = ()
     id: int = 0
     affinity: tuple[int, int] | None = None
+    ancestors: Sequence[Ancestor] = ()
 
 
 class Saved(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
@@ -80,8 +89,9 @@ class Failure(msgspec.Struct, frozen=True, omit_defaults=True):
     `exception` is the serialized exception. It is empty if the task raised none (a crash, no matching
     worker) or if it cannot be serialized. `message` is always set, and names the task in the first case.
     `may_have_external_effect` says that the task opened a connection or was volatile.
-    The last two fields ask the client to submit the call again: to a worker under the user's own account
-    if it `needs_own_account`, and with `View.staging_directory` set to `staging_directory`.
+    The last three fields ask the client to submit the call again: to a worker under the user's own account
+    if it `needs_own_account`, with `View.staging_directory` set to `staging_directory`, and without staging
+    if it `needs_real_files`.
     """
 
     message: str
@@ -94,6 +104,7 @@ class Failure(msgspec.Struct, frozen=True, omit_defaults=True):
     may_have_external_effect: bool = False
     needs_own_account: bool = False
     staging_directory: str = ""
+    needs_real_files: bool = False
 
 
 class Failed(msgspec.Struct, array_like=True):

@@ -1,10 +1,12 @@
 """What the client library needs when it runs inside a task, for nested submits."""
 
 import contextlib
-from collections.abc import Callable, Iterator
+import os
+from collections.abc import Callable, Iterator, Sequence
 
 import msgspec
 
+from recell.execution.messages import Ancestor
 from recell.formats.content import NO_CONTENT, Content
 from recell.formats.trace import FileEffect, Observation, View
 
@@ -25,6 +27,7 @@ class TaskContext(msgspec.Struct):
     volatile_reasons: list[str] = []
     task_tree: Content = NO_CONTENT
     cleanups: list[Callable[[], None]] = []
+    attempt_id: bytes = b""  # Set by the first nested submission.
 
     @contextlib.contextmanager
     def release_slot(self) -> Iterator[None]:
@@ -38,6 +41,7 @@ class TaskContext(msgspec.Struct):
 
 _context: TaskContext | None = None
 _task_depth = 0
+_running_call: tuple[int, Sequence[Ancestor]] = 0, ()
 
 
 def get_task_context() -> TaskContext | None:
@@ -53,6 +57,20 @@ def get_call_depth() -> int:
 def set_task_depth(depth: int) -> None:
     global _task_depth
     _task_depth = depth
+
+
+def set_running_call(call_id: int, ancestors: Sequence[Ancestor]) -> None:
+    global _running_call
+    _running_call = call_id, ancestors
+
+
+def list_ancestors() -> Sequence[Ancestor]:
+    """Return the `Call.ancestors` of the calls that this process submits."""
+    if _context is None:
+        return ()
+    call_id, ancestors = _running_call
+    _context.attempt_id = _context.attempt_id or os.urandom(16)
+    return [*ancestors, Ancestor(call_id, _context.attempt_id)]
 
 
 def set_task_context(context: TaskContext | None) -> None:

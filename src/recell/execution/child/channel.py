@@ -7,7 +7,7 @@ from typing import NamedTuple, TypeAlias
 import msgspec
 
 from recell.execution.child.content_files import FileSignature
-from recell.execution.messages import Failure
+from recell.execution.messages import Ancestor, Failure
 from recell.formats.arguments import Argument
 from recell.formats.blob import Blob
 from recell.formats.content import NO_CONTENT, Content
@@ -108,11 +108,14 @@ class RunBatch(msgspec.Struct, array_like=True):
     """`group_data` is an encoded TaskGroup, or empty to repeat the previous one.
 
     `contents` has every stored content that the group and `argument_lists` reference.
+    `call_ids` are those of the calls, and `ancestor_lists` has their ancestors if they are nested.
     """
 
     group_data: bytes
     argument_lists: list[Sequence[Argument]]
     contents: dict[Content, LocalContent]
+    call_ids: list[int]
+    ancestor_lists: list[Sequence[Ancestor]]
     depth: int = 0
 
 

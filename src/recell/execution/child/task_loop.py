@@ -13,7 +13,7 @@ from recell.execution.child.batch_inputs import BatchInputs
 from recell.execution.child.task_runner import TaskRunner
 from recell.execution.child.worker_store import WorkerStore
 from recell.execution.messages import TaskGroup
-from recell.execution.task_context import set_task_depth
+from recell.execution.task_context import set_running_call, set_task_depth
 from recell.fingerprint.modules import is_user_module
 from recell.formats.errors import CorruptDataError
 from recell.tracing.seccomp.launcher import Supervisor
@@ -41,9 +41,10 @@ def serve_batches(
             runner.enter_directory()
         set_task_depth(batch.depth)
         inputs = BatchInputs(runner.group, batch, store)
-        for arguments in batch.argument_lists:
+        for index, arguments in enumerate(batch.argument_lists):
             if not runner.is_reusable or not _take_token(descriptors.tokens):
                 break
+            set_running_call(batch.call_ids[index], batch.ancestor_lists[index] if batch.depth else ())
             data = channel.encode_message(runner.run_task(inputs, arguments))
             if store.detect_modified_input():
                 # The process ends without a record, so the task runs again as after any crash.

@@ -43,7 +43,7 @@ from recell.tracing.outputs.update_gate import UpdateGate, process_gates
 from recell.tracing.recording.access_log import AccessLog, NoteKind
 from recell.tracing.sandbox.clock import is_clock_shifted, shift_clock
 from recell.tracing.sandbox.tasks import prepare_task
-from recell.tracing.scope import mark_volatile, state
+from recell.tracing.scope import add_note, mark_volatile, state
 from recell.tracing.seccomp.launcher import Supervisor
 from recell.tracing.tracer import start_tracer
 from recell.tracing.view import apply_environment, enter_working_directory
@@ -54,6 +54,7 @@ MIN_HASHED_RESULT_SIZE = 32 * 1024
 SURVIVOR_TIMEOUT = 5.0
 
 _SURVIVOR_POLL_INTERVAL = 0.02
+_UNSTAGED_REASON = "had to change its files in place"
 _NO_DETAILS = TaskDetails()
 _DIRECTORY_FLAGS = getattr(os, "O_PATH", os.O_RDONLY)
 
@@ -138,6 +139,8 @@ class TaskRunner:
             with tracer.observe(group.view, stage_writes=True):
                 if group.view.sandbox:
                     prepare_task(group.view, self._store, self._store)
+                if group.is_unstaged:
+                    add_note(NoteKind.UNSTAGE, _UNSTAGED_REASON)
                 if self._function is None:
                     self._function = load_function(inputs.get_frames(group.function))
                 function = self._function.prepare_call()

@@ -15,6 +15,7 @@ from recell.execution.worker.update_markers import UpdateMarker
 from recell.formats.blob import Blob
 from recell.formats.errors import ClusterUnavailableError, RecellError, StorageFullError
 from recell.rpc.connection import Connection
+from recell.tracing.outputs.update_gate import UpdateRequest
 
 # After a claim moves to another queue, an outcome that is not saved waits this long for its call to follow.
 RESUBMISSION_TIMEOUT = 5.0
@@ -24,6 +25,16 @@ _REPEATED_UPDATE_MESSAGE = (
     "Task {} modified a file in place, and was started again after a node failure, "
     "so the change may have been applied twice. Check the file before running it again. "
     "If the file is a log, put its directory in RECELL_IGNORE_PATHS"
+)
+_REFUSED_UPDATE_MESSAGE = (
+    "Task {} was stopped before it modified a file in place. It or its parent task was started again after a "
+    "failure, so the change may have been applied twice had it continued. Check the file before running it "
+    "again. If the file is a log, put its directory in RECELL_IGNORE_PATHS"
+)
+_UNSTAGED_RESTART_MESSAGE = (
+    "Task {} must start again to make its changes on the real files, but it or one of its nested tasks may "
+    "already have modified a file in place. Check that file. In the task, close new files and release locks "
+    "before updating a file, submitting tasks, creating a symbolic link or executing a new file"
 )
 
 
@@ -113,7 +124,7 @@ class Claims:
                 awaited.update(await connection.call(protocol.SELECT_AWAITED, task_ids))
         return awaited
 
-    async def authorize_update(self, task_id: TaskId) -> bool:
+    async def authorize_update(self, task_id: TaskId, request: UpdateRequest = UpdateRequest.CHANGE) -> bool:
         """Durably record that the running `task_id` may modify a file in place, or else revoke it.
 
         An attempt for which nobody waits may not: a later run may have written that file since.
@@ -122,15 +133,31 @@ class Claims:
             marker = claim.marker or UpdateMarker(self._store, claim.calls[task_id])
             self._claims[task_id] = replace(claim, marker=marker)
             with contextlib.suppress(RecellError):
+                failure = None
                 try:
-                    await marker.publish_entry()
-                    if await self._wait_for_call(task_id):
-                        return True
-                    if claim.marker is None:
-                        await marker.remove_entry()
+                    if request >= UpdateRequest.RESTART:
+                        can_restart = (
+                            request == UpdateRequest.RESTART and not await marker.has_other_updates()
+                        )
+                        message = _UNSTAGED_RESTART_MESSAGE.format(claim.group_name)
+                        failure = Failure(
+                            message, has_modified_in_place=not can_restart, needs_real_files=can_restart
+                        )
+                    else:
+                        attempt_count = await marker.publish_entry()
+                        if await self._wait_for_call(task_id):
+                            attempt_count = max(attempt_count, await marker.publish_ancestor_entries())
+                            if attempt_count <= 1 or request == UpdateRequest.CHANGE:
+                                return True
+                            message = _REFUSED_UPDATE_MESSAGE.format(claim.group_name)
+                            failure = Failure(message, has_modified_in_place=True)
+                        elif claim.marker is None:
+                            await marker.remove_entry()
                 except StorageFullError as error:
-                    failure = protocol.TaskFailure(task_id, Failure(str(error)), can_retry=False)
-                    await self.complete_attempts(b"", self._store.gc_epoch, [failure])
+                    failure = Failure(str(error))
+                if failure:
+                    attempt = protocol.TaskFailure(task_id, failure, can_retry=False)
+                    await self.complete_attempts(b"", self._store.gc_epoch, [attempt])
         self._on_revocation({task_id})
         return False
 
@@ -199,9 +226,14 @@ class Claims:
 
     async def _wait_for_call(self, task_id: TaskId) -> bool:
         """Return whether a call waits for `task_id`. If its claim moved, the call gets time to follow."""
+        loop = asyncio.get_running_loop()
+        reconnection_deadline = loop.time() + RESUBMISSION_TIMEOUT
         while not await self.select_awaited([task_id]):
-            claim = self._claims.get(task_id)
-            if claim is None or asyncio.get_running_loop().time() >= claim.resubmission_deadline:
+            if (claim := self._claims.get(task_id)) is None:
+                return False
+            if loop.time() >= (
+                reconnection_deadline if claim.connection.is_closed else claim.resubmission_deadline
+            ):
                 return False
             await asyncio.sleep(_RESUBMISSION_POLL_INTERVAL)
         return True

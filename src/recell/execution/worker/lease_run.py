@@ -32,6 +32,7 @@ from recell.formats.content import Content, get_digest, get_size
 from recell.formats.errors import ContentMissingError, CorruptDataError
 from recell.formats.merkle import read_single_blob
 from recell.rpc.connection import Connection
+from recell.tracing.outputs.update_gate import UpdateRequest
 
 # A lease that is late by both of these reports its finished tasks and releases the unstarted ones.
 OVERRUN_DURATION = 2 * LEASE_DURATION
@@ -136,11 +137,11 @@ class LeaseRun:
     async def serve_request(self, request: channel.StoreRequest) -> channel.StoreResponse:
         return await self._resources.store.serve_request(request, self._files)
 
-    async def authorize_update(self) -> bool:
+    async def authorize_update(self, request: UpdateRequest) -> bool:
         if self._process:
             self._collect_records(self._process)
         task_ids = self._lease.task_ids
-        return not task_ids or await self._resources.claims.authorize_update(task_ids[0])
+        return not task_ids or await self._resources.claims.authorize_update(task_ids[0], request)
 
     async def _fetch_inputs(self) -> dict[Content, Input]:
         """Fetch what the tasks need, after releasing those whose inputs exceed MAX_LEASE_DOWNLOAD_SIZE."""
@@ -186,12 +187,16 @@ class LeaseRun:
         kill_reason = ""
         if not process.has_died:
             self._process = process
-            argument_lists = [call.arguments for call in self._lease.calls]
-            process.start_batch(
-                self._group.id,
-                channel.RunBatch(self._group.data, argument_lists, contents, self._lease.depth),
-                self,
+            calls, depth = self._lease.calls, self._lease.depth
+            batch = channel.RunBatch(
+                self._group.data,
+                [call.arguments for call in calls],
+                contents,
+                [call.id for call in calls],
+                [call.ancestors for call in calls] if depth else [],
+                depth,
             )
+            process.start_batch(self._group.id, batch, self)
             kill_reason = await self._supervise_batch(process, overrun_time)
             process.revoke_unstarted()
             self._collect_records(process)

@@ -17,6 +17,7 @@ from recell.execution.worker.fork_client import ForkClient
 from recell.execution.worker.process_tree import exceeds_memory
 from recell.formats.system_calls import create_anonymous_file
 from recell.rpc.background import BackgroundTasks
+from recell.tracing.outputs.update_gate import UpdateRequest
 
 _MESSAGE_DECODER = msgspec.msgpack.Decoder(channel.ProcessMessage)
 _RECORD_DECODER = msgspec.msgpack.Decoder(channel.TaskRecord)
@@ -33,8 +34,8 @@ class BatchListener(Protocol):
 
     async def serve_request(self, request: channel.StoreRequest) -> channel.StoreResponse: ...
 
-    async def authorize_update(self) -> bool:
-        """Return whether the running task may open a file for update. If not, kill its process."""
+    async def authorize_update(self, request: UpdateRequest) -> bool:
+        """Return whether the running task may proceed with `request`. If not, kill its process."""
 
 
 class TaskProcess:
@@ -155,8 +156,8 @@ class TaskProcess:
     async def _serve_update_gate(self, updates: socket.socket) -> None:
         updates.setblocking(False)
         with contextlib.suppress(ConnectionError):
-            while await asyncio.get_running_loop().sock_recv(updates, 1):
-                if self._listener and not await self._listener.authorize_update():
+            while data := await asyncio.get_running_loop().sock_recv(updates, 1):
+                if self._listener and not await self._listener.authorize_update(UpdateRequest(data[0])):
                     return
                 updates.send(b"\0")
 

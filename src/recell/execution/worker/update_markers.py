@@ -1,7 +1,8 @@
 """Index entries that count the attempts of a call that may have modified a file in place.
 
 An attempt adds its marker before its first open for update, so the count survives the loss of any worker
-and any queue. Other tasks pay nothing.
+and any queue. It also marks the attempts that submitted it, because their next attempts submit new calls.
+Other tasks pay nothing.
 """
 
 import os
@@ -11,24 +12,45 @@ from recell.execution.messages import Call
 from recell.execution.protocol import get_unique_task_id
 from recell.formats.content import INLINE_TAG
 from recell.formats.digest import hash_parts
-from recell.formats.entry import Entry, EntryKind, make_key
+from recell.formats.entry import Entry, EntryKind, Key, make_key
 
 
 class UpdateMarker:
-    """The marker of one attempt of `call`."""
+    """The marker of one attempt of `call`, and those of the attempts of its ancestors."""
 
     def __init__(self, store: StoreClient, call: Call) -> None:
         self._store = store
         self._key = make_key(EntryKind.TASK, hash_parts(b"update marker", get_unique_task_id(call)))
         self._entry = Entry(os.urandom(16), INLINE_TAG)
+        self._nested_key = _make_nested_key(call.id)
+        self._ancestor_entries = [
+            (_make_nested_key(item.call_id), Entry(item.attempt_id, INLINE_TAG)) for item in call.ancestors
+        ]
 
     async def publish_entry(self) -> int:
         """Return the number of attempts with a marker, including this one."""
         return len((await self._store.publish([(self._key, self._entry)]))[0])
 
+    async def publish_ancestor_entries(self) -> int:
+        """Return the largest number of attempts of one ancestor whose nested tasks have a marker."""
+        return (
+            max(map(len, await self._store.publish(self._ancestor_entries))) if self._ancestor_entries else 0
+        )
+
     async def count_attempts(self) -> int:
-        return len((await self._store.lookup([self._key]))[0])
+        """Return the largest number of attempts with a marker, of the call or of one ancestor."""
+        keys = [self._key, *(key for key, _ in self._ancestor_entries)]
+        return max(map(len, await self._store.lookup(keys)))
+
+    async def has_other_updates(self) -> bool:
+        """Return whether another attempt of the call, or a nested task, may have modified a file."""
+        entries, nested_entries = await self._store.lookup([self._key, self._nested_key])
+        return bool(nested_entries) or any(entry.variant != self._entry.variant for entry in entries)
 
     async def remove_entry(self) -> None:
         """Record that this attempt modified nothing."""
         await self._store.discard([(self._key, self._entry)])
+
+
+def _make_nested_key(call_id: int) -> Key:
+    return make_key(EntryKind.TASK, hash_parts(b"nested update marker", call_id.to_bytes(8)))

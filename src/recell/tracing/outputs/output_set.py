@@ -4,7 +4,7 @@ import os
 import posix
 import stat
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from recell.formats.trace import EffectKind
@@ -12,7 +12,13 @@ from recell.tracing.files.states import get_status
 from recell.tracing.locations.paths import iterate_ancestors
 from recell.tracing.outputs.free_space import may_be_truncated
 from recell.tracing.outputs.overlay import Overlay
-from recell.tracing.outputs.permissions import EXACT_MODE, FILE_ONLY, REPLACES_ENTRY, infer_creation_mode
+from recell.tracing.outputs.permissions import (
+    EXACT_MODE,
+    FILE_ONLY,
+    REPLACES_ENTRY,
+    REPLACES_INPUT,
+    infer_creation_mode,
+)
 from recell.tracing.recording.access_log import Write
 
 
@@ -102,8 +108,9 @@ class OutputSet:
         """Do not repeat the removals so far, which took effect: other work may fill those trees again."""
         self._cleared_trees.clear()
 
-    def has_shared_entries(self) -> bool:
-        return not all(map(self.find_temporary_tree, self._outputs))
+    def has_visible_changes(self) -> bool:
+        """Return whether there are outputs, other than in temporary trees that were removed again."""
+        return not all(self.is_temporary(item.path) for item in self._outputs.values())
 
     def is_determined(self, path: str) -> bool:
         return bool(self._outputs) and (self.resolve_parents(path) in self._outputs or self.is_cleared(path))
@@ -131,12 +138,20 @@ class OutputSet:
         paths = {path for path, is_new in self._outputs.values() if is_new}
         return [path for path in paths if os.path.dirname(path) not in paths]
 
+    def list_created_paths(self) -> set[str]:
+        """Return the physical paths of the outputs that did not exist before."""
+        return {path for path, output in self._outputs.items() if output.is_new}
+
     def get_names(self, directory: str) -> set[str]:
         """Return the names of the outputs in `directory`."""
         return self._names.get(self.resolve_directory(directory), set()) if self._outputs else set()
 
-    def list_writes(self) -> list[Write]:
-        """Return the changes that lead to the present state, parents first."""
+    def list_writes(self, consumed_paths: Sequence[str] = ()) -> list[Write]:
+        """Return the changes that lead to the present state, parents first.
+
+        The files at the physical `consumed_paths`, which replace inputs, come last and in that order.
+        """
+        replacements: dict[str, Write | None] = dict.fromkeys(consumed_paths)
         writes = []
         for physical_path, (path, is_new) in sorted(self._outputs.items()):
             location = self._overlay.locate(physical_path)
@@ -160,8 +175,13 @@ class OutputSet:
                 self.directories_by_device[status.st_dev] = os.path.dirname(path)
                 if may_be_truncated(status.st_size):
                     self.suspect_directories[status.st_dev] = os.path.dirname(path)
-                writes.append(Write(EffectKind.WRITE, path, location, mode))
-        return writes
+                if physical_path in replacements:
+                    replacements[physical_path] = Write(
+                        EffectKind.WRITE, path, location, mode | REPLACES_INPUT
+                    )
+                else:
+                    writes.append(Write(EffectKind.WRITE, path, location, mode))
+        return [*writes, *filter(None, replacements.values())]
 
     def _get_mode(self, status: os.stat_result, is_staged: bool) -> int:
         if (status.st_ino, stat.S_IMODE(status.st_mode)) in self._assigned_modes:

@@ -4,15 +4,22 @@ import errno
 import os
 import shutil
 import stat
-from collections.abc import Callable
+from collections.abc import Callable, Collection, Sequence
 
 from recell.formats.trace import Account
 from recell.tracing.files.states import TEMPORARY_PREFIX, get_signature, get_status, list_directory
-from recell.tracing.locations.paths import iterate_ancestors
+from recell.tracing.locations.paths import is_covered, iterate_ancestors
 from recell.tracing.outputs.accounts import has_permission, is_foreign
 from recell.tracing.outputs.handoff import remove_entries
-from recell.tracing.outputs.hidden_entries import remove_hidden_entries
-from recell.tracing.outputs.permissions import EXACT_MODE, apply_permissions, create_file, read_permissions
+from recell.tracing.outputs.hidden_entries import remove_directory
+from recell.tracing.outputs.permissions import (
+    EXACT_MODE,
+    adjust_mode,
+    apply_permissions,
+    create_file,
+    must_overwrite_in_place,
+    read_permissions,
+)
 from recell.tracing.outputs.staging_area import StagingArea
 
 
@@ -21,7 +28,7 @@ class Overlay:
 
     Paths are absolute, with no symbolic links among their parents. The methods that mirror system calls
     raise the OSError that the call would raise for `account`. `before_real_change` is called with each
-    path that is about to be changed outside the area, and may raise.
+    directory that is about to be created outside the area, and may raise.
 
     While `is_writing` is set, the present call is answered from the area alone. It then takes a staged
     directory that was absent to have no real entries, which saves a round trip for each question about one.
@@ -54,6 +61,9 @@ class Overlay:
     def __contains__(self, path: str) -> bool:
         """Return whether `path` is staged, or hidden because a parent was deleted or replaced by a file."""
         return self.locate(path) != path
+
+    def has_changes(self) -> bool:
+        return bool(self._locations)
 
     def locate(self, path: str) -> str:
         """Return the real path that holds the state of `path`."""
@@ -209,28 +219,34 @@ class Overlay:
                 os.makedirs(
                     path, (self.get_mode(os.stat(self.locate(path))) or 0o777) & 0o7777, exist_ok=True
                 )
-                del self._locations[path]
-                self._new_directories.discard(path)
-                parent, name = os.path.split(path)
-                self._changed_names[parent].remove(name)
+                self._remove_location(path)
 
-    def materialize_all(self) -> None:
-        """Apply every staged change to the real file system."""
-        self._before_real_change("")
+    def materialize_all(self, consumed_paths: Sequence[str], created_paths: Collection[str]) -> None:
+        """Apply every staged change to the real file system.
+
+        The work may have copied the files at `consumed_paths`, so they are replaced after the others, in that
+        order, and deletions come last. After an error, the changes that were not applied remain staged.
+        The work found `created_paths` absent, so an entry that is there now belongs to another process.
+        """
         self.check_files()
-        for path in sorted(self._locations, reverse=True):
-            if os.path.isdir(path) and not os.path.islink(path):
-                if path in self._leaf_paths:
-                    remove_hidden_entries(path)
-                    os.rmdir(path)
-            elif os.path.lexists(path):
-                os.unlink(path)
-        for path in sorted(self._locations.keys() - self._deleted_paths):
-            if path in self._leaf_paths:
-                self._materialize_file(path)
-            else:
-                self.materialize_directory(path)
-        for table in (self._locations, self._leaf_paths, self._changed_names, self._creation_modes):
+        self.is_writing = False
+        ranks = {path: rank for rank, path in enumerate(consumed_paths, 1)}
+        paths = self._locations.keys() - self._deleted_paths
+        obstacles = []
+        for path in sorted(paths, key=lambda path: (path in self._leaf_paths, ranks.get(path, 0), path)):
+            status = get_status(path, follow_symlinks=False)
+            if status and stat.S_ISDIR(status.st_mode) == (path in self._leaf_paths):
+                obstacles.append((path, f"{path}.recell-replaced-{os.urandom(4).hex()}"))
+                os.rename(*obstacles[-1])
+            self._materialize_file(path) if path in self._leaf_paths else self.materialize_directory(path)
+        for path in sorted(self._deleted_paths, reverse=True):
+            moved_paths = (new + path.removeprefix(old) for old, new in obstacles if is_covered(path, [old]))
+            if path not in created_paths:
+                _remove_real_entry(next(moved_paths, path))
+            self._remove_location(path)
+        for _, path in obstacles:
+            _remove_real_entry(path)
+        for table in (self._changed_names, self._creation_modes):
             table.clear()
 
     def discard(self) -> None:
@@ -238,12 +254,37 @@ class Overlay:
         remove_entries(self._area.close())
 
     def _materialize_file(self, path: str) -> None:
-        location = self._locations[path]
-        mode = self.get_mode(os.stat(location)) or EXACT_MODE
-        if not mode & EXACT_MODE:
-            os.close(create_file(path, mode))
-            apply_permissions(read_permissions(path), location)
-        shutil.move(location, path)
+        location, status = self._locations[path], get_status(path, follow_symlinks=False)
+        status = status if status and stat.S_ISREG(status.st_mode) else None
+        mode = self.get_mode(os.stat(location)) or EXACT_MODE | stat.S_IMODE(os.stat(location).st_mode)
+        if status and must_overwrite_in_place(path, status):
+            shutil.copyfile(location, path)
+            adjust_mode(path, mode, status)
+        else:
+            # A client removes the files with its own prefix, which it takes for those of a killed client.
+            temporary_path = f"{os.path.dirname(path)}/{TEMPORARY_PREFIX}task-{os.urandom(8).hex()}"
+            try:
+                os.close(create_file(temporary_path, 0o600 if status else mode))
+                permissions = read_permissions(path if status else temporary_path)
+                os.unlink(temporary_path)
+                try:
+                    os.link(location, temporary_path)
+                except OSError:  # The staging area is on another file system.
+                    shutil.copy2(location, temporary_path)
+                apply_permissions(permissions, temporary_path)
+                adjust_mode(temporary_path, mode, status)
+                os.replace(temporary_path, path)
+            finally:
+                remove_entries([temporary_path])
+        os.unlink(location)
+        self._remove_location(path)
+
+    def _remove_location(self, path: str) -> None:
+        del self._locations[path]
+        for paths in (self._leaf_paths, self._deleted_paths, self._new_directories):
+            paths.discard(path)
+        parent, name = os.path.split(path)
+        self._changed_names[parent].remove(name)
 
     def _check_parent(self, path: str) -> None:
         parent = os.path.dirname(path)
@@ -276,6 +317,12 @@ class Overlay:
 def _get_directory_signature(directory: str) -> bytes:
     status = get_status(directory)
     return get_signature(status) if status else b""
+
+
+def _remove_real_entry(path: str) -> None:
+    """A directory stays if another process has added an entry to it."""
+    if status := get_status(path, follow_symlinks=False):
+        remove_directory(path) if stat.S_ISDIR(status.st_mode) else os.unlink(path)
 
 
 def _require(condition: bool, error_number: int) -> None:

@@ -81,6 +81,12 @@ def adjust_mode(path: str, mode: int, status: os.stat_result | None) -> None:
         os.chmod(path, final_mode)
 
 
+def must_overwrite_in_place(path: str, status: os.stat_result) -> bool:
+    """Return whether a rename would fail, or take the file at `path` away from its owner."""
+    can_replace = posix.geteuid() in (0, status.st_uid) and posix.access(os.path.dirname(path), os.W_OK)
+    return not can_replace and posix.access(path, os.W_OK)
+
+
 def _read_attributes(path: str) -> dict[str, bytes]:
     attributes = {}
     with contextlib.suppress(AttributeError, OSError):  # The platform or file system has none.

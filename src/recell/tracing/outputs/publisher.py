@@ -9,7 +9,7 @@ owner, or whose directory the user may not change: it is overwritten in place, a
 
 Work may have copied a file before it replaced or deleted it. So the files that replace an input follow the
 others, in the order in which the work wrote them, and deletions come last. A client that is killed or fails
-at any step leaves the source or its copy.
+at any step leaves the source or its copy. Of two files that are exchanged, the first gets a backup.
 """
 
 import contextlib
@@ -46,6 +46,7 @@ from recell.tracing.outputs.permissions import (
     adjust_mode,
     apply_permissions,
     create_file,
+    must_overwrite_in_place,
     read_permissions,
 )
 from recell.tracing.outputs.trees import (
@@ -154,6 +155,9 @@ class Publisher:
             # `effects` has the last change first.
             inputs = [path for path in reversed(replaced) if effects[path].mode & REPLACES_INPUT]
             others = [path for path in replaced if not effects[path].mode & REPLACES_INPUT]
+            if len(inputs) > 1:
+                exchanged_paths = self._find_exchanged_files(inputs, effects, replaced)
+                self._backups.save_files(exchanged_paths, includes_stored=True)
             for batch in split_by_size(
                 others + inputs, lambda path: sizes[path] * is_batched(path), DOWNLOAD_BATCH_SIZE
             ):
@@ -169,6 +173,21 @@ class Publisher:
                 for path in batch[len(unordered) :]:
                     publish_file(path)
         self._files.digests.add_installed_files(self._large_files)
+
+    def _find_exchanged_files(
+        self, paths: list[str], effects: dict[str, FileEffect], replaced: dict[str, os.stat_result | None]
+    ) -> list[str]:
+        """Return those of `paths` whose present content is published after them, as in an exchange."""
+        indices = {get_digest(effects[path].content): index for index, path in enumerate(paths)}
+        sizes = {get_size(effects[path].content): index for index, path in enumerate(paths)}
+        candidates = {
+            path: index
+            for index, path in enumerate(paths)
+            if (status := replaced[path]) and sizes.get(status.st_size, 0) > index
+        }
+        self._files.discard_stamps(candidates)
+        versions = zip(candidates, self._files.get_versions(list(candidates)), strict=True)
+        return [path for path, item in versions if item and indices.get(item.digest, 0) > candidates[path]]
 
     def _find_equal_files(self, effects: dict[str, FileEffect]) -> set[str]:
         """Return the paths that already have their content, after giving them any exact mode."""
@@ -212,7 +231,7 @@ class Publisher:
         offer: str | None,
         data: Buffer | None,
     ) -> None:
-        if replaced and _must_overwrite_in_place(path, replaced):
+        if replaced and must_overwrite_in_place(path, replaced):
             self._write_content(os.open(path, os.O_WRONLY | os.O_TRUNC), path, effect, data)
             adjust_mode(path, effect.mode, replaced)
             return
@@ -317,11 +336,6 @@ def _probe_permissions(path: str, mode: int) -> Permissions:
 
 def _get_link_status(path: str) -> os.stat_result | None:
     return get_status(path, follow_symlinks=False)
-
-
-def _must_overwrite_in_place(path: str, status: os.stat_result) -> bool:
-    can_replace = posix.geteuid() in (0, status.st_uid) and posix.access(os.path.dirname(path), os.W_OK)
-    return not can_replace and posix.access(path, os.W_OK)
 
 
 def _make_temporary_path(path: str) -> str:

@@ -18,7 +18,7 @@ from recell.tracing.files.states import TEMPORARY_PREFIX, get_status
 from recell.tracing.files.threads import MAX_IO_THREADS, map_file_operation
 from recell.tracing.locations.paths import is_covered, iterate_ancestors
 from recell.tracing.outputs.errors import OutputConflictError
-from recell.tracing.outputs.hidden_entries import remove_hidden_entries
+from recell.tracing.outputs.hidden_entries import remove_directory
 
 T = TypeVar("T")
 R = TypeVar("R")
@@ -78,7 +78,7 @@ def remove_paths(types: Mapping[str, int]) -> None:
         """Remove `path`, and each parent whose last entry that was."""
         while path in types and not children.get(path):
             with contextlib.suppress(FileNotFoundError):
-                _remove_directory(path) if types[path] == stat.S_IFDIR else posix.unlink(path)
+                remove_directory(path) if types[path] == stat.S_IFDIR else posix.unlink(path)
             parent = path.rpartition("/")[0]
             children[parent].discard(path)
             path = parent
@@ -125,14 +125,3 @@ def _get_file_type(entry: os.DirEntry[str]) -> int:
     if entry.is_symlink():
         return stat.S_IFLNK
     return stat.S_IFDIR if entry.is_dir() else stat.S_IFREG if entry.is_file() else stat.S_IFIFO
-
-
-def _remove_directory(path: str) -> None:
-    """Remove `path` with any files in transit. It stays if another entry has arrived since it was listed."""
-    for _ in range(2):
-        try:
-            return posix.rmdir(path)
-        except OSError as error:
-            if error.errno not in (errno.ENOTEMPTY, errno.EEXIST):
-                raise
-        remove_hidden_entries(path)

@@ -1,27 +1,42 @@
 """Holds a task's unstaged changes until its worker has recorded the attempt and confirmed its claim."""
 
 import contextlib
+import enum
 import errno
 import os
 import signal
 from typing import NamedTuple
 
 
+class UpdateRequest(enum.IntEnum):
+    """What an attempt is about to do. The worker refuses the last two, after it has reported them."""
+
+    CHANGE = 0  # It may change a real file.
+    IRREVERSIBLE_CHANGE = 1  # It will make a change that a second attempt must not repeat.
+    RESTART = 2  # It must start again without staging.
+    FAIL = 3  # It must start again without staging, but has already modified a file.
+
+
 class UpdateGate(NamedTuple):
-    """`descriptor` is a socket on which the worker answers each byte with one byte."""
+    """`descriptor` is a socket on which the worker answers each UpdateRequest with one byte."""
 
     descriptor: int
     process_group: int
 
-    def wait_for_permission(self) -> None:
+    def wait_for_permission(self, request: UpdateRequest = UpdateRequest.CHANGE) -> None:
         """Kill `process_group` and raise PermissionError if the worker closes the socket instead."""
         with contextlib.suppress(ConnectionError):
-            os.write(self.descriptor, b"\0")
+            os.write(self.descriptor, bytes([request]))
             if os.read(self.descriptor, 1):
                 return
         with contextlib.suppress(ProcessLookupError):
             os.killpg(self.process_group, signal.SIGKILL)
         raise PermissionError(errno.EACCES, "the worker has revoked this attempt")
+
+
+def is_write_only_update(flags: int) -> bool:
+    """Return whether an open with `flags` serves a write. One with only O_RDWR may serve a query."""
+    return bool(flags & os.O_APPEND) or flags & os.O_ACCMODE == os.O_WRONLY
 
 
 # The gate of this process, if it runs tasks.

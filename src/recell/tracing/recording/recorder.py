@@ -7,6 +7,7 @@ import os
 import re
 import stat
 import time
+from typing import Protocol
 
 from recell.formats.trace import EffectKind, ObservationKind
 from recell.tracing.files.states import (
@@ -25,7 +26,7 @@ from recell.tracing.outputs.hidden_entries import remove_hidden_entries
 from recell.tracing.outputs.output_set import OutputSet
 from recell.tracing.outputs.overlay import Overlay
 from recell.tracing.outputs.staging_area import StagingArea
-from recell.tracing.outputs.update_gate import UpdateGate
+from recell.tracing.outputs.update_gate import UpdateGate, UpdateRequest, is_write_only_update
 from recell.tracing.outputs.updates import add_cell_outputs, hash_before_update
 from recell.tracing.recording.access_log import AccessLog, Note, NoteKind
 from recell.tracing.recording.input_set import InputSet
@@ -52,6 +53,16 @@ _SYSTEM_SOCKET = re.compile(
 )
 
 
+class UpdateListener(Protocol):
+    """Is consulted before a real file is changed in place."""
+
+    def can_stage_creation(self, path: str, flags: int) -> bool: ...
+
+    def prepare_update(self, path: str, flags: int) -> None: ...
+
+    def prepare_mode_change(self, path: str) -> None: ...
+
+
 class Recorder:
     """Is told of each operation before it takes effect, by a tracked path from `paths.normalize_path`."""
 
@@ -68,7 +79,9 @@ class Recorder:
         self.log = AccessLog()
         self.paths = PathNormalizer(policy, self.outputs, self.log)
         self.inputs = InputSet(policy, self.overlay, self.outputs, self.log)
-        self._gate = gate
+        self.gate = gate
+        self.update_listener: UpdateListener | None = None
+        self._last_request: UpdateRequest | None = None
         self.signatures_before_update: dict[str, bytes] = {}
         self._replaced_paths: set[str] = set()
         self._materialized_directories: list[str] = []
@@ -183,7 +196,12 @@ class Recorder:
             if self._close_watch and flags & os.O_ACCMODE:
                 self._space.add_write(self.outputs.resolve_parents(path))
                 self._close_watch.add_open(self.outputs.resolve_parents(path))
-            if flags & os.O_TRUNC or is_exclusive or self.outputs.is_determined(path):
+            is_replacement = flags & os.O_TRUNC or is_exclusive or self.outputs.is_determined(path)
+            listener = self.update_listener
+            if not (is_replacement or status) and listener and listener.can_stage_creation(path, flags):
+                self.record_probe(path)
+                is_replacement = True
+            if is_replacement:
                 if is_exclusive or not flags & os.O_CREAT:
                     self.record_probe(path)
                 self.inputs.weaken_probe(path, Tolerance.FILE, ABSENT_OR_FILE)
@@ -195,8 +213,13 @@ class Recorder:
             else:
                 self.record_probe(path)  # The descriptor's position reveals the size.
             self._authorize_real_change(path, is_creation=status is None)
-            if not self.signatures_before_update:
-                self._pass_gate()
+            if listener:
+                listener.prepare_update(path, flags)
+            request = (
+                UpdateRequest.IRREVERSIBLE_CHANGE if is_write_only_update(flags) else UpdateRequest.CHANGE
+            )
+            if self._last_request is None or self._last_request < request:
+                self.request_permission(request)
             if status and not self.overlay.directory and path not in self.log.versions_before_update:
                 self.log.versions_before_update[path] = (
                     get_signature(status),
@@ -297,8 +320,40 @@ class Recorder:
             self.outputs.add_mode_change(status, mode)
         elif status and stat.S_IMODE(status.st_mode ^ mode):
             self._authorize_real_change(path, is_creation=True)
+            if self.update_listener:
+                self.update_listener.prepare_mode_change(path)
             self.outputs.on_change(path)
             self.log.mark_volatile(f"changed the mode of {path}")
+
+    def record_irreversible_change(self, path: str) -> None:
+        """Record that a task is about to replace or remove the real file `path`, on which it depends."""
+        if not self.log.modified_in_place:
+            self.request_permission(UpdateRequest.IRREVERSIBLE_CHANGE)
+            self.log.modified_in_place.append(path)
+
+    def record_transient_removal(self, path: str) -> None:
+        """Record the unlink of a file that `is_created_in_place`. It is no output."""
+        if self._close_watch:
+            self._close_watch.add_removal(self.outputs.resolve_parents(path))
+
+    def request_permission(self, request: UpdateRequest) -> None:
+        """Return once the worker allows `request`."""
+        if self.gate:
+            self.gate.wait_for_permission(request)
+        self._last_request = max(request, self._last_request or request)
+
+    def check_unstaging(self) -> None:
+        """Raise AccountError if the work may not make its changes on the real file system."""
+        if self.keeps_changes_staged:
+            self.log.has_denied_effect = True
+            raise AccountError(errno.EACCES, os.strerror(errno.EACCES))
+        self._authorize_real_change(self.policy.working_directory, is_creation=True)
+
+    def list_consumed_paths(self) -> list[str]:
+        """Return the physical paths that the work read and then changed, by the time of the last change."""
+        times = self.outputs.change_times
+        paths = sorted(filter(self.inputs.has_read, times), key=times.__getitem__)
+        return list(map(self.outputs.resolve_parents, paths))
 
     def is_created_in_place(self, path: str) -> bool:
         """Return whether the work created `path` with an open that would have kept existing content."""
@@ -324,7 +379,7 @@ class Recorder:
         self.overlay.is_writing = False
         self._classify_updates()
         log = self.log
-        log.writes = self.outputs.list_writes()
+        log.writes = self.outputs.list_writes(self.list_consumed_paths())
         self._check_staged_files() if self.overlay.directory else self._check_files_in_place()
         if not self.overlay.directory and not self.paths.has_made_symlinks:
             log.new_paths = self.outputs.list_new_paths()
@@ -416,14 +471,9 @@ class Recorder:
                 break
 
     def _authorize_materialization(self, directory: str) -> None:
-        """`directory` is about to be created for real. If it is empty, every staged change is."""
-        if not directory and self.keeps_changes_staged:
-            self.log.has_denied_effect = True
-            raise AccountError(errno.EACCES, os.strerror(errno.EACCES))
-        self._authorize_real_change(directory or self.policy.working_directory, is_creation=True)
-        if not directory:
-            self._pass_gate()
-        elif not os.path.lexists(directory):
+        """`directory` is about to be created for real."""
+        self._authorize_real_change(directory, is_creation=True)
+        if not os.path.lexists(directory):
             self._materialized_directories.append(directory)
 
     def _authorize_real_change(self, path: str, is_creation: bool) -> None:
@@ -439,10 +489,6 @@ class Recorder:
                 self.log.denied_path = path
         if self.log.denied_path or self.paths.unreachable_paths:
             raise AccountError(errno.EACCES, os.strerror(errno.EACCES), path)
-
-    def _pass_gate(self) -> None:
-        if self._gate:
-            self._gate.wait_for_permission()
 
     def _classify_updates(self) -> None:
         for path, signature in self.signatures_before_update.items():

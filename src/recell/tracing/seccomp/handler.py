@@ -23,6 +23,7 @@ from recell.tracing.scope import PROGRAM_MODE_INDEX, Mode, ThreadModes
 from recell.tracing.seccomp.call import Call
 from recell.tracing.seccomp.directory_streams import DirectoryStreams
 from recell.tracing.seccomp.protocol import NOTE_PREFIX
+from recell.tracing.seccomp.staging_boundary import StagingBoundary
 from recell.tracing.seccomp.syscalls import AT_FDCWD, AT_REMOVEDIR, RENAME_NOREPLACE
 from recell.tracing.seccomp.tentative_opens import TentativeOpens
 from recell.tracing.seccomp.transport import Transport
@@ -37,7 +38,7 @@ class SyscallHandler:
         self._resolve_parents = recorder.outputs.resolve_parents
         self._transport = transport
         self._thread_modes = thread_modes
-        self._is_staging = bool(recorder.overlay.directory)
+        self._boundary = recorder.update_listener = StagingBoundary(recorder)
         self._streams = DirectoryStreams(recorder.overlay, transport)
         self._tentative_opens = TentativeOpens(recorder.inputs)
         self._module_searches = ModuleSearches()
@@ -47,10 +48,11 @@ class SyscallHandler:
         self._logical_directories: dict[str, str] = {}
 
     def has_staged_entries(self) -> bool:
-        return self._is_staging and bool(self.recorder.outputs)
+        return self._boundary.is_staging and bool(self.recorder.outputs)
 
-    def report_running_programs(self) -> None:
-        """Make the work volatile if a program that it started is still running, unobserved from now on."""
+    def finish_observation(self) -> None:
+        """Call this before `finish_log`. A running program is unobserved from now on."""
+        self._boundary.finish_attempt()
         for name in self.list_running_programs():
             self.recorder.log.mark_volatile(f"left the program {name!a} running")
 
@@ -63,6 +65,7 @@ class SyscallHandler:
         self._overlay.is_writing = call.syscall.operation == "mkdir"
         caller = LIBRARY_CALLERS.get(call.mode) or self._command_callers.get(call.thread_id, STRICT_CALLER)
         self.recorder.inputs.caller = caller
+        self._boundary.open_files.thread_ids.add(call.thread_id)
         try:
             if call.mode == Mode.SUSPENDED:
                 return self._redirect_unrecorded(call)
@@ -125,6 +128,7 @@ class SyscallHandler:
         path = self._normalize_path(raw_path, directory)
         if path and call.mode == Mode.RECORD:
             self._tentative_opens.add_probe(path)
+            self._boundary.add_probe(path)
             self.recorder.record_probe(path)
         return self._redirect_call(call, path)
 
@@ -145,10 +149,14 @@ class SyscallHandler:
         return path is not None and not self._is_staged(path) and os.path.lexists(path)
 
     def _handle_note(self, note: Note) -> None:
-        if note.kind != NoteKind.SUBMISSION:
+        if note.kind == NoteKind.UNSTAGE:
+            self._stop_staging(note.subject)
+        elif note.kind == NoteKind.SUBMISSION:
+            if self._boundary.is_staging and self.recorder.outputs.has_visible_changes():
+                self._stop_staging("wrote files before it submitted tasks")
+            self._boundary.has_submitted_tasks = True
+        else:
             self.recorder.record_note(note)
-        elif self._is_staging and self.recorder.outputs.has_shared_entries():
-            self._stop_staging("wrote files before it submitted tasks")
 
     def _handle_readlink(self, call: Call) -> int | None:
         path = self._read_path(call)
@@ -176,6 +184,7 @@ class SyscallHandler:
 
     def _handle_truncate(self, call: Call) -> int | None:
         if path := self._read_path(call):
+            self._boundary.prepare_open(path, os.O_WRONLY)
             self.recorder.record_open(path, os.O_WRONLY)
         return self._redirect_call(call, path)
 
@@ -220,8 +229,13 @@ class SyscallHandler:
         if self._lacks_parent(path):
             return -errno.ENOENT
         was_absent = self.recorder.inputs.has_found_absent(path)
+        is_new = not os.path.lexists(self.recorder.outputs.locate(path))
+        if is_new:
+            self._boundary.prepare_change()
         self.recorder.record_directory_creation(path)
         mode = call.options[0] & 0o7777
+        if is_new and Tolerance.DIRECTORY not in self.recorder.inputs.caller.tolerance:
+            self._boundary.add_exclusive_creation(path, is_owner_only=mode == 0o700)
         return self._stage_change(
             lambda: self._overlay.make_directory(self._resolve_parents(path), mode, was_absent)
         )
@@ -233,7 +247,9 @@ class SyscallHandler:
         is_directory = call.syscall.operation == "rmdir" or bool(flags & AT_REMOVEDIR)
         if self.recorder.is_created_in_place(path) and not self._is_staged(path):
             # Lock files and journals are shared with other processes, so their removal is too.
+            self.recorder.record_transient_removal(path)
             return None
+        self._boundary.prepare_change(path)
         self.recorder.record_removal(path, is_directory)
         return self._stage_change(
             lambda: self._overlay.remove_entry(self._resolve_parents(path), is_directory)
@@ -245,6 +261,7 @@ class SyscallHandler:
         flags = 0 if call.syscall.flags_index is None else call.options[call.syscall.flags_index] & 0xFF
         if not (paths := self._read_path_pair(call)):
             return None
+        self._boundary.prepare_rename(*paths)
         is_staged_file = self._is_staged(paths[0]) and os.path.isfile(self.recorder.outputs.locate(paths[0]))
         self._overlay.is_writing = is_staged_file and not flags
         if flags & ~RENAME_NOREPLACE:
@@ -259,12 +276,14 @@ class SyscallHandler:
     def _handle_link(self, call: Call) -> int | None:
         if not (paths := self._read_path_pair(call)):
             return None
+        self._boundary.prepare_change()
+        self._boundary.add_link(*map(self._resolve_parents, paths))
         self.recorder.record_link(*paths)
         return self._stage_change(lambda: self._overlay.link_file(*map(self._resolve_parents, paths)))
 
     def _handle_symlink(self, call: Call) -> None:
         if path := self._read_path(call, 1):
-            if self._is_staging:
+            if self._boundary.is_staging:
                 self._stop_staging(f"created the symbolic link {path}")
             self.recorder.record_link(None, path)
 
@@ -298,10 +317,17 @@ class SyscallHandler:
             self.recorder.record_probe(path)
         else:
             self._tentative_opens.add_open(call.thread_id, path, flags)
+            if flags & (os.O_ACCMODE | os.O_CREAT):
+                self._boundary.is_tentative_open = self._tentative_opens.may_be_tentative(
+                    call.thread_id, flags
+                )
+                self._boundary.prepare_open(path, flags)
             replaced_path = self.recorder.record_open(path, flags)
+            if replaced_path and flags & os.O_EXCL:
+                self._boundary.add_exclusive_creation(path, mode == 0o600 and bool(flags & os.O_RDWR))
         if not replaced_path and not self.recorder.inputs.has_read(path):
             self._add_logical_directory(path)
-        if self._is_staging and (replaced_path or self._is_staged(path)):
+        if self._boundary.is_staging and (replaced_path or self._is_staged(path)):
             return self._open_staged(call, replaced_path or path, flags, mode)
         if flags & os.O_CREAT:
             self._materialize_parent(path)
@@ -318,6 +344,9 @@ class SyscallHandler:
         return False
 
     def _open_staged(self, call: Call, path: str, flags: int, mode: int) -> int | None:
+        if flags & os.O_PATH:  # A seccomp listener cannot install such a descriptor.
+            flags &= os.O_DIRECTORY | os.O_CLOEXEC
+
         def open_file() -> int:
             descriptor = self._overlay.open_file(
                 self._resolve_parents(path), flags & 0x7FFFFFFF, mode & 0o7777
@@ -340,7 +369,7 @@ class SyscallHandler:
 
     def _stage_change(self, operation: Callable[[], int | None]) -> int | None:
         """When staging, run `operation` instead of the system call and return the call's result."""
-        if not self._is_staging:
+        if not self._boundary.is_staging:
             return None
         try:
             return operation() or 0
@@ -351,11 +380,7 @@ class SyscallHandler:
 
     def _stop_staging(self, reason: str) -> None:
         """Continue on the real file system, for an operation that the overlay cannot represent."""
-        self.recorder.log.mark_volatile(reason)
-        self._overlay.materialize_all()
-        self._is_staging = False
-        self.recorder.log.is_unstaged = True
-        self.recorder.outputs.discard_tree_removals()
+        self._boundary.stop_staging(reason)
 
     def _is_staged(self, path: str) -> bool:
         return self.has_staged_entries() and self._resolve_parents(path) in self._overlay
@@ -387,7 +412,7 @@ class SyscallHandler:
         is_tracked = self.recorder.policy.is_tracked
         if not is_tracked(source) and not is_tracked(destination):
             return None
-        if self._is_staging:
+        if self._boundary.is_staging:
             tree = self._overlay.list_tree(self._resolve_parents(source))
             has_links = any(os.path.islink(self._overlay.locate(path)) for path, _ in tree)
             if has_links or not is_tracked(source) or not is_tracked(destination):

@@ -33,7 +33,7 @@ from recell.tracing.seccomp.protocol import (
 from recell.tracing.seccomp.ptrace import PtraceTransport
 from recell.tracing.seccomp.transport import Notification, Transport, TransportKind
 from recell.tracing.seccomp.untracked_calls import UntrackedCalls
-from recell.tracing.seccomp.update_journal import UpdateJournal
+from recell.tracing.seccomp.update_journal import CHANGED_SIGNATURE, UpdateJournal
 from recell.tracing.seccomp.write_denial import is_write
 
 _REQUEST_DECODER = msgspec.msgpack.Decoder(Request)
@@ -78,9 +78,12 @@ class _Tracee:
             return None
         handler = self._get_handler(number)
         result = handler.handle_call(Call(notification, mode))
-        if handler.recorder.signatures_before_update and self._configuration.staging_prefix:
+        signatures = handler.recorder.signatures_before_update
+        if changed_paths := handler.recorder.log.modified_in_place:
+            signatures = dict.fromkeys(changed_paths, CHANGED_SIGNATURE)
+        if signatures and self._configuration.staging_prefix:
             try:
-                self._update_journal.save_signatures(handler.recorder.signatures_before_update)
+                self._update_journal.save_signatures(signatures)
             except OSError as error:
                 handler.recorder.log.mark_volatile(f"could not record an update of a file ({error!a})")
                 return -(error.errno or errno.EIO)
@@ -110,7 +113,7 @@ class _Tracee:
         try:
             for note in request.notes:
                 recorder.record_note(note)
-            handler.report_running_programs()
+            handler.finish_observation()
             reply = msgspec.msgpack.encode(recorder.finish_log())
         except Exception as error:
             reply = msgspec.msgpack.encode(AccessLog(failure=ascii(error)))

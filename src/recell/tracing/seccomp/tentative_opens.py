@@ -38,6 +38,10 @@ class TentativeOpens:
         if len(history) < 3:
             history.append(flags)
 
+    def may_be_tentative(self, thread_id: int, flags: int) -> bool:
+        """Return whether an open for writing with `flags` may be HDF5's."""
+        return flags == os.O_RDWR and self._has_loaded(thread_id, b"libhdf5")
+
     def add_probe(self, path: str) -> None:
         """HDF5 calls `lstat` after an open that it goes on to use, and never after a tentative one."""
         if path in self._histories:

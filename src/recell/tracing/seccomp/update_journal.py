@@ -7,6 +7,9 @@ import msgspec
 
 from recell.tracing.files.states import ABSENT, get_signature, get_status
 
+# Stands for a file that is about to change. No file has this signature.
+CHANGED_SIGNATURE = b"changed"
+
 
 class UpdateJournal:
     """The supervisor writes it before the open proceeds. Whoever reaps the task's process reads it."""

@@ -1,0 +1,13 @@
+# A cell that wrote a SQLite database blamed another process
+
+**Found by** the independent test of cells.
+
+**Trigger.** A cell writes a new database with a rollback journal.
+
+**Effect.** It ran every time, with `wrote results.db-journal, which another process then changed`.
+
+**Cause.** The close watch was not told that the cell had removed the journal itself.
+
+**Fix.** `Recorder.record_transient_removal` tells it.
+
+**Test.** `cells/sqlite_writer_runs_every_time.py`.

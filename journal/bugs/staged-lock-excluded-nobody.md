@@ -1,0 +1,15 @@
+# A staged lock file excluded nobody
+
+**Found by** the independent test of tasks.
+
+**Trigger.** Tasks lock a file that they opened with `"w"`, or create a lock with `O_EXCL` or `mkdir`, and update another file in place.
+
+**Effect.** Updates were lost, and the run succeeded.
+
+**Cause.** Each attempt locked its private copy.
+
+**Fix.** An attempt that holds a staged lock when it opens a real file for update is killed, and starts again without staging.
+
+**Test.** `test_no_update_under_a_lock_is_lost` in `tests/outputs/test_unstaged_changes.py`.
+
+**Cost.** The part of the task before the update executes twice. Not measured.

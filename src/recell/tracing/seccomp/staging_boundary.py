@@ -1,0 +1,222 @@
+"""Decides when a task's attempt stops staging, so that its changes take effect in the order of its calls.
+
+An attempt that changes a real file first applies what it has staged, and stages nothing afterwards. If that
+would differ from never having staged, as it does for a lock on a staged file, the attempt starts again
+without staging. An open with O_RDWR may only read, as a SQLite query does. It ends staging at the first later
+change that finds its file modified or locked, or when the attempt ends.
+"""
+
+import os
+
+from recell.tracing.files.states import ABSENT, get_signature, get_status
+from recell.tracing.outputs.accounts import is_foreign
+from recell.tracing.outputs.update_gate import UpdateRequest, is_write_only_update
+from recell.tracing.recording.recorder import Recorder
+from recell.tracing.seccomp.open_files import OpenFiles
+
+_UPDATE_REASON = "changed other files while it updated {} in place"
+
+
+class StagingBoundary:
+    """Is told of each change before `recorder` is. Implements its `UpdateListener`.
+
+    `is_tentative_open` says that the present call may be HDF5's test of a file that it will truncate.
+    """
+
+    def __init__(self, recorder: Recorder) -> None:
+        self.is_staging = bool(recorder.overlay.directory)
+        self.is_tentative_open = False
+        self.has_submitted_tasks = False
+        self.open_files = OpenFiles()
+        self._recorder, self._overlay, self._log = recorder, recorder.overlay, recorder.log
+        self._updates = recorder.signatures_before_update
+        self._write_only_paths: set[str] = set()
+        self._tentative_paths: set[str] = set()
+        # Physical paths. An exclusive creation may be a lock, and a staged link to a real file is a copy.
+        self._exclusive_paths: set[str] = set()
+        self._linked_paths: set[str] = set()
+
+    def stop_staging(self, reason: str, can_postpone: bool = False) -> None:
+        """Continue on the real file system. If `can_postpone`, the present call also works with staging."""
+        self._log.mark_volatile(reason)
+        if not self.is_staging:
+            return
+        self._recorder.check_unstaging()
+        if self._recorder.gate and self._overlay.has_changes():
+            has_changed_files = any(map(self._is_modified, self._updates))
+            can_repeat = not (has_changed_files or self._log.connections or self.has_submitted_tasks)
+            prefixes = self._get_prefixes()
+            is_open = any(path.startswith(prefixes) for path in self.open_files.list_open_paths())
+            is_inexact = bool(self._linked_paths) or self._holds_staged_lock()
+            if (can_repeat and (is_open or self._find_consumed_path())) or (
+                is_inexact and not has_changed_files
+            ):
+                self._recorder.request_permission(UpdateRequest.RESTART)
+            if is_open and can_postpone:
+                return
+            if is_open:
+                request = UpdateRequest.FAIL if has_changed_files else UpdateRequest.RESTART
+                self._recorder.request_permission(request)
+        self._apply_changes()
+
+    def can_stage_creation(self, path: str, flags: int) -> bool:
+        """Return whether the absent `path` is private, although the open would have kept its content."""
+        if not (self.is_staging and self._is_enabled()):
+            return False
+        if self._recorder.outputs.find_temporary_tree(self._recorder.outputs.resolve_parents(path)):
+            return True
+        if flags & os.O_APPEND:
+            return False
+        # The journal of a staged database is created under a lock on that database.
+        return is_write_only_update(flags) or (not self._updates and self._has_locked_staged_file())
+
+    def prepare_update(self, path: str, flags: int) -> None:
+        """The real file `path` is about to be opened with `flags`, and keeps its content."""
+        if not (self.is_staging and self._is_enabled()):
+            return
+        if self.is_tentative_open:
+            self._tentative_paths.add(path)
+            return
+        is_write_only = is_write_only_update(flags)
+        can_apply = self._overlay.has_changes() and not self._must_stay_staged()
+        if can_apply and (is_write_only or self._holds_staged_lock()):
+            self.stop_staging(_UPDATE_REASON.format(path), can_postpone=True)
+        if is_write_only:
+            self._write_only_paths.add(path)
+
+    def prepare_mode_change(self, path: str) -> None:
+        if self._is_enabled():
+            self.stop_staging(f"changed the mode of {path}", can_postpone=True)
+
+    def add_probe(self, path: str) -> None:
+        """HDF5 probes a file that it has opened only if it goes on to use the descriptor."""
+        if path in self._tentative_paths and path in self._updates:
+            self._tentative_paths.remove(path)
+            self.is_tentative_open = False
+            self.prepare_update(path, os.O_RDWR)
+
+    def prepare_open(self, path: str, flags: int) -> None:
+        """`path` is about to be opened with `flags`, which allow a change."""
+        if self._linked_paths and self._recorder.outputs.resolve_parents(path) in self._linked_paths:
+            self.stop_staging(f"changed {path} after it linked that file")
+        if flags & os.O_TRUNC:
+            if self.is_staging and path in self._updates and self._is_unused(path):
+                del self._updates[path]
+            self.prepare_change(path)
+        elif flags & os.O_EXCL or self._recorder.outputs.is_determined(path) or is_write_only_update(flags):
+            self.prepare_change()
+
+    def prepare_change(self, *paths: str) -> None:
+        """A call is about to change the file system, and to remove or replace the trees at `paths`."""
+        if not self._is_enabled():
+            return
+        if self.is_staging and self._updates:
+            if path := self._find_updated_path(paths):
+                self.stop_staging(_UPDATE_REASON.format(path))
+            elif path := self._find_active_update():
+                self.stop_staging(_UPDATE_REASON.format(path), can_postpone=True)
+        if self._log.is_unstaged:
+            has_read = self._recorder.inputs.has_read
+            if path := self._find_updated_path(paths) or next(filter(has_read, paths), ""):
+                self._recorder.record_irreversible_change(path)
+
+    def prepare_rename(self, source: str, destination: str) -> None:
+        self.prepare_change(source, destination)
+        outputs = self._recorder.outputs
+        if self._log.is_unstaged and os.path.lexists(source) and not outputs.is_determined(source):
+            self._recorder.record_irreversible_change(source)
+
+    def add_exclusive_creation(self, path: str, is_owner_only: bool = False) -> None:
+        """`mkstemp` and `mkdtemp` create entries that are `is_owner_only`. In TMPDIR, those are no locks."""
+        physical_path = self._recorder.outputs.resolve_parents(path)
+        tree = self._recorder.outputs.find_temporary_tree(physical_path)
+        if self.is_staging and (tree is None or (tree == physical_path and not is_owner_only)):
+            self._exclusive_paths.add(physical_path)
+
+    def add_link(self, source: str, destination: str) -> None:
+        """The physical `destination` is about to be a hard link to the physical `source`."""
+        if self.is_staging and self._is_enabled():
+            if source in self._linked_paths or (source not in self._overlay and os.path.isfile(source)):
+                self._linked_paths |= {source, destination}
+            else:
+                self.add_exclusive_creation(destination)
+
+    def finish_attempt(self) -> None:
+        """Apply the staged changes of an attempt that has changed a real file, whether or not it failed."""
+        if not (self.is_staging and self._updates and self._is_enabled()) or self._must_stay_staged():
+            return
+        if path := next(filter(self._is_modified, self._updates), ""):
+            if self._overlay.has_changes():
+                self._log.mark_volatile(_UPDATE_REASON.format(path))
+                self._apply_changes()
+            elif self._updates[path] == ABSENT and not os.path.getsize(path):
+                self._log.mark_volatile(f"created {path} in place")
+                self._apply_changes()
+
+    def _apply_changes(self) -> None:
+        recorder = self._recorder
+        if path := self._find_consumed_path():
+            recorder.record_irreversible_change(path)
+        else:
+            recorder.request_permission(UpdateRequest.CHANGE)
+        self._overlay.materialize_all(recorder.list_consumed_paths(), recorder.outputs.list_created_paths())
+        self.is_staging, self._log.is_unstaged = False, True
+        recorder.outputs.discard_tree_removals()
+
+    def _find_consumed_path(self) -> str:
+        """Return a real file that the attempt has read, and whose replacement or removal is staged."""
+        return next((path for path in self._recorder.list_consumed_paths() if path in self._overlay), "")
+
+    def _is_unused(self, path: str) -> bool:
+        """Return whether the earlier opens of `path` for update are closed, and have changed nothing."""
+        if path in self._tentative_paths and not self._recorder.inputs.has_read(path):
+            return True
+        physical_path = self._recorder.outputs.resolve_parents(path)
+        return not self._is_modified(path) and physical_path not in self.open_files.list_open_paths()
+
+    def _is_enabled(self) -> bool:
+        """Cells write in place, and neither a sandbox nor a replay may apply its changes."""
+        is_private = self._recorder.policy.has_sandbox or self._recorder.keeps_changes_staged
+        return bool(self._overlay.directory) and not is_private
+
+    def _must_stay_staged(self) -> bool:
+        """A service account cannot apply changes, and an attempt with updates cannot move to another."""
+        return bool(self._updates) and is_foreign(self._recorder.policy.account)
+
+    def _find_updated_path(self, trees: tuple[str, ...]) -> str:
+        """Return a file in `trees` that was opened for update."""
+        resolve_parents = self._recorder.outputs.resolve_parents
+        prefixes = tuple(resolve_parents(tree) + "/" for tree in trees) if self._updates else ()
+        return next((path for path in self._updates if f"{resolve_parents(path)}/".startswith(prefixes)), "")
+
+    def _find_active_update(self) -> str:
+        """Return a real file that the attempt has modified, holds open for writing alone, or has locked."""
+        if self._must_stay_staged():
+            return ""
+        if path := next(filter(self._is_modified, self._updates), ""):
+            return path
+        paths = {self._recorder.outputs.resolve_parents(path): path for path in self._updates}
+        active_paths = self.open_files.list_locked_paths(tuple(paths), includes_shared=False)
+        if self._write_only_paths:
+            open_paths = self.open_files.list_open_paths().intersection(paths)
+            active_paths.update(path for path in open_paths if paths[path] in self._write_only_paths)
+        return min(active_paths.intersection(paths), default="")
+
+    def _is_modified(self, path: str) -> bool:
+        status = get_status(path)
+        return (get_signature(status) if status else ABSENT) != self._updates[path]
+
+    def _get_prefixes(self) -> tuple[str, ...]:
+        """Return the prefixes of the physical locations of staged entries."""
+        directory = os.path.realpath(self._overlay.directory)
+        return directory + "/", directory + "-"
+
+    def _has_locked_staged_file(self) -> bool:
+        return self._overlay.has_changes() and bool(
+            self.open_files.list_locked_paths(self._get_prefixes(), includes_shared=True)
+        )
+
+    def _holds_staged_lock(self) -> bool:
+        """Return whether the attempt may rely on a lock that no other process can see."""
+        locations = (self._overlay.locate(path) for path in self._exclusive_paths if path in self._overlay)
+        return any(map(os.path.lexists, locations)) or self._has_locked_staged_file()

@@ -1,0 +1,142 @@
+"""A task that changes a real file makes all its changes in the order of its calls."""
+
+import os
+import sqlite3
+import subprocess
+import sys
+import textwrap
+
+import pytest
+
+from tests.support.traced_process import TracedProcess, read_tree
+
+SCRIPT = """
+import contextlib, fcntl, os, shutil, sqlite3, time
+from pathlib import Path
+import recell
+
+@recell.task(retries={retries})
+def run_step(index):
+{body}
+
+try:
+    print(run_step.map(range({count})).result())
+except ValueError:
+    print("raised")
+"""
+INCREMENT = """
+with open("counter", "r+") as file:
+    count = int(file.read())
+    time.sleep(0.05)
+    file.seek(0)
+    file.write(str(count + 1))
+"""
+REWRITE = """
+count = int(Path("counter").read_text())
+time.sleep(0.05)
+Path("counter").write_text(str(count + 1))
+"""
+EXCLUSIVE_LOCK = """
+while True:
+    with contextlib.suppress(FileExistsError):
+        {acquire}
+        break
+    time.sleep(0.01)
+{{update}}
+{release}
+"""
+LOCKS = {
+    "lockf": "lock = open('lock', 'w'); fcntl.lockf(lock, fcntl.LOCK_EX)\n{update}\nlock.close()",
+    "flock": "lock = os.open('lock', os.O_RDWR | os.O_CREAT); fcntl.flock(lock, fcntl.LOCK_EX)\n"
+    "{update}\nos.close(lock)",
+    "mkdir": EXCLUSIVE_LOCK.format(acquire="os.mkdir('lock')", release="os.rmdir('lock')"),
+    "exclusive": EXCLUSIVE_LOCK.format(acquire="open('lock', 'x').close()", release="os.unlink('lock')"),
+}
+
+
+@pytest.fixture
+def run_map(cluster, tmp_path):
+    def run_script(body, count=1, retries=0):
+        source = SCRIPT.format(body=textwrap.indent(body, "    "), count=count, retries=retries)
+        process = subprocess.run(
+            [sys.executable, "-c", source], cwd=tmp_path, capture_output=True, text=True, timeout=240
+        )
+        assert process.returncode == 0, process.stderr
+        return process.stdout.strip()
+
+    return run_script
+
+
+@pytest.mark.parametrize("update", [INCREMENT, REWRITE], ids=["in place", "rewrite"])
+@pytest.mark.parametrize("lock", LOCKS)
+def test_no_update_under_a_lock_is_lost(run_map, tmp_path, lock, update):
+    (tmp_path / "counter").write_text("0")
+    run_map(LOCKS[lock].format(update=update), count=8)
+    assert (tmp_path / "counter").read_text() == "8"
+
+
+@pytest.mark.parametrize("mode", ["a", "r+"])
+@pytest.mark.parametrize("is_output_first", [True, False])
+def test_failed_task_keeps_the_output_that_its_log_lists(run_map, tmp_path, mode, is_output_first):
+    (tmp_path / "log").touch()
+    steps = ["Path('out').write_text('1')", f"with open('log', '{mode}') as file: file.write('out')"]
+    body = "\n".join(steps if is_output_first else reversed(steps))
+    assert run_map(f"{body}\nraise ValueError", retries=1) == "raised"
+    assert read_tree(tmp_path) == {"out": b"1", "log": b"out"}
+
+
+def test_task_that_moved_files_in_place_is_not_retried(run_map, tmp_path):
+    for name in ("current", "next"):
+        (tmp_path / name).write_text(name)
+    body = "os.rename('current', 'previous'); os.rename('next', 'current'); os.symlink('current', 'link')"
+    assert run_map(f"{body}\nraise ValueError", retries=1) == "raised"
+    assert read_tree(tmp_path) == {"previous": b"current", "current": b"next", "link": b"next"}
+
+
+def test_open_output_on_another_file_system_keeps_later_writes(run_map, tmp_path):
+    directory = f"/dev/shm/recell-test-{os.urandom(8).hex()}"
+    os.mkdir(directory)
+    try:
+        run_map(f"with open('{directory}/out', 'w') as file: os.symlink('a', 'link'); file.write('1')")
+        with open(f"{directory}/out") as file:
+            assert file.read() == "1"
+    finally:
+        subprocess.run(["rm", "-r", directory], check=True)
+
+
+def test_tasks_query_one_database_in_wal_mode(run_map, tmp_path):
+    connection = sqlite3.connect(tmp_path / "db")
+    connection.executescript("pragma journal_mode=wal; create table t (x); insert into t values (7)")
+    connection.close()
+    body = """
+with contextlib.closing(sqlite3.connect("db")) as connection:
+    (value,) = connection.execute("select x from t").fetchone()
+    time.sleep(0.002 * (index % 5))
+Path(f"out{index}").write_text(str(value))
+return value
+"""
+    for _ in range(2):
+        assert run_map(body, count=200) == str([7] * 200)
+    assert len(list(tmp_path.glob("out*"))) == 200
+
+
+def test_query_before_a_write_stays_staged_and_reusable(tmp_path):
+    connection = sqlite3.connect(tmp_path / "db")
+    connection.executescript("create table t (x)")
+    connection.close()
+    source = "import sqlite3; c = sqlite3.connect('db')\nwith open('out', 'w') as file:\n"
+    source += "  file.write(str(c.execute('select * from t').fetchall())); c.close()"
+    with TracedProcess(tmp_path) as process:
+        assert process.execute(source, stage_writes=True).describe_changes() == []
+    assert os.listdir(tmp_path) == ["db"]
+
+
+def test_failure_to_apply_a_move_keeps_its_source(tmp_path):
+    (tmp_path / "out").mkdir()
+    (tmp_path / "in").write_text("1")
+    remove_destination = f"os.rmdir('/proc/self/root{tmp_path}/out')"  # The path is not tracked.
+    source = f"os.rename('in', 'out/in'); {remove_destination}\n"
+    source += "try: os.symlink('in', 'link')\nexcept OSError: result = 'failed'"
+    with TracedProcess(tmp_path) as process:
+        assert process.execute(source, stage_writes=True).result == "failed"
+    assert read_tree(tmp_path) == {"in": b"1"}

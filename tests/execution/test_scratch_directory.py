@@ -9,9 +9,10 @@ from recell.cluster.config import load_config
 
 WORKER_SCRIPT = """
 from recell.cluster.embedded import resolve_cluster
+from recell.cluster.store_router import StoreRouter
 from recell.execution.worker.scratch import create_cluster_file, create_scratch_directory
 directory = create_scratch_directory()
-print(directory, create_cluster_file(resolve_cluster(), directory), flush=True)
+print(directory, create_cluster_file(StoreRouter(resolve_cluster()), directory), flush=True)
 input()
 """
 

@@ -17,6 +17,7 @@ from recell.client.resolver import Resolver
 from recell.client.results import ResultColumn, Segment
 from recell.execution.submission import compute_round_size
 from recell.fingerprint.values import deserialize
+from recell.tracing import scope
 
 if TYPE_CHECKING:
     from recell.client.session import Session
@@ -45,6 +46,8 @@ class Evaluator:
         self._ready_splits: list[tuple[Ref, ResultColumn]] = []
 
     def add_batch(self, batch: Batch) -> None:
+        if scope.state.is_forked_from_work:  # Only the parent's tasks are recorded for its cell or task.
+            scope.mark_volatile("submitted tasks from a forked process")
         batch.sequence_number = next(self._sequence_numbers)
         if batch.pending_count:
             self.pending_batches.add(batch)

@@ -11,6 +11,7 @@ from recell.client.callbacks import call_when_done
 from recell.client.read_ahead import READ_AHEAD_LENGTH, prefetch_results
 from recell.client.refs import Ref, RefList
 from recell.client.task import Task
+from recell.execution.task_context import get_task_context
 from recell.formats.errors import RecellError
 
 R = TypeVar("R")
@@ -43,6 +44,7 @@ class Executor(concurrent.futures.Executor):
 
         self._pending.add(future)
         future.add_done_callback(release_task)
+        _release_slot_until_done(future)
         call_when_done(ref, add_finished)
         return future
 
@@ -88,6 +90,7 @@ class Executor(concurrent.futures.Executor):
 
         self._pending.add(future)
         future.add_done_callback(release_batch)
+        _release_slot_until_done(future)
         wait_for_next()
 
     def _complete_futures(self) -> None:
@@ -103,6 +106,13 @@ class Executor(concurrent.futures.Executor):
         if self._is_shut_down:
             raise RuntimeError("cannot schedule new futures after shutdown")
         return function if isinstance(function, Task) else Task(function, **self._task_options)
+
+
+def _release_slot_until_done(future: Future[Any]) -> None:
+    """Waiting for a future cannot be observed, so a task counts as waiting while it has a pending one."""
+    if context := get_task_context():
+        context.count_waits(1)
+        future.add_done_callback(lambda _: context.count_waits(-1))
 
 
 def _copy_outcome(ref: Ref, future: Future[Any]) -> None:

@@ -2,6 +2,7 @@
 
 import contextlib
 import contextvars
+import os
 import threading
 import time
 from collections.abc import Callable, Iterable, Sequence
@@ -13,7 +14,7 @@ from recell.fingerprint.input_binding import InputBinding
 from recell.formats.content import NO_CONTENT, Content
 from recell.formats.context_variables import use_value
 from recell.formats.digest import Buffer
-from recell.formats.errors import SerializationError
+from recell.formats.errors import RecellError, SerializationError
 from recell.formats.idle_work import run_idle_work
 
 if TYPE_CHECKING:
@@ -50,6 +51,7 @@ class ResultColumn:
         self.prefetched_frames: dict[int, list[Buffer]] = {}
         self.next_read_index: int | None = None
         self._changed = threading.Condition(threading.Lock()) if self.pending_count else None
+        self._process_id = os.getpid()
         add_holder(self)
 
     def list_references(self) -> Iterable[Content]:
@@ -104,6 +106,11 @@ class ResultColumn:
             return False
         if _is_waiting_forbidden.get():
             raise SerializationError(f"Tasks of {self.name} are still running")
+        if os.getpid() != self._process_id:
+            raise RecellError(
+                f"Tasks of {self.name} were still running when this process was forked, and only its parent "
+                "receives their results; wait for them before the fork"
+            )
         if timeout is None:
             run_idle_work(is_finished)
         context = get_task_context()

@@ -2,9 +2,10 @@
 
 import functools
 import itertools
+import sys
 import types
 from collections.abc import Callable, Iterable, Sequence, Sized
-from typing import Any, Generic, ParamSpec, TypeVar, overload
+from typing import Any, Generic, ParamSpec, TypeVar, cast, overload
 
 from recell.client.batch import Batch
 from recell.client.capture import Capture, CapturedArgument
@@ -90,9 +91,8 @@ class Task(Generic[P, R]):
 
         keywords = {name: capture_values([value], name)[0] for name, value in kwargs.items()}
         columns: list[Sequence[CapturedArgument]]
-        lengths = [len(iterable) for iterable in iterables if isinstance(iterable, Sized)]
-        if len(lengths) == len(iterables):
-            length = min(lengths, default=1)
+        if all(map(_has_exact_length, iterables)):
+            length = min((len(cast(Sized, item)) for item in iterables), default=1)
             columns = [
                 capture_values(_take_items(item, length), position) for position, item in enumerate(iterables)
             ]
@@ -162,6 +162,15 @@ def put_many(values: Iterable[object]) -> list[Ref]:
     payloads = [item for item in items if isinstance(item, Payload)]
     stored = iter(store.put(payloads) if payloads else ())
     return list(RefList.from_contents([item if isinstance(item, bytes) else next(stored) for item in items]))
+
+
+def _has_exact_length(iterable: Iterable[Any]) -> bool:
+    """Return whether `len` counts the items of `iterable`. That of a DataFrame, for example, does not."""
+    cls = type(iterable)
+    if cls in (RefList, list, tuple, range, set, frozenset, dict):
+        return True
+    numpy = sys.modules.get("numpy")
+    return numpy is not None and cls is numpy.ndarray
 
 
 def _take_items(iterable: Iterable[Any], length: int) -> Sequence[Any]:

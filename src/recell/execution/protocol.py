@@ -6,6 +6,7 @@ from typing import TypeAlias
 import msgspec
 
 from recell.execution.messages import Call, Failure, Outcomes
+from recell.formats.batches import split_by_size
 from recell.formats.blob import Blob
 from recell.formats.content import Content
 from recell.formats.digest import Digest
@@ -21,6 +22,8 @@ GroupId: TypeAlias = bytes
 FUNCTION_ID_SIZE = 8
 HEARTBEAT_INTERVAL = 1.0
 CLAIM_TIMEOUT = 4.0
+# The size at which a list of calls or failures continues in another message.
+MESSAGE_SIZE = 16 << 20
 # A lease should occupy a slot for this long: enough to amortize its round trips and fsyncs.
 LEASE_DURATION = 0.1
 # The limit for a long backlog that has its queue to itself. A worker crash loses this much work per slot.
@@ -231,6 +234,21 @@ class Completion(msgspec.Struct, omit_defaults=True):
 
 
 Attempt: TypeAlias = TaskResult | VolatileResult | TaskFailure | MissingInput
+
+
+def measure_message(item: object) -> int:
+    return len(msgspec.msgpack.encode(item))
+
+
+def split_update(update: BatchUpdate) -> list[BatchUpdate]:
+    """Return updates that each fit in a message. Every failure carries its task's output."""
+    parts = list(split_by_size(update.outcomes.failed, measure_message, MESSAGE_SIZE))
+    if len(parts) <= 1:
+        return [update]
+    last = msgspec.structs.replace(
+        update, outcomes=msgspec.structs.replace(update.outcomes, failed=parts.pop())
+    )
+    return [*(BatchUpdate(update.batch_id, Outcomes(failed=part)) for part in parts), last]
 
 
 def create_completion(

@@ -17,6 +17,7 @@ from recell.execution.proxy import LocalIndex, Proxy, publish_results
 from recell.execution.queue.records import Lookup
 from recell.execution.queue.shared_modules import SharedModules
 from recell.execution.queue.task_queue import MAX_CALL_COUNT, TaskQueue
+from recell.formats.batches import split_by_size
 from recell.formats.digest import hash_parts
 from recell.formats.entry import KEY_SIZE, Entry
 from recell.formats.errors import ClusterUnavailableError, RecellError
@@ -268,8 +269,14 @@ class QueueService:
         for batch, update in outbox.updates.items():
             updates.setdefault(cast(Connection, batch.client), []).append(update)
         for client, client_updates in updates.items():
-            client.notify(protocol.UPDATE_BATCHES, client_updates)
+            parts = itertools.chain.from_iterable(map(protocol.split_update, client_updates))
+            for message in split_by_size(parts, _measure_failures, protocol.MESSAGE_SIZE):
+                client.notify(protocol.UPDATE_BATCHES, message)
         for worker, task_ids in outbox.revocations.items():
             cast(Connection, worker).notify(protocol.REVOKE, task_ids)
         for worker in outbox.expired_workers:
             cast(Connection, worker).close()
+
+
+def _measure_failures(update: protocol.BatchUpdate) -> int:
+    return sum(map(protocol.measure_message, update.outcomes.failed))

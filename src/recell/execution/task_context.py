@@ -1,7 +1,10 @@
 """What the client library needs when it runs inside a task, for nested submits."""
 
+from __future__ import annotations
+
 import contextlib
 import os
+import threading
 from collections.abc import Callable, Iterator, Sequence
 
 import msgspec
@@ -28,15 +31,25 @@ class TaskContext(msgspec.Struct):
     task_tree: Content = NO_CONTENT
     cleanups: list[Callable[[], None]] = []
     attempt_id: bytes = b""  # Set by the first nested submission.
+    wait_count: int = 0
+    wait_lock: threading.Lock = msgspec.field(default_factory=threading.Lock)
 
     @contextlib.contextmanager
     def release_slot(self) -> Iterator[None]:
         """Let the worker run another task while this one waits, so that nested tasks cannot deadlock."""
-        self.set_blocked(True)
+        self.count_waits(1)
         try:
             yield
         finally:
-            self.set_blocked(False)
+            self.count_waits(-1)
+
+    def count_waits(self, change: int) -> None:
+        """The slot is free for as long as any thread or future of the task waits."""
+        with self.wait_lock:
+            was_blocked = self.wait_count > 0
+            self.wait_count += change
+            if was_blocked != (self.wait_count > 0):
+                self.set_blocked(not was_blocked)
 
 
 _context: TaskContext | None = None

@@ -1,6 +1,7 @@
 """Reduction of arbitrary objects, and the entry point of encoding."""
 
 import copyreg
+import os
 import sys
 import types
 from collections.abc import Callable
@@ -30,10 +31,17 @@ from recell.fingerprint.registry import (
     find_reducer,
     reduce_by_protocol,
 )
+from recell.formats.content import serialized_links
+from recell.formats.context_variables import use_value
 from recell.formats.errors import RecellError, SerializationError
 from recell.formats.module_names import get_package
 
 _MAX_RECURSION_DEPTH = 50_000
+
+_running_encodings: set[object] = set()
+# The limit to restore after the last of those, or 0 if it is not raised.
+_user_recursion_limit = 0
+os.register_at_fork(after_in_child=_running_encodings.clear)
 # Values of these packages are known to load. Others with custom pickling are test-loaded.
 _FAMILIAR_PACKAGES = sys.stdlib_module_names | {
     "cftime",
@@ -81,23 +89,31 @@ def encode_value(
 def _encode_deep_value(
     value: object, context: EncodingContext, create: Callable[[EncodingContext], Encoder]
 ) -> Encoder:
-    recursion_limit = sys.getrecursionlimit()
+    global _user_recursion_limit
+    _running_encodings.add(token := object())
     try:
-        encoder = create(context)
-        encoder.encode_root(value)
-        return encoder
-    except RecursionError:
-        if recursion_limit >= _MAX_RECURSION_DEPTH:
-            raise SerializationError(
-                f"Cannot serialize a {type(value).__qualname__}: "
-                f"its nesting exceeds {_MAX_RECURSION_DEPTH} stack frames"
-            ) from None
-    # The encoder recurses through Python frames only, which do not use the C stack.
-    sys.setrecursionlimit(_MAX_RECURSION_DEPTH)
-    try:
-        return _encode_deep_value(value, context, create)
+        while True:
+            recursion_limit = sys.getrecursionlimit()
+            try:
+                encoder = create(context)
+                with use_value(serialized_links, encoder.findings.links):
+                    encoder.encode_root(value)
+                return encoder
+            except RecursionError:
+                if recursion_limit >= _MAX_RECURSION_DEPTH:
+                    raise SerializationError(
+                        f"Cannot serialize a {type(value).__qualname__}: "
+                        f"its nesting exceeds {_MAX_RECURSION_DEPTH} stack frames"
+                    ) from None
+            # The encoder recurses through Python frames only, which do not use the C stack.
+            _user_recursion_limit = recursion_limit
+            sys.setrecursionlimit(_MAX_RECURSION_DEPTH)
     finally:
-        sys.setrecursionlimit(recursion_limit)
+        _running_encodings.discard(token)
+        # Lowering the limit aborts the interpreter if another thread is deeper than that.
+        if _user_recursion_limit and not _running_encodings:
+            recursion_limit, _user_recursion_limit = _user_recursion_limit, 0
+            sys.setrecursionlimit(recursion_limit)
 
 
 def reduce_object(value: Any, encoder: Encoder) -> Reduction | Reference:

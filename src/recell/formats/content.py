@@ -5,6 +5,7 @@ A `Content` is plain bytes, so that a million of them hash, compare and travel c
 (merkle.py). Equal payloads have equal contents. The empty string means "no content".
 """
 
+import contextvars
 import struct
 from collections.abc import Callable, Iterable, Sequence
 from typing import Protocol, TypeAlias
@@ -12,7 +13,7 @@ from typing import Protocol, TypeAlias
 import msgspec
 
 from recell.formats.blob import hash_node
-from recell.formats.digest import DIGEST_SIZE, Buffer, Digest
+from recell.formats.digest import DIGEST_SIZE, Buffer, Digest, split_digests
 
 Content: TypeAlias = bytes
 
@@ -42,6 +43,16 @@ class Links(msgspec.Struct, frozen=True):
     """
 
     digests: bytes = b""
+
+    def __reduce__(self) -> tuple[type["Links"], tuple[bytes]]:
+        """Only another pickler calls this, such as one in a `__getstate__` that the serializer is running."""
+        if (links := serialized_links.get()) is not None:
+            links.update(dict.fromkeys(split_digests(self.digests)))
+        return Links, (self.digests,)
+
+
+# The links of the payload that this thread is serializing.
+serialized_links = contextvars.ContextVar[dict[Digest, None] | None]("serialized_links", default=None)
 
 
 class ContentStore(Protocol):

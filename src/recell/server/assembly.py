@@ -69,7 +69,7 @@ async def add_store_services(
     for service in create_maintenance_services(store, coordinator):
         services.add(service)
     services.add(BundleService(config, node, coordinator, storage.read_blobs))
-    services.add(StatusService(get_status))
+    services.add(StatusService(get_status, lambda: store.placement.members))
     services.add(RunningCellService())
 
 

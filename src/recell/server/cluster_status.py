@@ -27,7 +27,8 @@ async def fetch_cluster_status(config: ClusterConfig, pool: ConnectionPool) -> l
     async def query_store(address: str) -> None:
         try:
             for status in await pool.call(address, LIST_STATUSES, None, STATUS_TIMEOUT):
-                if status.id not in statuses or statuses[status.id].state in ("down", "unresponsive"):
+                known = statuses.get(status.id)
+                if known is None or (known.state in ("down", "unresponsive") and status.state != "down"):
                     statuses[status.id] = status
             if routes := await pool.call(address, WATCH_ROUTES, WatchRequest(-1, 0), STATUS_TIMEOUT):
                 live_addresses.update(routes.addresses.values())

@@ -18,14 +18,17 @@ class ProcessMetrics:
         self._server = server
         self._expiry_time = get_expiry(credential).timestamp()
         self._process = psutil.Process()
+        self._resident_size = 0
         self._start_time = time.monotonic()
 
     def get_metrics(self) -> dict[str, float]:
         request_counts = self._server.request_counts.items()
+        with contextlib.suppress(OSError):  # Reading it needs a free descriptor.
+            self._resident_size = self._process.memory_info().rss
         return {f"rpc_{name.replace('.', '_')}_total": count for name, count in request_counts} | {
             "uptime_seconds": time.monotonic() - self._start_time,
             "cpu_seconds_total": time.process_time(),
-            "resident_memory_bytes": self._process.memory_info().rss,
+            "resident_memory_bytes": self._resident_size,
             "open_connections": len(self._server.peers),
             "certificate_expiry_seconds": self._expiry_time,
         }

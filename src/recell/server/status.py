@@ -5,12 +5,13 @@ import contextlib
 import random
 import time
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from typing import Literal
 
 import msgspec
 from msgspec.structs import replace
 
+from recell.cluster.placement import Member, NodeId
 from recell.cluster.store_client import StoreClient
 from recell.fingerprint.environment import get_installed_versions
 from recell.formats.errors import ClusterUnavailableError
@@ -62,8 +63,11 @@ LIST_ENVIRONMENTS = Method("node.list_environments", None, dict[str, dict[str, s
 class StatusService:
     """Runs on store nodes. A worker is listed while its connection is open."""
 
-    def __init__(self, get_status: Callable[[], NodeStatus]) -> None:
+    def __init__(
+        self, get_status: Callable[[], NodeStatus], get_members: Callable[[], Mapping[NodeId, Member]] = dict
+    ) -> None:
         self._get_status = get_status
+        self._get_members = get_members
         self._reports: dict[Connection, tuple[float, NodeStatus]] = {}
         self._environments: weakref.WeakKeyDictionary[Connection, dict[str, str]] = (
             weakref.WeakKeyDictionary()
@@ -94,10 +98,17 @@ class StatusService:
 
     def _list_statuses(self, request: None, peer: Connection) -> list[NodeStatus]:
         oldest_valid_time = time.monotonic() - _REPORT_TIMEOUT
-        return [self._get_status()] + [
+        workers = [
             status if report_time > oldest_valid_time else replace(status, state="unresponsive")
             for report_time, status in self._reports.values()
         ]
+        # The caller's cluster file may be older than these nodes.
+        failed_stores = [
+            NodeStatus(id=node_id, roles=("store",), state="down", address=member.address)
+            for node_id, member in self._get_members().items()
+            if not member.is_up
+        ]
+        return [self._get_status(), *workers, *failed_stores]
 
 
 class StatusReporter:

@@ -57,6 +57,7 @@ class TracingState:
         self.value_origins: dict[str, str] = {}
         # Whether a module in the notebook's directory may build paths from its `__file__`.
         self.has_module_location = False
+        self.is_forked_from_work = False
         self.replaced_variables: dict[str, str | None] = {}
 
     @contextlib.contextmanager
@@ -73,6 +74,7 @@ class TracingState:
 
 state = TracingState()
 _thread_data = threading.local()
+os.register_at_fork(after_in_child=lambda: setattr(state, "is_forked_from_work", state.view is not None))
 
 
 class ThreadMode:

@@ -6,7 +6,7 @@ import gc
 import importlib
 import itertools
 import os
-import select
+import selectors
 import shutil
 import signal
 import socket
@@ -69,9 +69,12 @@ class ForkServer:
     def serve_requests(self) -> None:
         """Serve until the worker exits, then kill every task process."""
         try:
-            with contextlib.suppress(EOFError, ConnectionError):
+            # `select.select` rejects descriptors from 1,024 on, and the worker chooses the connection's.
+            with contextlib.suppress(EOFError, ConnectionError), selectors.PollSelector() as selector:
+                for source in (self._connection, self._signal_reader):
+                    selector.register(source, selectors.EVENT_READ)
                 while True:
-                    readable = select.select([self._connection, self._signal_reader], [], [])[0]
+                    readable = [key.fileobj for key, _ in selector.select()]
                     if self._connection in readable:
                         self._handle_request()
                     if self._signal_reader in readable:

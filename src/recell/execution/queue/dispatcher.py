@@ -8,6 +8,7 @@ is still reserved in the lane. A small map thus waits briefly for a busy worker,
 until its tail.
 """
 
+import itertools
 import math
 from collections import Counter
 from collections.abc import Hashable
@@ -17,9 +18,11 @@ from recell.execution.protocol import (
     MAX_LEASE_DURATION,
     MAX_LEASE_INPUT_SIZE,
     MAX_LEASE_SIZE,
+    MESSAGE_SIZE,
     Grant,
     Lease,
     PullRequest,
+    measure_message,
 )
 from recell.execution.queue.outbox import Outbox
 from recell.execution.queue.records import Backlog, Lane, TaskState, WorkerRecord
@@ -58,6 +61,7 @@ class Dispatcher:
         self._outbox = outbox
         self._counters = counters
         self._queue_count = 1
+        self._free_size = 0  # Bytes that the calls of the grant in progress may still add.
 
     def grant_leases(self, peer: Hashable, request: PullRequest) -> Grant:
         worker = self._workers.get(peer)
@@ -67,9 +71,12 @@ class Dispatcher:
         self._queue_count = max(request.queue_count, 1)
         self._workers.unpark_worker(worker)
         leases: list[Lease] = []
+        self._free_size = MESSAGE_SIZE
         preferred_groups = request.preferred_groups
         worker.accepts_open_calls = not self._workers.has_pending_substitute(worker)
         while (lane := self._lanes.find_lane(worker, preferred_groups)) and len(leases) < request.lease_count:
+            if self._free_size <= 0:
+                break
             leases.append(self._create_lease(lane, worker, request.max_duration))
         worker.accepts_open_calls = True
         if lane is None:
@@ -197,13 +204,19 @@ class Dispatcher:
         size = self._get_lease_size(lane, backlog, is_local, max_duration)
         inline_data = group.data if len(group.data) <= MAX_INLINE_GROUP_SIZE else b""
         lease = Lease(group.id, group.name, inline_data, 0, [], [], lane.depth, lane.is_proxied)
-        while backlog.waiters and len(lease.calls) < size:
+        while backlog.waiters and len(lease.calls) < size and self._free_size > 0:
             waiter = next(iter(backlog.waiters))
             if waiter.tasks.lost_worker_count >= ISOLATION_LOST_WORKER_COUNT:
                 if lease.calls:
                     break
                 size = 1
-            owner = self._table.split_waiter(waiter, size - len(lease.calls))
+            call_count = 0
+            for call in itertools.islice(waiter.calls.values(), size - len(lease.calls)):
+                call_count += 1
+                self._free_size -= measure_message(call)  # Small results are arguments inline.
+                if self._free_size <= 0:
+                    break
+            owner = self._table.split_waiter(waiter, call_count)
             self._table.set_state(owner.tasks, TaskState.CLAIMED, worker)
             owner.tasks.owner = owner
             lease.task_ids += owner.calls

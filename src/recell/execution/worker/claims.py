@@ -12,6 +12,7 @@ from recell.execution import protocol
 from recell.execution.messages import Call, Failure
 from recell.execution.protocol import Attempt, GroupId, Lease, TaskId
 from recell.execution.worker.update_markers import UpdateMarker
+from recell.formats.batches import split_by_size
 from recell.formats.blob import Blob
 from recell.formats.errors import ClusterUnavailableError, RecellError, StorageFullError
 from recell.rpc.connection import Connection
@@ -179,11 +180,12 @@ class Claims:
                 attempt if isinstance(attempt, protocol.TaskResult) else await self._prepare_unsaved(attempt)
                 for attempt in batch
             ]
-            completion = protocol.create_completion(group_id, gc_epoch, batch, task_cost)
-            if is_proxied:
-                completion.is_proxied, completion.blobs = True, blobs
-            await connection.call(protocol.COMPLETE, completion)
-            self._remove_reported(connection, batch)
+            for part in split_by_size(batch, _measure_failure, protocol.MESSAGE_SIZE):
+                completion = protocol.create_completion(group_id, gc_epoch, part, task_cost)
+                if is_proxied:
+                    completion.is_proxied, completion.blobs = True, blobs
+                await connection.call(protocol.COMPLETE, completion)
+                self._remove_reported(connection, part)
 
         async def send_batch(address: str, batch: list[Attempt]) -> list[None]:
             if (connection := self._connections.get(address)) is None:
@@ -252,3 +254,8 @@ class Claims:
             case protocol.TaskFailure(can_retry=True) if claim.marker:
                 await claim.marker.remove_entry()
         return attempt
+
+
+def _measure_failure(attempt: Attempt) -> int:
+    """Only a failure carries its output inline."""
+    return protocol.measure_message(attempt) if isinstance(attempt, protocol.TaskFailure) else 0

@@ -8,7 +8,10 @@ import shutil
 import socket
 import tempfile
 
-from recell.cluster.config import ClusterConfig, save_config
+from msgspec.structs import replace
+
+from recell.cluster.config import NodeConfig, save_config
+from recell.cluster.store_router import StoreRouter
 from recell.formats.digest import compute_short_id
 
 _LOCK_NAME = "lock"
@@ -29,15 +32,42 @@ def create_scratch_directory() -> str:
     return directory
 
 
-def create_cluster_file(config: ClusterConfig, scratch_directory: str) -> str:
-    """Return the path of a cluster file for tasks. On Linux the file disappears with this process."""
-    path = os.path.join(scratch_directory, "cluster.toml")
+def create_cluster_file(client: StoreRouter, scratch_directory: str) -> str:
+    """Return the path of a cluster file for tasks, which follows the store nodes that `client` knows.
+
+    On Linux the file disappears with this process.
+    """
+    config, path = client.config, os.path.join(scratch_directory, "cluster.toml")
     save_config(config, path)
-    descriptor_path = f"/proc/{os.getpid()}/fd/{os.open(path, os.O_RDONLY)}"
-    if not os.path.exists(descriptor_path):
-        return path
-    os.unlink(path)
-    return descriptor_path
+    descriptor = os.open(path, os.O_RDONLY)
+    descriptor_path = f"/proc/{os.getpid()}/fd/{descriptor}"
+    is_unlinked = os.path.exists(descriptor_path)
+
+    def add_store_nodes() -> None:
+        nonlocal config
+        added = {
+            node_id: NodeConfig(id=node_id, roles=("store",), address=address)
+            for node_id, address in client.routes.addresses.items()
+            if address not in config.store_addresses
+        }
+        if not added:
+            return
+        updated = replace(
+            config, nodes=(*added.values(), *(item for item in config.nodes if item.id not in added))
+        )
+        with contextlib.suppress(OSError):  # The next change of the routes repeats it.
+            save_config(updated, path)
+            if is_unlinked:
+                with open(path, "rb") as file:
+                    os.dup2(file.fileno(), descriptor, inheritable=False)
+                os.unlink(path)
+            config = updated
+
+    if is_unlinked:
+        os.unlink(path)
+    add_store_nodes()
+    client.add_placement_callback(add_store_nodes)
+    return descriptor_path if is_unlinked else path
 
 
 def _remove_unless_locked(directory: str) -> None:

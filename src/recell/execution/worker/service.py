@@ -65,7 +65,7 @@ class Worker:
         self._environment = EnvironmentWatcher()
         scratch_directory = create_scratch_directory()
         # Tasks that submit tasks connect with the worker's credential.
-        cluster_file = create_cluster_file(client.config, scratch_directory)
+        cluster_file = create_cluster_file(client, scratch_directory)
         environ = {**os.environ, "RECELL_CLUSTER": cluster_file}
         processes = ProcessPool(options.slot_count, scratch_directory, environ, self._counters)
         processes.preload_modules(take_modules(options.data_directory))

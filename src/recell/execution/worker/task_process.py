@@ -60,12 +60,20 @@ class TaskProcess:
         self._listener: BatchListener | None = None
         self._process_id = 0
         self.spool_offset = 0
-        self._token_reader, self._token_writer = os.pipe()
-        os.set_blocking(self._token_reader, False)
-        self._spool, self._stdout, self._stderr = (create_anonymous_file("recell-task") for _ in range(3))
-        connection, remote = socket.socketpair()
-        updates, remote_updates = socket.socketpair()
-        shared = map(os.dup, (self._token_reader, self._spool, self._stdout, self._stderr))
+        with contextlib.ExitStack() as cleanup:  # Any allocation can fail at the descriptor limit.
+
+            def track_descriptor(descriptor: int) -> int:
+                cleanup.callback(os.close, descriptor)
+                return descriptor
+
+            self._token_reader, self._token_writer = map(track_descriptor, os.pipe())
+            os.set_blocking(self._token_reader, False)
+            files = [track_descriptor(create_anonymous_file("recell-task")) for _ in range(3)]
+            self._spool, self._stdout, self._stderr = files
+            connection, remote = map(cleanup.enter_context, socket.socketpair())
+            updates, remote_updates = map(cleanup.enter_context, socket.socketpair())
+            shared = [track_descriptor(os.dup(item)) for item in (self._token_reader, *files)]
+            cleanup.pop_all()
         descriptors = channel.Descriptors(remote.detach(), remote_updates.detach(), *shared)
         self._number, self._exit = fork_client.fork_process(descriptors)
         self._update_task = asyncio.create_task(self._serve_update_gate(updates))

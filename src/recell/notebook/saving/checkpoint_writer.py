@@ -19,6 +19,8 @@ from recell.notebook.records import ContinuationRecord, NotebookSource, ReadKind
 from recell.tracing.scope import suspend_thread
 
 MAX_REASON_LENGTH = 200
+# For all cells together. A commit writes them twice, in a transaction of at most 1 MiB.
+MAX_DETAILS_SIZE = 128 * 1024
 # Quick consecutive cells share a commit, which would otherwise compete with the next cell. In seconds.
 COMMIT_DELAY = 0.2
 
@@ -72,7 +74,8 @@ class CheckpointWriter:
             [item for step in steps for item in step.guarded_files],
             self.continuation,
         )
-        outcomes = tuple(map(_describe_outcome, steps))
+        max_size = MAX_DETAILS_SIZE // max(len(steps), 1)
+        outcomes = tuple(_describe_outcome(step, max_size) for step in steps)
         if self._latest is None or not self._latest.cancel():
             self._executor.submit(self._is_urgent.wait, COMMIT_DELAY)
         if not is_repeated:
@@ -118,11 +121,11 @@ class CheckpointWriter:
         )
 
 
-def _describe_outcome(step: Step) -> tuple[str, str]:
+def _describe_outcome(step: Step, max_size: int) -> tuple[str, str]:
     if not (step.reason or step.cell.entry.observations or step.cell.record.groups):
         return "no code", ""
     details = "; ".join(filter(None, [step.task_reuse, step.reason[:MAX_REASON_LENGTH]]))
-    return "executed" if step.reason else "restored", details
+    return "executed" if step.reason else "restored", details.encode()[:max_size].decode(errors="ignore")
 
 
 def _collect_local_modules(cells: Sequence[SavedCell], directory: str) -> dict[str, bytes]:

@@ -43,7 +43,8 @@ class ScalingPolicy:
         shortfall = min(max(target_count, self._min_job_count), self._max_job_count) - len(jobs)
         newest_pending = [job_id for job_id, state in jobs.items() if state == "pending"][::-1]
         cancel_job_ids = newest_pending[: max(0, -shortfall)]
-        self._unconnected_job_ids = jobs.keys() - self._connected_job_ids - set(cancel_job_ids)
+        # Only own submissions count as failures: another scaler may cancel its jobs at any time.
+        self._unconnected_job_ids &= jobs.keys() - self._connected_job_ids - set(cancel_job_ids)
         return ScalingDecision(max(0, shortfall), cancel_job_ids)
 
     def record_submission(self, job_id: str) -> None:

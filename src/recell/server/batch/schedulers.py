@@ -21,8 +21,12 @@ _REMOVED_VARIABLE_PREFIXES = (
     *("SBATCH_ARRAY_INX=", "SBATCH_CLUSTERS=", "SBATCH_ERROR=", "SBATCH_WAIT="),
 )
 _SLURM_FINISHED_STATES = frozenset({"BF", "CA", "CD", "CG", "DL", "F", "NF", "OOM", "PR", "RV", "SO", "TO"})
+_SLURM_FAILURE_REASONS = frozenset(
+    {"launch failed requeued held", "user env retrieval failed requeued held", "JobHoldMaxRequeue"}
+)
 
-JobState = Literal["pending", "running", "suspended"]
+# A "failed" job could not be launched, and the scheduler holds it instead of ending it.
+JobState = Literal["pending", "running", "suspended", "failed"]
 
 
 class SchedulerError(RecellError):
@@ -84,11 +88,11 @@ class Slurm(Scheduler):
 
     def list_jobs(self, name: str) -> dict[str, JobState]:
         options = [f"--user={os.getuid()}", f"--name={name}", "--all", "--states=all", "--sort=i"]
-        rows = map(str.split, _run_command(["squeue", "--noheader", "--format=%i %t", *options]).splitlines())
+        lines = _run_command(["squeue", "--noheader", "--format=%i %t %r", *options]).splitlines()
         states: dict[str, JobState] = {"PD": "pending", "CF": "running", "R": "running"}
         return {
-            job_id: states.get(code, "suspended")
-            for job_id, code in rows
+            job_id: "failed" if " ".join(reason) in _SLURM_FAILURE_REASONS else states.get(code, "suspended")
+            for job_id, code, *reason in (line.replace("_", " ").split() for line in lines)
             if code not in _SLURM_FINISHED_STATES
         }
 

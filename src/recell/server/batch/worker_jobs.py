@@ -81,7 +81,8 @@ class JobScaler:
         self._script = render_worker_script(scheduler, resources, settings)
         self._policy = policy
         self._report = report
-        self._has_submitted = False
+        self._has_listed = False
+        self._job_ids: list[str] = []
 
     async def run(self, config: ClusterConfig, interval: float) -> None:
         """Scale until cancelled. Fails if the first job is rejected, or if jobs keep exiting at start-up."""
@@ -91,7 +92,7 @@ class JobScaler:
             try:
                 await self._scale_jobs(store)
             except (ClusterUnavailableError, SchedulerError) as error:
-                if isinstance(error, SchedulerError) and not self._has_submitted:
+                if isinstance(error, SchedulerError) and not self._has_listed:
                     raise
                 self._report(f"{error}; retrying")
             await asyncio.sleep(interval)
@@ -104,11 +105,19 @@ class JobScaler:
             await task
         loop.remove_reader(sys.stdin.fileno())
         await loop.shutdown_default_executor()  # A submission may be in progress.
-        if job_ids := list(self._scheduler.list_jobs(self._resources.name)):
+        # Another notebook's jobs have the same name.
+        if job_ids := [
+            item for item in self._scheduler.list_jobs(self._resources.name) if item in self._job_ids
+        ]:
             self._scheduler.cancel_pending_jobs(self._resources.name, job_ids)
 
     async def _scale_jobs(self, store: StoreClient) -> None:
         jobs = await asyncio.to_thread(self._scheduler.list_jobs, self._resources.name)
+        self._has_listed = True
+        if failed_ids := [job_id for job_id, state in jobs.items() if state == "failed"]:
+            await asyncio.to_thread(self._scheduler.cancel_jobs, failed_ids)
+            self._report(f"Cancelled jobs that failed to launch: {', '.join(failed_ids)}")
+            jobs = {job_id: state for job_id, state in jobs.items() if state != "failed"}
         groups, worker_ids = await fetch_queue_status(store)
         refresh_environment()
         queued_count = sum(
@@ -128,7 +137,15 @@ class JobScaler:
             await asyncio.to_thread(self._scheduler.cancel_pending_jobs, self._resources.name, cancel_job_ids)
             self._report(f"Cancelled pending jobs {', '.join(cancel_job_ids)}")
         for _ in range(submit_count):
-            job_id = await asyncio.to_thread(self._scheduler.submit_job, self._resources, self._script)
-            self._has_submitted = True
+            job_id = await asyncio.to_thread(self._submit_job)
             self._policy.record_submission(job_id)
             self._report(f"Submitted job {job_id} (queued tasks: {queued_count})")
+
+    def _submit_job(self) -> str:
+        try:
+            self._job_ids.append(self._scheduler.submit_job(self._resources, self._script))
+        except SchedulerError as error:
+            if self._job_ids:
+                raise
+            raise RecellError(str(error)) from None  # The options are probably wrong, so it is not retried.
+        return self._job_ids[-1]

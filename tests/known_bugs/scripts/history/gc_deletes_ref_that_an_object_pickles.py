@@ -4,8 +4,11 @@ Promise: BRIEF-13, BRIEF-11, TASK-7, GC-7.
 Trigger: an object holds `recell.put(value)` and compresses its pickled state. `gc` runs after the retention time.
 `load_checkpoint` then gives a Ref without content, and `fsck` reports no problem.
 Cause: a Ref becomes a link of the variable only if recell's own pickler meets it. An inner `pickle.dumps` hides it.
+With `--bytes`, a variable holds the bytes of `pickle.dumps`, which nothing identifies as a reference.
 Control: `__getstate__` returns the attributes without pickling them.
 """
+
+import sys
 
 from harness import Cluster, get_last_line, require_condition, run_scenario, write_notebook
 
@@ -22,11 +25,15 @@ def check_collection(root, is_control):
     cluster = Cluster(root, options=["--stores", 1, "--workers", 1]).start_cluster()
     state = "vars(self)" if is_control else "zlib.compress(pickle.dumps(vars(self)))"
     sources = [DEFINITION.format(state=state), "model = Model()\nmodel.weights = recell.put(os.urandom(100_000))"]
+    load = LOAD
+    if "--bytes" in sys.argv and not is_control:
+        sources[1] = "model = pickle.dumps(recell.put(os.urandom(100_000)))"
+        load = "import pickle, recell; print(len(pickle.loads(recell.load_checkpoint('analysis')['model']).result()))"
     cluster.require_command("run", write_notebook(root / "analysis.ipynb", sources), "--name", "analysis")
-    require_condition(cluster.require_python(LOAD) == "100000", "the checkpoint is unreadable before gc")
+    require_condition(cluster.require_python(load) == "100000", "the checkpoint is unreadable before gc")
     cluster.collect_garbage()
     print(cluster.run_command("fsck").stdout)
-    actual = get_last_line(cluster.run_python(LOAD))
+    actual = get_last_line(cluster.run_python(load))
     return actual == "100000", "100000", actual
 
 

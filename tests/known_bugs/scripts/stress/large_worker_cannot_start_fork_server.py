@@ -55,7 +55,9 @@ def run_scenario(workspace):
     prefix = workspace.root / "venv"
     venv.create(prefix, symlinks=True)
     python, [packages] = prefix / "bin/python", prefix.glob("lib/python*/site-packages")
-    (packages / "parent.pth").write_text("\n".join(site.getsitepackages([sys.prefix])))
+    # `addsitedir` also applies the .pth file of an editable installation.
+    lines = [f"import site; site.addsitedir({path!r})" for path in site.getsitepackages([sys.prefix])]
+    (packages / "parent.pth").write_text("\n".join(lines))
     workspace.start_cluster(store_count=2, worker_count=0)
     cluster_file = workspace.cluster_directory / "cluster.toml"
     worker = workspace.start_process(python, "-m", "recell", "node", cluster_file, "--slots", 160)

@@ -1,0 +1,13 @@
+# A pending Ref hung in a forked process
+
+**Found by** the independent test of tasks.
+
+**Trigger.** A script read the Refs of a running map in a `multiprocessing.Pool`.
+
+**Effect.** `result()` never returned.
+
+**Cause.** The child has no I/O thread to complete the column.
+
+**Fix.** Waiting in another process than the submitter raises an error that says to wait before the fork.
+
+**Test.** `tests/known_bugs/scripts/tasks/pending_ref_hangs_in_forked_process.py`.

@@ -1,0 +1,16 @@
+# `gc` deleted a Ref that an object pickled itself
+
+**Found by** the independent check of request histories.
+
+**Trigger.** An object held `recell.put(value)`, and its `__getstate__` called `pickle.dumps`.
+
+**Effect.** After `gc` the checkpoint's Ref had no content, and `fsck` saw nothing.
+
+**Cause.** Only recell's own encoder turned a Ref into a link.
+
+**Fix.** While a value is being serialized, `Links.__reduce__` adds its digests to that value's payload, whichever pickler calls it.
+
+**Still open.** A variable that holds the bytes of `pickle.dumps(ref)`, or `ref.digest`, has no link. Bytes do not show that they are a
+reference.
+
+**Test.** `tests/known_bugs/scripts/history/gc_deletes_ref_that_an_object_pickles.py`.

@@ -3,18 +3,21 @@
 Promise: BRIEF-1, BRIEF-3.
 Trigger: a function in a `ProcessPoolExecutor` or `multiprocessing.Pool` (fork) calls `task.submit().result()`.
 The task reads a file, and the file changes. With `--nested`, a parent task creates the pool instead of the cell.
+With `--dask`, the child calls Dask's `compute`, which recell turns into tasks.
 Cause: `_forget_session` (client/session.py) gives the child a new session without a TaskLog. Its connections and its
 checks of the task's inputs are untraced, so the cell has neither those inputs nor a reason to be volatile.
-Control: the child calls the task's function directly.
+Control: the child calls the task's function directly, or uses Dask's synchronous scheduler.
 """
 
 import sys
 
 from harness import Cluster, get_last_line, require_condition, run_scenario, write_notebook
 
-DEFINITION = """import concurrent.futures, multiprocessing, time, recell
+DEFINITION = """import concurrent.futures, dask, multiprocessing, time, recell
 @recell.task
 def read_station(name):
+    return open(name + '.txt').read()
+def read_text(name):
     return open(name + '.txt').read()
 def analyze_station(name):
     return {call}
@@ -35,6 +38,8 @@ NESTED_CALL = "print(*analyze_stations.submit(['north']).result())"
 def check_input_change(root, is_control):
     cluster = Cluster(root, options=["--stores", 1, "--workers", 1]).start_cluster()
     call = "read_station(name)" if is_control else "read_station.submit(name).result()"
+    if "--dask" in sys.argv:
+        call = "dask.delayed(read_text)(name).compute({})".format("scheduler='synchronous'" if is_control else "")
     sources = [DEFINITION.format(call=call), NESTED_CALL if "--nested" in sys.argv else POOL_CALL]
     path = write_notebook(root / "project" / "analysis.ipynb", sources)
     path.with_name("north.txt").write_text("old")

@@ -36,6 +36,8 @@ class ReferenceConfirmer:
     def __init__(self, store: BlockingStore, catalog: CatalogClient) -> None:
         self._store = store
         self._catalog = catalog
+        self.checkpoint_cells: set[Entry] = set()
+        """The cells that were loaded from committed checkpoints."""
         self.clear_cache()
 
     def clear_cache(self) -> None:
@@ -81,6 +83,7 @@ class ReferenceConfirmer:
         client, contents = self._store.client, self._store.contents
         await client.confirm_blobs(get_roots([content]))
         (checkpoint,) = await contents.load_records([content], Checkpoint)
+        self.checkpoint_cells.update(checkpoint.cells)
         await self.find_incomplete_blobs(list_checkpoint_entries(checkpoint))
         with contextlib.suppress(ContentMissingError):
             await self.confirm_tasks(checkpoint.cells, namespace)

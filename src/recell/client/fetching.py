@@ -2,6 +2,7 @@
 
 import asyncio
 import collections
+import contextlib
 import ctypes
 import itertools
 from collections.abc import Iterable, Iterator
@@ -10,6 +11,7 @@ from typing import TYPE_CHECKING, Any
 from recell.client.current_session import find_session
 from recell.cluster.blocking_store import EventLoopStore
 from recell.cluster.process_store import get_process_store
+from recell.execution.task_context import get_task_context
 from recell.formats.batches import split_by_size
 from recell.formats.content import Content, get_roots, get_size
 from recell.formats.digest import Buffer
@@ -128,4 +130,6 @@ def _recover_frames(session: "Session", batches: Iterable[list[Content]]) -> Ite
     """A long request finds many lost results, so that their producers rerun in parallel."""
     remaining = itertools.chain.from_iterable(batches)
     while contents := list(itertools.islice(remaining, RECOVERY_BATCH_LENGTH)):
-        yield from session.store.run(session.evaluator.lineage.fetch_contents(contents))
+        with context.release_slot() if (context := get_task_context()) else contextlib.nullcontext():
+            frame_lists = session.store.run(session.evaluator.lineage.fetch_contents(contents))
+        yield from frame_lists

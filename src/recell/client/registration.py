@@ -120,7 +120,8 @@ class Registration:
         if not await self._store.client.confirm_blobs(get_roots([content])):
             (checkpoint,) = await self._store.contents.load_records([content], Checkpoint)
             if not await self.confirmer.find_incomplete_blobs(list_checkpoint_entries(checkpoint)):
-                new_cells = [cell for cell in checkpoint.cells if cell not in self._committed_cells]
+                committed_cells = self._committed_cells | self.confirmer.checkpoint_cells
+                new_cells = [cell for cell in checkpoint.cells if cell not in committed_cells]
                 if (
                     await self.confirmer.confirm_tasks(checkpoint.cells, namespace)
                     or not self._has_expired

@@ -169,7 +169,12 @@ class BackupService:
         if records and records.get(RESTORE_NUMBER_KEY) == snapshot.get_value(RESTORE_NUMBER_KEY):
             return
         if records:
-            self._path.replace(self._path.with_name(SUPERSEDED_BACKUP_FILE_NAME))
+            superseded_path = self._path.with_name(SUPERSEDED_BACKUP_FILE_NAME)
+            if superseded_path.exists():  # It may be the only record of what preceded an earlier restore.
+                superseded_path.replace(
+                    superseded_path.with_suffix(f".{superseded_path.stat().st_mtime_ns}.json")
+                )
+            self._path.replace(superseded_path)
         await self.update_backup()
 
     async def run(self) -> None:

@@ -135,6 +135,10 @@ def initialize_cluster(directory: ClusterDirectory, **options: Any) -> None:
 def stop_cluster(directory: ClusterDirectory) -> None:
     """Stop every node. Data stays on disk."""
     config = load_config(directory.cluster_file)
+    if not any(directory.get_node_file(node.id).exists() for node in config.nodes):
+        raise InvalidInputError(
+            f"{directory.path} has no node files; pass the --dir that `recell cluster up` used"
+        )
     with hold_lock(directory.lock_file):
         launcher.stop_cluster(directory, config)
     click.echo("The cluster is stopped.")

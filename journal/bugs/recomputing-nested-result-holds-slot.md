@@ -1,0 +1,13 @@
+# Parents that recomputed a nested result held every slot
+
+**Found by** the independent check of request histories.
+
+**Trigger.** After a thin import or a loss of blobs, as many parents as slots read a nested result.
+
+**Effect.** The whole cluster hung.
+
+**Cause.** The wait for the recomputation did not free the slot.
+
+**Fix.** It does, like any other wait for tasks.
+
+**Test.** `tests/known_bugs/scripts/history/recomputing_nested_results_deadlocks_workers.py`.

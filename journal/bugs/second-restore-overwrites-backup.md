@@ -1,0 +1,13 @@
+# A second restore overwrote the newest backup
+
+**Found by** the independent test of the operator's tools.
+
+**Trigger.** The operator restored one off-site backup, started the cluster, and then restored another.
+
+**Effect.** No file had the notebooks that were committed after both.
+
+**Cause.** Each restore replaced `coordinator-backup.before-restore.json`.
+
+**Fix.** An existing one is renamed first.
+
+**Test.** `tests/known_bugs/scripts/operator/second_restore_overwrites_newer_backups.py`.

@@ -19,7 +19,7 @@ from recell.notebook.libraries.imports import CellImports
 from recell.notebook.libraries.pending_imports import expand_library_imports
 from recell.notebook.process.random_state import take_unseeded_draws
 from recell.notebook.process.settings import is_secret
-from recell.notebook.records import CellRecord, Message, Read
+from recell.notebook.records import STARTUP_CODE, CellRecord, Message, Read, ReadKind
 from recell.notebook.replay.interrupted_cell import InterruptedCell
 from recell.notebook.replay.lineage import MAX_CHEAP_DURATION
 from recell.notebook.replay.stopwatch import preparation_time
@@ -157,7 +157,7 @@ class CellExecution:
             # One batch can be checked by the workers. Lazily opened datasets would ask file by file.
             get_file_states([item.subject for item in log.inputs if item.kind == ObservationKind.FILE])
 
-        reads: set[Read] = set()
+        reads = {Read(ReadKind.SETTING, STARTUP_CODE)}
         libraries = CellLibraries(runtime, tracker, self._changes, self._imports, reads)
         variables = CellVariables(runtime, tracker, reads, libraries.unsaved_changes.append).capture_changes(
             record, libraries.local_modules | background_work.local_modules, libraries.detect_plots(messages)

@@ -1,11 +1,14 @@
 """The identity of a cell's source, computed without importing IPython."""
 
 import ast
+import collections
+import copy
 import io
 import re
 import sys
 import tokenize
 import warnings
+from collections.abc import Iterable
 
 from recell.formats.digest import Digest, hash_parts
 from recell.formats.module_names import get_package
@@ -25,6 +28,8 @@ class CellSource:
 
     The digest of a cell that does not parse, such as a `%%bash` cell, covers its exact text.
     `is_forced` says that the cell starts with `%%recell force`, which `text` has as a comment.
+    `occurrence` is the number of equal cells above it. `digest` covers that, so that two cells never share a
+    random sample or a temporary directory, and `syntax_digest` does not.
     """
 
     def __init__(self, text: str) -> None:
@@ -42,6 +47,15 @@ class CellSource:
         self.is_empty = self._tree is not None and not self._tree.body and not headers
         python_version = "{}.{}".format(*sys.version_info).encode()
         self.digest: Digest = hash_parts(_KEY_VERSION, python_version, normalized.encode())
+        self.syntax_digest, self.occurrence = self.digest, 0
+
+    def with_occurrence(self, occurrence: int) -> "CellSource":
+        source = copy.copy(self)
+        source.occurrence = occurrence
+        source.digest = (
+            hash_parts(self.syntax_digest, b"%d" % occurrence) if occurrence else self.syntax_digest
+        )
+        return source
 
     def predict_names(self) -> tuple[set[str], set[str]]:
         """Return the names that the cell loads and those that it binds, outside function bodies."""
@@ -66,6 +80,15 @@ class CellSource:
         nodes = list(ast.walk(self._tree)) if self._tree and "import" in self.text else []
         names = {alias.name for node in nodes if isinstance(node, ast.Import) for alias in node.names}
         return names | {node.module for node in nodes if isinstance(node, ast.ImportFrom) and node.module}
+
+
+def parse_sources(texts: Iterable[str]) -> list[CellSource]:
+    """Return the sources of a notebook's code cells `texts`, each with its `occurrence`."""
+    counts, sources = collections.Counter[Digest](), []
+    for source in map(CellSource, texts):
+        sources.append(source.with_occurrence(counts[source.digest]))
+        counts[source.digest] += 1
+    return sources
 
 
 def _find_names(pending: list[ast.AST]) -> tuple[set[str], set[str]]:

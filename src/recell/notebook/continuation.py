@@ -31,10 +31,10 @@ class Continuation:
         if checkpoint.run.namespace:
             session.use_namespace(checkpoint.run.namespace)
         entries = [cell.entry for _, cell in self.cells]
-        self._earlier_binding = get_binding()
+        self._earlier_binding, self._earlier_state = get_binding(), engine.initial_state
         set_process_binding(CheckpointInputs(session, checkpoint.run, entries))
         identity = hash_parts(*(entry.result + entry.variant for entry in entries))
-        engine.initial_state = State(settings={CONTINUED_CHECKPOINT: identity})
+        engine.initial_state = State(settings=self._earlier_state.settings | {CONTINUED_CHECKPOINT: identity})
         engine.truncate_steps(0)
 
     def take_next_cell(self, present_source: CellSource | None = None) -> tuple[Step, str]:
@@ -42,7 +42,7 @@ class Continuation:
         engine = self._engine
         index = len(engine.steps) + 1
         source, cell = self.cells[index - 1]
-        is_edited = present_source is not None and CellSource(source).digest != present_source.digest
+        is_edited = present_source is not None and CellSource(source).digest != present_source.syntax_digest
         differences = self._describe_differences(cell, is_edited)
         if differences:
             self.record.differences[index] = differences
@@ -58,7 +58,7 @@ class Continuation:
     def close(self) -> None:
         """Return the engine to an empty state, from which it gives the results of a fresh run again."""
         set_process_binding(self._earlier_binding)
-        self._engine.initial_state = State()
+        self._engine.initial_state = self._earlier_state
         self._engine.truncate_steps(0)
 
     def _describe_differences(self, cell: SavedCell, is_edited: bool) -> str:

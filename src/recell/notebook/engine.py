@@ -241,7 +241,7 @@ class Engine:
         # The digest of unchanged text differs only by the version of Python or of the records.
         return (
             "recell or Python version changed"
-            if source.text in self.previous_checkpoint.sources
+            if self.previous_checkpoint.sources.count(source.text) > source.occurrence
             else "new or edited source"
         )
 

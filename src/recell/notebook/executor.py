@@ -46,6 +46,7 @@ from recell.notebook.variables.capture import retry_serialization
 from recell.notebook.variables.rebasing import is_worth_rebasing, rebase_record
 from recell.notebook.variables.value_description import is_widget
 from recell.tracing.hooks.faults import INTERRUPTED
+from recell.tracing.hooks.patching import call_untraced, wrap_function
 from recell.tracing.locations.paths import PathMapper
 from recell.tracing.observations.assumptions import AbsentInputError
 from recell.tracing.observations.nested_work import merge_effects, merge_observations
@@ -87,6 +88,8 @@ class Executor:
         shell.is_bound = lambda name: name in engine.state.bindings
         integration.install()
         install_hooks()  # The runtime's source loader must be outermost: a staging tracer skips inner ones.
+        # The extension examines the files of all new modules, whichever cell happens to be running.
+        wrap_function("IPython.extensions.autoreload", "ModuleReloader.filename_and_mtime", call_untraced)
         self.runtime = Runtime(
             shell,
             session.store,
@@ -274,7 +277,8 @@ class Executor:
         execution.stop_observing()
         if "IPython.extensions.autoreload" in sys.modules:
             # The extension patches functions in place, without executing their module.
-            self.runtime.modules.reloaded_names += adopt_edited_sources()
+            self.runtime.modules.reloaded_names += (edited_names := adopt_edited_sources())
+            self.runtime.modules.edited_names.update(edited_names)
         if not (has_new_settings or execution.has_accessed_state()):
             return None
         capture = execution.capture_cell(

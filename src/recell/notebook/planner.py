@@ -8,7 +8,7 @@ import msgspec
 from recell.formats.records import load_record
 from recell.formats.trace import Effects, Observation, ObservationKind
 from recell.notebook.cell_index import Miss, SavedCell, create_unindexed_cell
-from recell.notebook.cell_source import CellSource
+from recell.notebook.cell_source import CellSource, parse_sources
 from recell.notebook.dependencies import describe_changes, join_phrases
 from recell.notebook.engine import Engine
 from recell.notebook.records import CellRecord
@@ -36,7 +36,7 @@ def plan_cells(engine: Engine, texts: list[str]) -> list[PlannedCell]:
     A cell that will execute is assumed to bind what it bound in the last checkpoint, and what its
     source assigns. The cells that read any of that are uncertain.
     """
-    sources = [CellSource(text) for text in texts]
+    sources = parse_sources(texts)
     engine.index.prefetch_read_sets([source.digest for source in sources])
     previous_cells = engine.list_previous_cells()
     writers: dict[str, int] = {}

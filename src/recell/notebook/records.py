@@ -15,6 +15,8 @@ from recell.formats.trace import Observation
 RAISED_EXCEPTION = "raised an exception"
 # The setting of a state whose first cells were taken from a checkpoint unchecked (see continuation.py).
 CONTINUED_CHECKPOINT = "the use of --from-cell"
+# The setting that identifies what the IPython profile of a kernel did before its first cell.
+STARTUP_CODE = "IPython's startup code or configuration"
 
 
 class IndexLink(NamedTuple):

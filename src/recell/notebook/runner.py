@@ -17,7 +17,7 @@ from recell.formats.cyclic_gc import pause_cyclic_gc
 from recell.formats.errors import ContentMissingError, InvalidInputError
 from recell.formats.idle_work import use_idle_work
 from recell.notebook.cell_index import LOST_RESULTS, Miss, create_unindexed_cell
-from recell.notebook.cell_source import CellSource
+from recell.notebook.cell_source import CellSource, parse_sources
 from recell.notebook.checkpoints import check_plain_name
 from recell.notebook.continuation import Continuation, select_checkpoint
 from recell.notebook.dependencies import join_phrases
@@ -89,9 +89,9 @@ class NotebookRunner:
         )
         self.report = self.progress.report
         self._cells, self._metadata = document.code_cells, document.data["metadata"]
-        self._sources = [
-            CellSource("" if has_tag(cell, "skip-execution") else cell["source"]) for cell in self._cells
-        ]
+        self._sources = parse_sources(
+            "" if has_tag(cell, "skip-execution") else cell["source"] for cell in self._cells
+        )
         self._file_name, self._notebook = os.path.basename(path), document.encode()
         self._observer = observer
         self._has_parameters = any(has_tag(cell, INJECTED_TAG) for cell in self._cells)
@@ -332,7 +332,12 @@ class NotebookRunner:
         engine.truncate_steps(index - 1)
         self.progress.shown_count = index - 1
         self._report_undone_updates(engine.completed_work.discard_cells(index))
-        if has_module_data or self._executor.runtime.replayer.has_foreign_changes(engine.state):
+        runtime = self._executor.runtime
+        if (
+            has_module_data
+            or runtime.modules.list_unknown_modules(engine.state)
+            or runtime.replayer.has_foreign_changes(engine.state)
+        ):
             for step in engine.steps:
                 engine.session.store.put_trees(step.cell.unsaved_trees)
                 engine.completed_work.add_cell(step.origin.index, step.cell)

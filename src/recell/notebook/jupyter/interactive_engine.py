@@ -18,6 +18,7 @@ from recell.notebook.document import Document
 from recell.notebook.engine import Engine, Step, explain_execution
 from recell.notebook.executor import Executor, RunningCell
 from recell.notebook.interrupts import defer_first_interrupt, ignore_first_interrupt
+from recell.notebook.jupyter.cell_occurrences import CellOccurrences
 from recell.notebook.jupyter.checkpoint_names import choose_name
 from recell.notebook.jupyter.early_reads import EarlyReads
 from recell.notebook.jupyter.execution_order import describe_order_hazards, describe_outdated_inputs
@@ -27,6 +28,8 @@ from recell.notebook.jupyter.lost_races import LostRaces
 from recell.notebook.jupyter.notebook_order import NotebookOrder
 from recell.notebook.jupyter.saved_notebook import SavedNotebook
 from recell.notebook.jupyter.shell import KernelShell
+from recell.notebook.jupyter.stale_modules import StaleModules
+from recell.notebook.jupyter.startup_code import StartupCode
 from recell.notebook.jupyter.status_line import StatusLine
 from recell.notebook.libraries.imports import has_pending_local_imports
 from recell.notebook.outputs import has_timings
@@ -34,6 +37,7 @@ from recell.notebook.records import Group, Message, ReadKind
 from recell.notebook.replay.errors import RepeatedImportError
 from recell.notebook.report import CellReport
 from recell.notebook.reporting.guarded_files import GuardedFiles
+from recell.notebook.state import State
 from recell.notebook.variables.live_classes import release_class_keys
 from recell.tracing.scope import mark_volatile, suspend_thread
 from recell.tracing.seccomp.launcher import Supervisor
@@ -65,13 +69,19 @@ class InteractiveEngine:
     """
 
     def __init__(
-        self, shell: KernelShell, session: Session, notebook: SavedNotebook, supervisor: Supervisor | None
+        self,
+        shell: KernelShell,
+        session: Session,
+        notebook: SavedNotebook,
+        supervisor: Supervisor | None,
+        startup_code: StartupCode,
     ) -> None:
         session.on_notice = self._add_notice
         self.notebook = notebook
         document = notebook.load_document()
         self.name = choose_name(session, notebook.path)
         self.engine = Engine(session, self.name, document.namespace if document else "", self._add_notice)
+        self.engine.initial_state = State(settings=startup_code.settings)
         self.executor = Executor(self.engine, shell, supervisor)
         replayer = self.executor.runtime.replayer
         replayer.is_interactive, replayer.on_notice = True, self._add_notice
@@ -84,6 +94,9 @@ class InteractiveEngine:
         self.background_cells: list[RunningCell] = []
         self._guarded_files = GuardedFiles(self.engine)
         self._races = LostRaces(self.engine)
+        self._occurrences = CellOccurrences()
+        self._stale_modules = StaleModules(self.executor.runtime, startup_code.module_names)
+        self._startup_variables = startup_code.variables
         self._shell = shell
         self._request: CellRequest | None = None
         self._idle_execution: CellExecution | None = None
@@ -91,11 +104,13 @@ class InteractiveEngine:
         self._unrecorded_index = 0
         self._commit_lock = threading.Lock()
         self.reporter = CellReporter(session.store, self.checkpoints.get_name, self._list_running_cells)
+        self.bind_startup_variables()
 
     def begin_request(self, request: CellRequest) -> CellExecution | None:
         """Restore the cell and return None, or start observing its execution."""
         engine, report, self._request = self.engine, request.report, request
         request.document = self.notebook.load_document()
+        request.source = self._occurrences.identify_source(request.source, request.cell_id, request.document)
         engine.session.files.begin_period()
         request.status_line.start_progress(engine.session.store.loop, lambda: self._notices)
         self._retire_classes(request.source)
@@ -161,10 +176,26 @@ class InteractiveEngine:
 
     def clear_steps(self) -> None:
         """Return to the state before the first cell."""
+        steps = list(self.engine.steps)
         if self.continuation is not None:
             self.continuation.close()
             self.continuation = None
         self.engine.truncate_steps(0)
+        self._occurrences = CellOccurrences()
+        self._stale_modules.discard_steps(steps, self.engine.state)
+
+    def discard_last_step(self) -> None:
+        steps = self.engine.steps[-1:]
+        self.engine.truncate_steps(len(self.engine.steps) - 1)
+        self._stale_modules.discard_steps(steps, self.engine.state)
+
+    def bind_startup_variables(self) -> None:
+        """Make the variables of the startup code the first step, whose index is 0."""
+        if self._startup_variables:
+            execution = self.executor.begin_idle_period()
+            self._shell.user_ns.update(self._startup_variables)
+            if capture := self.executor.capture_idle_changes(execution, has_new_settings=False):
+                self._append_capture(0, "", capture, None)
 
     def leave_idle_state(self, has_new_settings: bool = False) -> None:
         """Turn what changed since the last cell into a step."""
@@ -245,6 +276,9 @@ class InteractiveEngine:
     ) -> None:
         with forbid_waiting():
             capture = self.executor.capture_cell(cell, error)
+        capture.record.volatile_reasons += self._stale_modules.list_volatile_reasons(
+            capture.record, self.engine.steps, capture.initial_state
+        )
         if early_reads.has_observed_progress():
             capture.record.volatile_reasons.append("saw unfinished tasks of an earlier cell")
         request.report.status = "executed" if error is None else "failed"

@@ -17,6 +17,7 @@ from recell.notebook.jupyter.magics import RecellMagic
 from recell.notebook.jupyter.pending_session import PendingSession
 from recell.notebook.jupyter.saved_notebook import SavedNotebook
 from recell.notebook.jupyter.shell import KernelShell
+from recell.notebook.jupyter.startup_code import StartupCode
 from recell.notebook.jupyter.status_line import StatusLine, report_slow_connection
 from recell.notebook.libraries.shell_settings import read_shell_settings
 from recell.notebook.outputs import OutputRecorder
@@ -50,11 +51,13 @@ class RecellKernel(IPythonKernel):
         self._supervisor = Supervisor.start_if_supported()
         self._pending_session = PendingSession(os.getcwd())
         self._interactive: InteractiveEngine | None = None
+        self._startup_code = StartupCode(self.shell)
         self._magic = RecellMagic(self)
         self.shell.register_magic_function(self._magic.run_command, "line", "recell")
         self.shell.Completer.custom_matchers.append(self._match_unloaded_names)
 
     def start(self) -> None:
+        self._startup_code.capture_effects(self.parent)
         super().start()  # type: ignore[no-untyped-call]
         self.io_loop.call_later(PREPARATION_DELAY, self._prepare_first_cell)
 
@@ -62,7 +65,11 @@ class RecellKernel(IPythonKernel):
         if self._interactive is None:
             with report_slow_connection(self.shell):
                 self._interactive = InteractiveEngine(
-                    self.shell, self._pending_session.get_session(), self._notebook, self._supervisor
+                    self.shell,
+                    self._pending_session.get_session(),
+                    self._notebook,
+                    self._supervisor,
+                    self._startup_code,
                 )
         return self._interactive
 

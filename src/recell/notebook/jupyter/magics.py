@@ -104,6 +104,7 @@ class RecellMagic:
         previous_names = interactive.engine.state.list_names()
         restorations = [find_restore_arguments(cell["source"]) for cell in cells]
         interactive.clear_steps()
+        interactive.bind_startup_variables()
         for index, cell in enumerate(cells, 1):
             if arguments := restorations[index - 1]:
                 self._dispatch_command(interactive, arguments)
@@ -158,7 +159,7 @@ def _undo_cell(interactive: InteractiveEngine) -> None:
     if not steps:
         raise UsageError("There is no cell to undo")
     step = steps[-1]
-    interactive.engine.truncate_steps(len(steps) - 1)
+    interactive.discard_last_step()
     names = ", ".join(step.cell.record.list_written_names()) or "no variable"
     print(f"Undid cell [{step.origin.index}], which changed {names}")
 

@@ -15,14 +15,14 @@ import functools
 import itertools
 import threading
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 from recell.formats.content import ContentStore
 from recell.formats.digest import Digest
 from recell.formats.errors import InvalidInputError
 from recell.notebook.cell_index import create_unindexed_cell
-from recell.notebook.cell_source import CellSource
+from recell.notebook.cell_source import CellSource, parse_sources
 from recell.notebook.dependencies import describe_changes, join_phrases
 from recell.notebook.document import Document
 from recell.notebook.engine import Step
@@ -66,8 +66,10 @@ class _Executions:
     def __init__(self, document: Document | None, first_documents: dict[str, Document]) -> None:
         self.steps: list[Step] = []
         self.file_writers: list[Step] = []
-        items = enumerate(_identify_cells(document) if document else ())
-        self.cells = [_CodeCell(cell_id, index, source, code) for index, (cell_id, source, code) in items]
+        self.cells = [
+            _CodeCell(cell_id, index, source.text, _get_code(source))
+            for index, (cell_id, source) in enumerate(identify_cells(document) if document else ())
+        ]
         self._document, self._first_documents = document, first_documents
         self._cells_by_key = {cell.key: cell for cell in self.cells}
         self._cells_by_code: dict[Digest | None, list[_CodeCell]] = {}
@@ -252,8 +254,11 @@ class NotebookOrder:
 
     def _create_state(self) -> State:
         """Return the state before the first cell of a top-to-bottom run in this kernel."""
-        settings = self._executions.steps[0].origin.state.settings if self._executions.steps else {}
-        return State(settings={name: settings[name] for name in settings.keys() - {CONTINUED_CHECKPOINT}})
+        state = self._executions.steps[0].origin.state if self._executions.steps else State()
+        for step in itertools.takewhile(lambda step: not step.origin.index, self._executions.steps):
+            state = step.state  # It has the variables of the startup code.
+        settings = {name: value for name, value in state.settings.items() if name != CONTINUED_CHECKPOINT}
+        return replace(state, settings=settings)
 
     def _is_edited(self, cell: _CodeCell, step: Step) -> bool:
         """Return whether the saved source of `cell` counts, and is not the one that `step` ran."""
@@ -335,11 +340,14 @@ def _take_saved_steps(steps: Sequence[Step]) -> list[Step]:
     return list(itertools.takewhile(lambda step: not step.origin.wait_until_saved, steps))
 
 
+def _get_code(source: CellSource) -> Digest | None:
+    """Return the digest of `source`, unless the kernel does not record such a cell."""
+    return None if source.is_empty or is_magic_cell(source.text) else source.digest
+
+
 @functools.lru_cache(maxsize=1)
-def _identify_cells(document: Document) -> list[tuple[str, str, Digest | None]]:
-    """Return the id, the source and, unless the kernel does not record it, the digest of each code cell."""
-    sources = [(cell.get("id", ""), CellSource(cell["source"])) for cell in document.code_cells]
-    return [
-        (cell_id, source.text, None if source.is_empty or is_magic_cell(source.text) else source.digest)
-        for cell_id, source in sources
-    ]
+def identify_cells(document: Document) -> list[tuple[str, CellSource]]:
+    """Return the id and the source of each code cell."""
+    cells = document.code_cells
+    sources = parse_sources(cell["source"] for cell in cells)
+    return [(cell.get("id", ""), source) for cell, source in zip(cells, sources, strict=True)]

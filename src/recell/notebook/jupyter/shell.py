@@ -2,6 +2,7 @@
 
 import contextlib
 from collections.abc import Iterable, Iterator
+from pathlib import Path
 from typing import Any
 
 import IPython.core.history
@@ -15,11 +16,15 @@ _OUTPUT_TYPES = {"stream", "display_data", "update_display_data", "execute_resul
 
 
 class KernelShell(TrackedShell, ZMQInteractiveShell):
-    """Records the outputs whose parent is the request `recorded_request_id`."""
+    """Records the outputs whose parent is the request `recorded_request_id`.
+
+    `executed_scripts` has the text of the files that ran before the first request.
+    """
 
     def __init__(self, **options: Any) -> None:
         super().__init__(**options)
         self.recorded_request_id: str | None = None
+        self.executed_scripts: list[str] = []
         self._hides_outputs = False
         self._send_message = self.kernel.session.send
         self.kernel.session.send = self._intercept_message
@@ -56,6 +61,19 @@ class KernelShell(TrackedShell, ZMQInteractiveShell):
                 if self.history_manager and "text/plain" in content["data"]:
                     self.history_manager.output_hist_reprs[execution_count] = content["data"]["text/plain"]
             self.publish_message(Message(message.type, content), self.parent_header)
+
+    def safe_execfile(self, fname: Any, *arguments: Any, **options: Any) -> None:
+        self._record_script(fname)
+        super().safe_execfile(fname, *arguments, **options)  # type: ignore[no-untyped-call]
+
+    def safe_execfile_ipy(self, fname: Any, *arguments: Any, **options: Any) -> None:
+        self._record_script(fname)
+        super().safe_execfile_ipy(fname, *arguments, **options)  # type: ignore[no-untyped-call]
+
+    def _record_script(self, path: str) -> None:
+        if self.recorded_request_id is None:
+            with contextlib.suppress(OSError):  # IPython reports it.
+                self.executed_scripts.append(Path(path).expanduser().read_text(errors="backslashreplace"))
 
     def _log_history_error(self, *parts: object) -> None:
         self.kernel.log.warning(" ".join(map(str, parts)))

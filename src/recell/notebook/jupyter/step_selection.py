@@ -20,7 +20,8 @@ def select_steps(steps: Sequence[Step], cells: list[OrderedCell]) -> tuple[list[
     cells = list(itertools.takewhile(lambda cell: cell.is_saved and not cell.problem, cells))
     ordered_steps = [cell.step for cell in cells if cell.step]
     expected = _describe_state(steps[-1].state)
-    if cells and _describe_state(cells[-1].state) == expected:
+    has_startup_variables = not steps[0].origin.index
+    if cells and not has_startup_variables and _describe_state(cells[-1].state) == expected:
         return ordered_steps, list(range(len(cells)))
     kept_steps = _drop_superseded_steps(steps, {step.origin for step in ordered_steps})
     if len(kept_steps) < len(steps):

@@ -58,6 +58,11 @@ def adopt_edited_sources() -> list[str]:
     return names
 
 
+def forget_source(path: str) -> None:
+    """Let the file at `path` be in effect again, after its module was unloaded."""
+    _executed_sources.pop(path, None)
+
+
 def read_source(path: str) -> bytes:
     """Return the source of the module file at `path` that is or will be in effect."""
     if path in _executed_sources:

@@ -14,7 +14,9 @@ from recell.fingerprint.modules import is_local_module
 from recell.formats.digest import hash_parts
 from recell.formats.module_names import get_package
 from recell.formats.trace import Observation
-from recell.notebook.libraries.local_modules import install_source_loader
+from recell.notebook.libraries.local_modules import forget_source, install_source_loader
+from recell.notebook.records import get_owner_module
+from recell.notebook.state import State
 from recell.notebook.variables.external_variables import (
     MAX_DEPTH,
     collect_external_values,
@@ -39,6 +41,7 @@ class ModuleState:
 
     `initial_digests` has the digest that each external variable had after its module's import.
     `loaded_names` and `reloaded_names` list the modules that executed since they were last cleared.
+    `edited_names` were reloaded from another source, so other modules and variables may hold their old code.
     """
 
     def __init__(self, namespace: dict[str, Any], directory: str) -> None:
@@ -46,6 +49,8 @@ class ModuleState:
         self.import_digests: dict[str, bytes] = {}
         self.loaded_names: list[str] = []
         self.reloaded_names: list[str] = []
+        self.edited_names: set[str] = set()
+        self._sources: dict[str, bytes] = {}
         self._namespace = namespace
         self._directory = directory
         self._unrecorded_names: list[str] = []
@@ -79,6 +84,10 @@ class ModuleState:
         self._unrecorded_names += module_names
         self.record_initial_data()
 
+    def list_unknown_modules(self, state: State) -> set[str]:
+        """Return the local modules that this process has imported, and no cell of `state` has."""
+        return (self._sources.keys() & sys.modules.keys()) - {item.module for item in state.imports}
+
     def unload_modules(self, module_names: Iterable[str]) -> None:
         """Let the next import execute `module_names` again. No variable may reference them."""
         for name in module_names:
@@ -89,6 +98,12 @@ class ModuleState:
                 del attributes[attribute]
             self.import_digests.pop(name, None)
             self._definitions.pop(name, None)
+            self._sources.pop(name, None)
+            self.edited_names.discard(name)
+            forget_source(getattr(module, "__dict__", {}).get("__file__", ""))
+            for variable_name in [item for item in self.initial_digests if get_owner_module(item) == name]:
+                del self.initial_digests[variable_name]
+                self._initial_data.pop(variable_name, None)
 
     def _record_module(self, module_name: str) -> None:
         self._watch.add_packages([get_package(module_name)])
@@ -175,6 +190,10 @@ class ModuleState:
         if b"__file__" in source:
             # The tracer does not see the imports that are repeated between cells.
             tracing_state.has_module_location = True
+        # An import that failed has left no definitions.
+        if self._sources.get(name, source) != source and self._definitions.get(name):
+            self.edited_names.add(name)
+        self._sources[name] = source
         self._unrecorded_names.append(name)
         (self.reloaded_names if is_reload else self.loaded_names).append(name)
 

@@ -86,6 +86,7 @@ class LibraryTracker:
 
     `on_local_import` is called after each outermost import of a local module, before its importer continues.
     `has_written_descriptor` says that an unaudited library wrote to a file descriptor during the last cell.
+    `patching_modules` are the local modules whose import changed a library.
     """
 
     def __init__(self, on_local_import: Callable[[], None]) -> None:
@@ -94,6 +95,7 @@ class LibraryTracker:
         self.objects = LibraryObjects(self.watch)
         self.internal_writes = InternalWrites(self.watch)
         self.has_written_descriptor = False
+        self.patching_modules: set[str] = set()
         self._listener: ChangeListener | None = None
         self._module_count = 0
         self._used_packages: set[str] = set()
@@ -240,6 +242,7 @@ class LibraryTracker:
                 if not self._local_imports:
                     self._listener.commit_changes()
                 elif changes := self.watch.find_changes():
+                    self.patching_modules.add(self._local_imports[0])
                     self._listener.commit_import(self._local_imports[0], changes)
 
     def _prepare_library_import(self, importer: str) -> set[Node]:

@@ -1,0 +1,43 @@
+"""Two cells with equal source are two evaluations."""
+
+import pytest
+
+from tests.notebook.test_jupyter_kernel import open_kernel, run_cells, save_notebook
+from tests.support.notebooks import Project
+
+DRAW = "print(uuid.uuid4())"
+CELLS = ["import uuid", DRAW, "other = 1", DRAW + "  # Again"]
+
+
+@pytest.fixture
+def project(cluster, tmp_path):
+    return Project(tmp_path)
+
+
+def test_equal_cells_get_two_results_and_keep_them(project):
+    texts = project.run(CELLS).texts
+    assert texts[1] != texts[3]
+    result = project.run(["first = 0", *CELLS])
+    assert (result.executed, result.texts[1:]) == ([1], texts)
+
+
+def test_kernel_numbers_equal_cells_by_the_saved_notebook(project):
+    texts = project.run(CELLS).texts
+    save_notebook(project, CELLS)
+    with open_kernel(project) as kernel:
+        for index in (0, 3, 1, 3, 1):
+            assert (
+                kernel.execute_cell(project.instrument_cell(CELLS[index]), f"id{index}").text == texts[index]
+            )
+        assert kernel.execute_cell(project.instrument_cell(DRAW), "pasted").text not in texts
+
+
+@pytest.mark.parametrize("has_ids", [False, True])
+def test_kernel_without_a_file_numbers_equal_cells_in_order_of_execution(project, has_ids):
+    with open_kernel(project) as kernel:
+        if has_ids:
+            executions = run_cells(kernel, project, CELLS)
+        else:
+            executions = [kernel.execute_cell(project.instrument_cell(cell)) for cell in CELLS]
+    assert executions[1].text != executions[3].text
+    assert project.run(CELLS).texts == [item.text for item in executions]

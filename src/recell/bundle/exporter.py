@@ -18,8 +18,10 @@ from recell.bundle.transfer import MAX_MARKER_SIZE, OPEN_LOCATION
 from recell.bundle.writer import BundleWriter, ProgressCallback
 from recell.cluster.catalog_client import CatalogClient
 from recell.cluster.catalog_messages import Pin, PinKind, Run
-from recell.cluster.imports import ImportDetails
+from recell.cluster.content_client import ContentClient
+from recell.cluster.imports import ImportDetails, load_import_details
 from recell.cluster.store_client import StoreClient
+from recell.formats.assumptions import FileLayout
 from recell.formats.blob import Node
 from recell.formats.content import Content, get_digest, get_size, make_stored_content
 from recell.formats.digest import DIGEST_SIZE, hash_parts
@@ -27,7 +29,7 @@ from recell.formats.errors import ContentMissingError, InvalidInputError, Recell
 from recell.formats.merkle import StreamTree
 from recell.formats.records import encode_record
 from recell.formats.trace import EffectKind, FileEffect, Observation, View
-from recell.tracing.locations.paths import PathMapper
+from recell.tracing.locations.paths import HOME_ROOT, NOTEBOOK_ROOT, PathMapper
 
 
 class _UnusableInputError(RecellError):
@@ -228,6 +230,17 @@ async def _build_manifest(
 ) -> Manifest:
     staging, inputs = selection.staging, [*inputs, *selection.earlier_outputs]
     layout = await asyncio.to_thread(selection.describe_layout, mapper, [item.path for item in inputs])
+    store = selection.staging.store
+    imported = await load_import_details(CatalogClient(store), ContentClient(store), run.namespace)
+    roots = {
+        name: path
+        for name, path in mapper.root_directories.items()
+        if name not in ("", NOTEBOOK_ROOT, HOME_ROOT)
+    }
+    layout.root_directories = [
+        *(imported.layout or FileLayout()).root_directories,
+        *([roots] if roots else []),
+    ]
     (details,) = await staging.contents.put(
         [
             encode_record(

@@ -24,7 +24,7 @@ class FileLayout(msgspec.Struct, omit_defaults=True):
 
     `listed_paths` appeared in a listing. `output_paths` are those of the assumed or listed paths that the run
     also changed. The run found `absent_paths` absent. `omitted_outputs` have the digests of written files
-    that the bundle leaves out.
+    that the bundle leaves out. `root_directories` are the author's data roots, whose paths the code may name.
     """
 
     listings: list[ListingNames] = []
@@ -32,6 +32,7 @@ class FileLayout(msgspec.Struct, omit_defaults=True):
     output_paths: list[str] = []
     absent_paths: list[str] = []
     omitted_outputs: list[Observation] = []
+    root_directories: list[dict[str, str]] = []
 
 
 def find_zarr_directories(paths: Iterable[str]) -> set[str]:

@@ -5,8 +5,11 @@ have at the author's site, so it must fail.
 """
 
 import functools
+import itertools
 import os
 from collections.abc import Iterable, Sequence
+
+from msgspec.structs import replace
 
 from recell.formats.assumptions import FileLayout, ListingNames, find_zarr_directories
 from recell.formats.errors import RecellError
@@ -47,7 +50,7 @@ class Assumptions:
         for listing in layout.listings:
             self._listings.setdefault(listing.observation.subject, []).append(listing)
         self._omitted_outputs = {(item.kind, item.subject, item.state) for item in layout.omitted_outputs}
-        self._paths_by_roots: dict[tuple[tuple[str, str], ...], _InputPaths] = {}
+        self._paths_by_roots: dict[tuple[tuple[str, str], ...], list[_InputPaths]] = {}
 
     def __bool__(self) -> bool:
         return bool(self._states or self._omitted_outputs)
@@ -83,18 +86,31 @@ class Assumptions:
         roots = tuple(mapper.root_directories.items())
         if roots not in self._paths_by_roots:
             subjects = [subject for kind, subject in self._states if kind in PATH_KINDS]
-            self._paths_by_roots[roots] = _InputPaths(subjects, self._layout, mapper)
-        paths = self._paths_by_roots[roots]
+            views = [replace(view, roots=view.roots | item) for item in self._layout.root_directories]
+            self._paths_by_roots[roots] = [
+                _InputPaths(subjects, self._list_input_listings(), self._layout, item)
+                for item in (mapper, *map(PathMapper, views))
+            ]
         with suspend_tracing():
-            for item in observations:
+            for item, paths in itertools.product(observations, self._paths_by_roots[roots]):
                 path = None
                 if item.kind is ObservationKind.PROBE and item.state == ABSENT:
-                    path = paths.find_probed_input(item.subject)
+                    path = paths.find_probed_input(mapper.to_path(item.subject))
                 elif item.kind is ObservationKind.LISTING and not self._is_assumed(item):
-                    path = paths.find_unlisted_input(item.subject)
+                    path = paths.find_unlisted_input(item, mapper)
                 if path:
                     missed[item] = path
         return missed
+
+    def _list_input_listings(self) -> list[str]:
+        """Return the subjects of the listings in which the author found something besides outputs."""
+        return [
+            subject
+            for (kind, subject), states in self._states.items()
+            if kind is ObservationKind.LISTING
+            and ABSENT not in states
+            and not any(item.output_names for item in self._listings.get(subject, ()))
+        ]
 
     def _is_assumed(self, observation: Observation) -> bool:
         return observation.state in self._states.get((observation.kind, observation.subject), ())
@@ -103,15 +119,20 @@ class Assumptions:
 class _InputPaths:
     """The absolute paths, under the roots of `mapper`, that existed at the author's site before the run."""
 
-    def __init__(self, subjects: list[str], layout: FileLayout, mapper: PathMapper) -> None:
+    def __init__(
+        self, subjects: list[str], listings: list[str], layout: FileLayout, mapper: PathMapper
+    ) -> None:
+        self._listed_patterns: dict[str | None, set[str]] = {}
+        for directory, pattern, _ in map(split_listing_subject, listings):
+            if pattern != MODULE_SEARCH_PATTERN:
+                self._listed_patterns.setdefault(mapper.to_path(directory), set()).add(pattern)
         omitted = [item.subject for item in layout.omitted_outputs]
         self._subjects = {*subjects, *layout.listed_paths, *omitted}.difference(layout.output_paths)
         self._absent_paths = set(map(mapper.to_path, layout.absent_paths))
         self._mapper = mapper
         self._complete_stores: set[str] = set()
 
-    def find_probed_input(self, subject: str) -> str | None:
-        path = self._mapper.to_path(subject)
+    def find_probed_input(self, path: str | None) -> str | None:
         if path is None or path in self._absent_paths:
             return None
         directory, name = os.path.split(path)
@@ -121,14 +142,25 @@ class _InputPaths:
         )
         return path if is_input and not os.path.exists(path) else None
 
-    def find_unlisted_input(self, subject: str) -> str | None:
-        directory, pattern, excluded_names = split_listing_subject(subject)
-        directory = self._mapper.to_path(directory) or ""
+    def find_unlisted_input(self, listing: Observation, site_mapper: PathMapper) -> str | None:
+        directory, pattern, excluded_names = split_listing_subject(listing.subject)
+        directory = site_mapper.to_path(directory) or ""
         names = select_listed_names(self._names.get(directory, ()), pattern, excluded_names)
         if pattern == MODULE_SEARCH_PATTERN:
             names = {name for name in names if self._is_module(f"{directory}/{name}")}
         missing = names and names.difference(list_directory(directory))
-        return os.path.join(directory, min(missing)) if missing else None
+        if missing:
+            return os.path.join(directory, min(missing))
+        # A bundle may have only the digest of a listing, which still shows that it was not empty.
+        patterns = self._listed_patterns.get(directory)
+        if patterns and listing.state == ABSENT and pattern != MODULE_SEARCH_PATTERN:
+            entries = list_directory(directory)
+            if not any(
+                select_listed_names(entries, item, excluded_names)
+                for item in patterns & {pattern} or patterns
+            ):
+                return os.path.join(directory, min(patterns & {pattern} or patterns))
+        return None
 
     @functools.cached_property
     def _names(self) -> dict[str, set[str]]:

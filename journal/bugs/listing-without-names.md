@@ -1,0 +1,18 @@
+# A partner's edit ran on an empty listing whose names the bundle lacked
+
+**Found by** the independent test of the operator's tools.
+
+**Trigger.** A cell used only the names in a directory. A file arrived before the export, the export ran elsewhere, or the bundle was
+of 0.2.0.
+
+**Effect.** The partner got 0 for 5, with exit status 0.
+
+**Cause.** A checkpoint has only a listing's digest. The export recovers the names by listing again, and the check for absent inputs
+needed one of those names.
+
+**Fix.** An empty listing also fails if the author's was not empty, unless outputs explain that.
+
+**Still open.** Without the names, a directory that has only some of the author's files counts as changed, and its cell executes on
+those.
+
+**Test.** `tests/known_bugs/scripts/bundles/listed_names_are_lost_at_export.py`.

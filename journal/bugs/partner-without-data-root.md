@@ -1,0 +1,18 @@
+# A partner without the author's data root computed on an empty listing
+
+**Found by** the independent test of the operator's tools.
+
+**Trigger.** The author's cell globbed the absolute path of a data root. The partner had no such root, or had it elsewhere, and edited
+a parameter.
+
+**Effect.** The run printed 0 for 12, with exit status 0.
+
+**Cause.** Assumed inputs are relative to the root, and the partner's cell observed the author's absolute path, which matched none.
+
+**Fix.** The bundle records the directories of the data roots, also those of an import that it continues. Absent inputs are looked for
+under those too.
+
+**Still open.** The directories come from the environment of `export`. If `RECELL_DATA_ROOTS` is unset there, or the bundle is of 0.1.0
+or 0.2.0, they are unknown.
+
+**Test.** `tests/known_bugs/scripts/bundles/undefined_data_root_reads_as_empty.py`.

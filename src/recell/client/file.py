@@ -18,9 +18,10 @@ from recell.formats.digest import hash_parts
 from recell.formats.errors import SerializationError
 from recell.formats.merkle import hash_stream
 from recell.tracing.files.states import get_signature
+from recell.tracing.locations.path_origins import find_origin
 from recell.tracing.outputs.handoff import remove_entries
 from recell.tracing.outputs.locations import locate_output
-from recell.tracing.scope import make_absolute, record_read, suspend_tracing
+from recell.tracing.scope import record_read, state, suspend_tracing
 
 _get_cache = functools.cache(FileCache)
 
@@ -44,7 +45,7 @@ class File(os.PathLike[str]):
 
     def __init__(self, path: str | os.PathLike[str]) -> None:
         self._given_path = os.fspath(path)
-        self._source_path: str | None = os.path.normpath(make_absolute(path))
+        self._source_path: str | None = _make_source_path(self._given_path)
         self._copy_path: str | None = None
         self._members: list[_Member] = []
         self._contents: dict[bytes, Content] = {}
@@ -99,6 +100,16 @@ class File(os.PathLike[str]):
         if time.time() - status.st_ctime > 3:
             self._contents[signature] = content
         return [_Member(member_path, content, bool(status.st_mode & stat.S_IXUSR))]
+
+
+def _make_source_path(path: str) -> str:
+    """Return the absolute form of `path`. A relative one names the copy's file in a copy of the notebook."""
+    source_path = os.path.abspath(path)
+    if ".." in path.split("/") and os.path.realpath(path) != os.path.realpath(source_path):
+        source_path = os.path.realpath(path)  # A link precedes "..".
+    if origin := find_origin(source_path):
+        state.value_origins[source_path] = origin
+    return source_path
 
 
 def restore_file(packed_members: bytes, links: Links) -> File:

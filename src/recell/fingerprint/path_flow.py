@@ -70,6 +70,7 @@ _REFLECTION_NAMES = frozenset(
 )
 # These attributes of a file, a store or an OSError hold its path.
 _PATH_ATTRIBUTES = frozenset({"name", "path", "store", "store_path", "args"})
+_CALL_OPERATIONS = ("CALL", "CALL_KW")
 _IGNORED_OPERATIONS = frozenset({"EXTENDED_ARG", "NOP", "PRECALL", "PUSH_NULL", "RESUME"})
 
 
@@ -109,6 +110,21 @@ def is_locator_global(function: types.FunctionType, name: str, kind: PathKind) -
     return True
 
 
+def is_locator_call(frame: types.FrameType) -> bool:
+    """Return whether `frame` only locates files with the path that its call in progress returns."""
+    code = frame.f_code
+    calls = [item.offset for item in dis.get_instructions(code) if item.offset <= frame.f_lasti][-1:]
+    # The namespace of a notebook observes other lookups.
+    scope = {name: value for name in code.co_names if (value := dict.get(frame.f_globals, name)) is not None}
+    if not any(item[0] in _CALL_OPERATIONS and item[3] in calls for item in _list_operations(code)):
+        return False
+    try:
+        _Interpreter(scope, {}, {}, 0, calls[0]).follow_paths(code)
+    except _EscapeError:
+        return False
+    return True
+
+
 def _follow_arguments(function: object, arguments: dict[int | str, PathKind], depth: int) -> None:
     if not isinstance(function, types.FunctionType) or depth > MAX_CALL_DEPTH:
         raise _EscapeError
@@ -125,7 +141,10 @@ def _follow_arguments(function: object, arguments: dict[int | str, PathKind], de
 
 
 class _Interpreter:
-    """Simulates the stack. An entry is a PathKind, a _Method, a known object, or None for any other."""
+    """Simulates the stack. An entry is a PathKind, a _Method, a known object, or None for any other.
+
+    The call at the bytecode offset `path_offset` returns a path.
+    """
 
     def __init__(
         self,
@@ -133,7 +152,9 @@ class _Interpreter:
         local_paths: dict[str, PathKind],
         global_paths: dict[str, PathKind],
         depth: int,
+        path_offset: int = -1,
     ) -> None:
+        self._path_offset = path_offset
         self._scope = scope
         self._local_paths = local_paths
         self._global_paths = global_paths
@@ -146,10 +167,12 @@ class _Interpreter:
         previous = None
         while previous != self._local_paths:
             previous = dict(self._local_paths)
-            for operation, argument, is_jump_target in _list_operations(code):
+            for operation, argument, is_jump_target, offset in _list_operations(code):
                 if is_jump_target:
                     self._discard_values(len(self._stack))
                 self._apply_operation(operation, argument)
+                if offset == self._path_offset:
+                    self._stack[-1] = PathKind.BELOW_ROOT
         if _REFLECTION_NAMES.intersection(code.co_names) or self._local_paths.keys() & set(code.co_cellvars):
             raise _EscapeError
 
@@ -160,7 +183,7 @@ class _Interpreter:
                 push(self._local_paths.get(argument))
             case "LOAD_CONST" | "LOAD_DEREF":
                 push(argument if operation == "LOAD_CONST" else None)
-            case "LOAD_GLOBAL":
+            case "LOAD_GLOBAL" | "LOAD_NAME":
                 push(
                     self._global_paths.get(argument)
                     or self._scope.get(argument, vars(builtins).get(argument))
@@ -184,6 +207,9 @@ class _Interpreter:
                         callee, dict(zip([*range(argument - len(names)), *names], values, strict=True))
                     )
                 )
+            case "POP_TOP":
+                self._pop_values(1)
+                self._discard_values(len(self._stack))
             case "JOIN":
                 push(_join_paths(self._pop_values(argument)))
             case "COMPUTE":
@@ -251,8 +277,8 @@ def _get_attribute(owner: object, name: str) -> object:
 
 
 @functools.lru_cache(maxsize=1024)
-def _list_operations(code: types.CodeType) -> list[tuple[str, Any, bool]]:
-    """Return each operation, its argument and whether it is a jump target, alike for all Python versions.
+def _list_operations(code: types.CodeType) -> list[tuple[str, Any, bool, int]]:
+    """Return each operation, its argument, whether it is a jump target and its offset, in any Python version.
 
     JOIN and COMPUTE replace as many values as their argument by one. A JOIN starts with its first operand.
     """
@@ -275,5 +301,7 @@ def _list_operations(code: types.CodeType) -> list[tuple[str, Any, bool]]:
         elif name in ("BUILD_STRING", "BUILD_LIST", "BUILD_TUPLE", "BUILD_MAP", "BUILD_CONST_KEY_MAP"):
             count = 2 * argument if name == "BUILD_MAP" else argument + (name == "BUILD_CONST_KEY_MAP")
             steps = [("JOIN" if name == "BUILD_STRING" else "COMPUTE", count)]
-        operations += [(*step, item.is_jump_target and not index) for index, step in enumerate(steps)]
+        operations += [
+            (*step, item.is_jump_target and not index, item.offset) for index, step in enumerate(steps)
+        ]
     return operations

@@ -78,7 +78,8 @@ def observe_file_references(
         return
     texts = list(map(bytes, pickles))
     mark_dual_paths(log, view, (path for text in texts for path in find_literals(text)))
-    if asks_for_paths := any(map(_asks_for_paths, decoded_code.values())):
+    asks_for_paths = any(map(_asks_for_paths, decoded_code.values()))
+    if asks_for_paths or re.search(re.escape(os.fsencode(view.directory)), result):
         mark_exposed_paths(log)
     log.knows_location |= NOTEBOOK_ROOT in restored_roots
     while restored_roots:

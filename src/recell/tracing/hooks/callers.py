@@ -23,11 +23,16 @@ def get_library_prefixes() -> tuple[str, ...]:
 
 def is_user_call(transparent_modules: Container[str]) -> bool:
     """Return whether the nearest caller outside the hooks and `transparent_modules` is user code."""
+    return find_user_frame(transparent_modules) is not None
+
+
+def find_user_frame(transparent_modules: Container[str]) -> FrameType | None:
+    """Return the frame of the caller for which `is_user_call` holds, if there is one."""
     for frame in _iterate_frames():
         module_name = str(frame.f_globals.get("__name__"))
         if module_name not in transparent_modules and not module_name.startswith(_HOOKS_PACKAGE):
-            return not is_library_code(frame.f_code)
-    return False
+            return None if is_library_code(frame.f_code) else frame
+    return None
 
 
 def find_caller() -> tuple[str, bool]:

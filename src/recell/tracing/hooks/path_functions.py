@@ -4,16 +4,24 @@ import functools
 import os
 import re
 from collections.abc import Iterable, Iterator
+from types import FrameType
 from typing import Any
 
 from recell.formats.module_names import get_package
 from recell.libraries.packages import is_audited
 from recell.tracing.files.states import TEMPORARY_PREFIX, read_link
-from recell.tracing.hooks.callers import find_caller, is_library_import, is_user_call
+from recell.tracing.hooks.callers import find_caller, find_user_frame, is_library_import, is_user_call
 from recell.tracing.hooks.patching import Function, call_untraced, wrap_function
 from recell.tracing.locations.path_origins import DIRECTORY_ONLY, LITERAL, find_origin
-from recell.tracing.locations.paths import HOME_ROOT, NOTEBOOK_ROOT, is_notebook_relative, iterate_ancestors
-from recell.tracing.recording.access_log import NoteKind
+from recell.tracing.locations.paths import (
+    HOME_ROOT,
+    NOTEBOOK_ROOT,
+    find_named_ancestors,
+    is_notebook_relative,
+    iterate_ancestors,
+)
+from recell.tracing.observations.identity import DIRECTORY_NAME
+from recell.tracing.recording.access_log import Note, NoteKind
 from recell.tracing.scope import (
     Mode,
     ThreadMode,
@@ -109,16 +117,27 @@ def _make_path_absolute(original: Function, *args: Any, **kwargs: Any) -> Any:
         add_note(NoteKind.WORKING_DIRECTORY)
     elif (state.view and path == f"{state.view.directory}/{given_path}") or _is_relative_to_notebook():
         _record_origin(path, NOTEBOOK_ROOT)
-    if is_user_call(_PATH_MODULES):
+    if frame := find_user_frame(_PATH_MODULES):
         # Any path derived from the result has the name of the directory that the leading ".." reach.
         base = os.path.normpath(make_absolute("../" * given_path.split("/").count("..")))
-        if is_ancestor:
+        if is_ancestor or _may_use_text(frame):
             add_note(NoteKind.LOCATION)
         else:
             add_note(NoteKind.ABSOLUTE_PATH, os.path.basename(base))
     else:
         _note_library_path()
     return result
+
+
+def _may_use_text(frame: FrameType) -> bool:
+    """Return whether the result of the call in `frame` may not only locate files. Repeats give False."""
+    from recell.fingerprint.path_flow import is_locator_call
+
+    marker = Note(NoteKind.ABSOLUTE_PATH, f"{hash(frame.f_code)} {frame.f_lasti}", "call")
+    if marker in state.sent_notes:
+        return False
+    state.sent_notes.add(marker)
+    return not is_locator_call(frame)
 
 
 def _resolve_links(original: Function, filename: Any, **kwargs: Any) -> Any:
@@ -205,6 +224,9 @@ def _anchor_relative_path(path: Any) -> None:
     path = os.fsdecode(path)
     if ".." in path and _is_relative_to_notebook():
         add_note(NoteKind.ANCHOR, make_absolute(_strip_pattern(path)), NOTEBOOK_ROOT)
+    if (view := state.view) and (".." in path or view.directory.startswith(view.working_directory + "/")):
+        for ancestor in find_named_ancestors(path, make_absolute(""), view.directory):
+            add_note(NoteKind.IDENTITY, DIRECTORY_NAME + ancestor)
 
 
 def _expand_home(original: Function, path: Any) -> Any:

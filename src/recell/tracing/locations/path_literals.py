@@ -5,6 +5,7 @@ derived a path and also has it as a literal, a copy of the notebook uses two dif
 """
 
 import contextlib
+import itertools
 import os
 import pickle
 import re
@@ -12,11 +13,12 @@ import sys
 from collections.abc import Iterable, Iterator
 
 from recell.formats.trace import ObservationKind, View
-from recell.tracing.environment.programs import LOCATION_REFERENCE, MAX_SCRIPT_SIZE
+from recell.tracing.environment.programs import LOCATION_REFERENCE
 from recell.tracing.locations.paths import NOTEBOOK_ROOT
 from recell.tracing.recording.access_log import AccessLog, Note, NoteKind
 from recell.tracing.scope import state, suspend_tracing
 
+_HEAD_SIZE, _MAX_TEXT_SIZE = 1024, 64 * 2**20
 _CONFIGURATION_SUFFIXES = (".cfg", ".ini", ".json", ".py", ".toml", ".txt", ".yaml", ".yml")
 # These return the absolute path that a library made of a relative one.
 _PATH_QUERY = re.compile(r"""encoding(\[|\.get\()\s*["']source|\.filepath\(""")
@@ -86,8 +88,15 @@ def mark_dual_paths(log: AccessLog, view: View, literals: Iterable[str]) -> None
         for note in log.notes
         if note.kind is NoteKind.VARIABLE
     ]
-    texts += (_read_text(item.subject) for item in log.inputs if item.kind is ObservationKind.FILE)
-    prefixes = {*literals, *(path for text in texts for path in find_literals(text))}
+    # Libraries derive the paths of data, of which there may be many files.
+    paths = (item.subject for item in log.inputs if item.kind is ObservationKind.FILE)
+    paths = (path for path in paths if path not in log.anchors or path.endswith(_CONFIGURATION_SUFFIXES))
+    ancestors = {os.fsencode("/".join(os.path.dirname(path).split("/")[:3])) for path in log.anchors}
+    contents = (text for text in map(_read_text, paths) if any(map(text.__contains__, ancestors)))
+    prefixes = {
+        *literals,
+        *(path for text in itertools.chain(texts, contents) for path in find_literals(text)),
+    }
     lengths = set(map(len, prefixes))
     for path in log.anchors if prefixes else ():
         # A common ancestor, such as /scratch/project, prefixes many paths that were not built from it.
@@ -106,7 +115,8 @@ def mark_exposed_paths(log: AccessLog) -> None:
 
 
 def _read_text(path: str) -> bytes:
-    if path.endswith(_CONFIGURATION_SUFFIXES):
-        with suspend_tracing(), contextlib.suppress(OSError), open(path, "rb") as file:
-            return file.read(MAX_SCRIPT_SIZE)
+    """Return the content of `path`, or b"" if it is a binary file."""
+    with suspend_tracing(), contextlib.suppress(OSError), open(path, "rb") as file:
+        if b"\0" not in (head := file.read(_HEAD_SIZE)):
+            return head + file.read(_MAX_TEXT_SIZE)
     return b""

@@ -79,6 +79,18 @@ def is_notebook_relative(directory: str, notebook_prefix: str, initial_directory
     )
 
 
+def find_named_ancestors(path: str, working_directory: str, notebook_directory: str) -> Iterator[str]:
+    """Yield `notebook_directory` and its ancestors, relative to it, if the relative `path` has their names.
+
+    In a copy where one of them has another name, `path` leads to another directory.
+    """
+    directory = working_directory
+    for name in () if path.startswith("/") else path.split("/"):
+        directory = os.path.normpath(os.path.join(directory, name))
+        if name not in ("", ".", "..") and f"{notebook_directory}/".startswith(f"{directory}/"):
+            yield NOTEBOOK_ROOT + "/.." * notebook_directory.removeprefix(directory).count("/")
+
+
 def is_inside_root(subject: str) -> bool:
     """Return whether `subject` is lexically inside the notebook's directory or a data root."""
     name, _, relative_path = subject.partition("/")

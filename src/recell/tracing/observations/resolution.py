@@ -27,7 +27,6 @@ from recell.tracing.locations.paths import (
     iterate_ancestors,
     make_listing_subject,
     split_listing_subject,
-    strip_selector,
 )
 from recell.tracing.observations.identity import hash_location, observe_identity
 from recell.tracing.observations.urls import get_url, is_immutable_peer
@@ -269,9 +268,7 @@ class _Resolver:
         if any(len(self._list_subjects(write.path)) > 1 for write in self._log.writes):
             return True
         if uses_location(self._log.commands):
-            paths = [item.subject for item in self._log.inputs] + [item.path for item in self._log.writes]
-            if any(self._to_subject(strip_selector(path)).startswith("/") for path in paths):
-                return True
+            return True
         names = [note.subject for note in self._log.notes if note.kind == NoteKind.ABSOLUTE_PATH]
         if not names:
             return False

@@ -2,21 +2,42 @@
 
 import os
 import re
+from collections.abc import Callable, Iterator
 
-from recell.tracing.locations.paths import NOTEBOOK_ROOT, is_notebook_relative, is_utf8, iterate_ancestors
+from recell.tracing.files.states import read_link
+from recell.tracing.locations.paths import (
+    NOTEBOOK_ROOT,
+    find_named_ancestors,
+    is_notebook_relative,
+    is_utf8,
+    iterate_ancestors,
+)
+from recell.tracing.observations.identity import DIRECTORY_NAME
 from recell.tracing.outputs.accounts import UNREACHABLE_ROOT_NAME
 from recell.tracing.outputs.output_set import OutputSet
 from recell.tracing.recording.access_log import AccessLog, Note, NoteKind
 from recell.tracing.recording.policy import PathPolicy
 
 _MAX_LINK_DEPTH = 8
+_MAX_LINK_COUNT = 40  # MAXSYMLINKS of Linux
 _INSTALLED_MODULE = re.compile(r"/(?:site|dist)-packages/(?!recell/)([A-Za-z]\w*)(?:/__init__)?\.py$")
 
 
 class PathNormalizer:
-    """Adds to `log` how the work spelled its paths, which decides what they name in a notebook's copy."""
+    """Adds to `log` how the work spelled its paths, which decides what they name in a notebook's copy.
 
-    def __init__(self, policy: PathPolicy, outputs: OutputSet, log: AccessLog) -> None:
+    A normalized path omits the components before "..". `on_component` is called with each of them, since
+    the path names another file if one becomes a link or gets another target. While `is_suspended`, how a
+    path reaches its file is not recorded.
+    """
+
+    def __init__(
+        self, policy: PathPolicy, outputs: OutputSet, log: AccessLog, on_component: Callable[[str], None]
+    ) -> None:
+        self.is_suspended = False
+        self._on_component = on_component
+        self._literal_components: set[str] = set()
+        self._relative_components: set[str] = set()
         self.has_made_symlinks = False
         # The real path for each use of a substitute working directory (view.py).
         self.unreachable_paths: list[str] = []
@@ -50,6 +71,13 @@ class PathNormalizer:
             path = target_path
         return path
 
+    def add_directory_change(self, path: str, working_directory: str) -> None:
+        """Record the links in `path`, which the work enters: later paths start from the physical one."""
+        if self._add_components(path, working_directory):
+            physical_path = os.path.realpath(os.path.join(working_directory, path))
+            if f"{physical_path}/".startswith(self._policy.notebook_prefix):
+                self._log.notes.add(Note(NoteKind.LOCATION))
+
     def add_input(self, path: str) -> None:
         """Record that `path`, which was just normalized, may be an input under that spelling."""
         if path == self._latest_literal:
@@ -67,12 +95,17 @@ class PathNormalizer:
 
     def complete_log(self) -> None:
         self._log.denied_path = self._log.denied_path or next(iter(self.unreachable_paths), "")
-        paths = self._absolute_paths - self._relative_paths
+        components = self._literal_components - self._relative_components
+        paths = (self._absolute_paths | components) - self._relative_paths
         self._log.literal_paths = {path for path in paths if path.startswith(self._policy.notebook_prefix)}
         self._log.dual_paths = self._literal_inputs & self._relative_paths
 
     def _normalize_path(self, path: str, working_directory: str) -> str | None:
         is_relative = not path.startswith("/")
+        if is_relative:
+            self._add_named_ancestors(path, working_directory)
+        prefix, separator, _ = f"/{path}/".rpartition("/../")
+        has_absolute_link = bool(separator) and self._add_components(f"{prefix}/.."[1:], working_directory)
         if is_relative:
             path = f"{working_directory}/{path}"
         if "/.." in path:
@@ -93,16 +126,67 @@ class PathNormalizer:
         if not is_utf8(path):
             self._log.mark_volatile(f"used the path {path!a}, which is not valid UTF-8")
             return None
-        is_literal = not is_relative or (
-            working_directory in self._absolute_paths
-            and working_directory.startswith(self._policy.notebook_prefix)
-        )
+        is_relative &= not has_absolute_link
+        is_literal = not is_relative or self._is_literal_directory(working_directory)
         (self._absolute_paths if is_literal else self._relative_paths).add(path)
         self._latest_literal = path if is_literal else ""
-        if is_relative and not path.startswith(self._policy.notebook_prefix):
-            policy = self._policy
-            if working_directory in self._log.anchors or is_notebook_relative(
-                working_directory, policy.notebook_prefix, policy.working_directory
-            ):
-                self._log.anchors[path] = NOTEBOOK_ROOT
+        if is_relative:
+            self._anchor_path(path, working_directory)
         return path
+
+    def _is_literal_directory(self, directory: str) -> bool:
+        return directory in self._absolute_paths and directory.startswith(self._policy.notebook_prefix)
+
+    def _anchor_path(self, path: str, working_directory: str) -> None:
+        policy = self._policy
+        if not path.startswith(policy.notebook_prefix) and (
+            working_directory in self._log.anchors
+            or is_notebook_relative(working_directory, policy.notebook_prefix, policy.working_directory)
+        ):
+            self._log.anchors[path] = NOTEBOOK_ROOT
+
+    def _add_named_ancestors(self, path: str, working_directory: str) -> None:
+        prefix = self._policy.notebook_prefix
+        if not self.is_suspended and (".." in path or not f"{working_directory}/".startswith(prefix)):
+            for ancestor in find_named_ancestors(path, working_directory, prefix[:-1]):
+                self._log.notes.add(Note(NoteKind.IDENTITY, DIRECTORY_NAME + ancestor))
+
+    def _add_components(self, path: str, working_directory: str) -> bool:
+        """Report the components that resolving `path` traverses. Return whether a link is absolute."""
+        if self.is_suspended:
+            return False
+        is_literal = path.startswith("/") or self._is_literal_directory(working_directory)
+        has_absolute_link = False
+        # After `chdir` through a link, `working_directory` has that link.
+        for component, target in _iterate_components(os.path.join(working_directory or "/", path)):
+            is_input = target or not f"{working_directory}/".startswith(f"{component}/")
+            is_real = is_utf8(component) and UNREACHABLE_ROOT_NAME not in component
+            if is_input and is_real and self._policy.is_tracked(component):
+                if is_literal or has_absolute_link:
+                    self._literal_components.add(component)
+                else:
+                    self._relative_components.add(component)
+                    if not self._policy.contains_root(component):
+                        self._anchor_path(component, working_directory)
+                self._on_component(component)
+            has_absolute_link |= target.startswith("/")
+        return has_absolute_link
+
+
+def _iterate_components(path: str) -> Iterator[tuple[str, str]]:
+    """Yield each entry that the kernel looks up for the absolute `path`, with its link target or ""."""
+    names, directory, link_count = path.split("/")[::-1], "/", 0
+    while names and link_count <= _MAX_LINK_COUNT:
+        name = names.pop()
+        if name == "..":
+            directory = os.path.dirname(directory)
+        elif name not in ("", "."):
+            component = os.path.join(directory, name)
+            target = os.fsdecode(read_link(component))
+            yield component, target
+            if target:
+                link_count += 1
+                names += target.split("/")[::-1]
+                directory = "/" if target.startswith("/") else directory
+            else:
+                directory = component

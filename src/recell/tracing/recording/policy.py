@@ -66,7 +66,7 @@ _POOL_NAME_PREFIXES = ("sem.", "psm_", "pym-", "pymp-", "__KMP", "joblib_memmapp
 class PathPolicy(msgspec.Struct, frozen=True):
     """The longest matching prefix decides whether a path is tracked. Unmatched paths are tracked.
 
-    `program_directories` are the entries of PATH that are outside the roots. Below
+    `search_path` is PATH, and `program_directories` are its entries that are outside the roots. Below
     `application_prefixes`, such as ~/.cache, the files of installed libraries are ignored, except data.
     `file_cache_prefixes` hold the copies of received Files, to which work must add no entry.
     `account` and `staging_directory` are those of the view.
@@ -78,6 +78,7 @@ class PathPolicy(msgspec.Struct, frozen=True):
     temporary_prefix: str
     tracked_prefixes: tuple[str, ...]
     ignored_prefixes: tuple[str, ...]
+    search_path: tuple[str, ...]
     program_directories: frozenset[str]
     application_prefixes: tuple[str, ...]
     library_prefixes: tuple[str, ...]
@@ -148,7 +149,7 @@ def create_policy(view: View, internal_directories: Sequence[str]) -> PathPolicy
         ],
         resolve_links=False,
     ) | _make_prefixes([*internal_directories, *filter(None, cache_directories)])
-    search_path = {os.path.normpath(entry) for entry in os.get_exec_path(view.environ) if entry[:1] == "/"}
+    search_path = tuple(map(os.path.normpath, os.get_exec_path(view.environ)))
     temporary_prefix = os.path.join(os.path.realpath(tempfile.gettempdir()), "")
     recell_home = os.path.expanduser(os.environ.get("RECELL_HOME") or "~/.recell")
     return PathPolicy(
@@ -162,8 +163,9 @@ def create_policy(view: View, internal_directories: Sequence[str]) -> PathPolicy
             *_make_prefixes(view.ignored_paths),
             *(parent + name for parent in ("/dev/shm/", temporary_prefix) for name in _POOL_NAME_PREFIXES),
         ),
+        search_path=search_path,
         program_directories=frozenset(
-            path for path in search_path if not f"{path}/".startswith(tuple(roots))
+            path for path in search_path if path[0] == "/" and not f"{path}/".startswith(tuple(roots))
         ),
         application_prefixes=tuple(_make_prefixes(list(filter(None, application_directories)))),
         library_prefixes=tuple(_make_prefixes(list(internal_directories))),

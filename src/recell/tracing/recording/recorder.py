@@ -10,10 +10,12 @@ import time
 from typing import Protocol
 
 from recell.formats.trace import EffectKind, ObservationKind
+from recell.tracing.environment.programs import find_program
 from recell.tracing.files.states import (
     ABSENT,
     ABSENT_OR_DIRECTORY,
     ABSENT_OR_FILE,
+    get_metadata_state,
     get_signature,
     get_status,
     read_link,
@@ -77,7 +79,7 @@ class Recorder:
         self.overlay = self.overlay_class(self._area, self._account, self._authorize_materialization)
         self.outputs = OutputSet(self.overlay, policy.temporary_prefix)
         self.log = AccessLog()
-        self.paths = PathNormalizer(policy, self.outputs, self.log)
+        self.paths = PathNormalizer(policy, self.outputs, self.log, self.record_link_read)
         self.inputs = InputSet(policy, self.overlay, self.outputs, self.log)
         self.gate = gate
         self.update_listener: UpdateListener | None = None
@@ -169,9 +171,11 @@ class Recorder:
     def record_execution(self, path: str, arguments: list[str]) -> None:
         """Record an attempt to execute the absolute `path`, which need not be tracked."""
         directory, name = os.path.split(path)
-        if directory in self.policy.program_directories:
+        # A program that was searched for gets the bare name as its first argument.
+        is_searched = arguments[:1] == [name]
+        if is_searched or directory in self.policy.search_path:
             self.inputs.add_input(ObservationKind.PROGRAM, name)
-        elif self.policy.is_tracked(path):
+        if self.policy.is_tracked(path) and not (is_searched and self._is_covered_by_search(path)):
             self.record_read(path)
         if os.path.isfile(path):
             self.log.commands.append([path, *filter(is_utf8, arguments)])
@@ -281,6 +285,7 @@ class Recorder:
         if source:
             self.record_read(source)
         self.record_probe(destination)
+        self.record_link_read(destination)  # A probe takes a dangling link for absent.
         self.paths.has_made_symlinks |= source is None
         if not os.path.lexists(self.outputs.locate(destination)):
             self.outputs.add_entry(destination)
@@ -324,6 +329,8 @@ class Recorder:
                 self.update_listener.prepare_mode_change(path)
             self.outputs.on_change(path)
             self.log.mark_volatile(f"changed the mode of {path}")
+        elif status:
+            self.inputs.add_input(ObservationKind.METADATA, path, get_metadata_state(status, "st_mode"))
 
     def record_irreversible_change(self, path: str) -> None:
         """Record that a task is about to replace or remove the real file `path`, on which it depends."""
@@ -397,6 +404,14 @@ class Recorder:
     def _close_watch(self) -> CloseWatch | None:
         """No other process can write to a staged file."""
         return None if self.overlay.directory else CloseWatch()
+
+    def _is_covered_by_search(self, path: str) -> bool:
+        """Return whether the PROGRAM input of its name checks `path`, though the work may have set PATH."""
+        directory, name = os.path.split(path)
+        return directory in self.policy.program_directories and (
+            not os.path.isfile(path)
+            or find_program(name, {"PATH": ":".join(self.policy.search_path)}) == path
+        )
 
     def _record_removed_file(self, path: str, status: os.stat_result | None) -> None:
         """Record what the result of unlinking `path`, whose own status is `status`, reveals."""

@@ -66,6 +66,7 @@ class SyscallHandler:
         caller = LIBRARY_CALLERS.get(call.mode) or self._command_callers.get(call.thread_id, STRICT_CALLER)
         self.recorder.inputs.caller = caller
         self._boundary.open_files.thread_ids.add(call.thread_id)
+        self.recorder.paths.is_suspended = call.mode == Mode.SUSPENDED
         try:
             if call.mode == Mode.SUSPENDED:
                 return self._redirect_unrecorded(call)
@@ -205,6 +206,8 @@ class SyscallHandler:
         self.recorder.log.knows_location = True
 
     def _handle_chdir(self, call: Call) -> None:
+        raw_path, directory = call.read_path(0)
+        self.recorder.paths.add_directory_change(raw_path, self._get_logical_directory(directory))
         if path := self._read_path(call):
             self.recorder.record_probe(path)
             self._overlay.materialize_directory(self._add_logical_directory(path))
@@ -270,6 +273,8 @@ class SyscallHandler:
             self.recorder.record_probe(paths[1])
         if not flags or not self.recorder.inputs.get_status(paths[1]):
             self.recorder.record_rename(*paths)
+        elif self.recorder.policy.is_tracked(paths[0]):  # The error tells whether the source exists.
+            self.recorder.record_probe(paths[0])
         source, destination = map(self._resolve_parents, paths)
         return self._stage_change(lambda: self._overlay.rename_entry(source, destination, not flags))
 
@@ -420,7 +425,9 @@ class SyscallHandler:
         return source, destination
 
     def _normalize_path(self, path: str, directory: str) -> str | None:
-        if directory:
-            directory = directory.removeprefix(self._overlay.directory)
-            directory = self._logical_directories.get(directory, directory)
+        directory = self._get_logical_directory(directory)
         return self.recorder.paths.normalize_path(path, directory) if path else None
+
+    def _get_logical_directory(self, directory: str) -> str:
+        directory = directory.removeprefix(self._overlay.directory)
+        return self._logical_directories.get(directory, directory)

@@ -1,0 +1,17 @@
+# A copy used the author's path from a catalogue or from `encoding`
+
+**Found by** the review of the documented limits.
+
+**Trigger.** A task reads a literal path from a CSV file and also derives that path, or returns a dataset's `encoding`.
+
+**Effect.** The copy checked the wrong one of two files, or read the author's file.
+
+**Cause.** Only files with the suffixes of configurations were searched for literals. A result was searched for the notebook's directory only if an
+argument had such a path.
+
+**Fix.** Every text input whose own path was not derived is searched. A task that derived a path depends on the location if its result contains the
+directory. A literal in a binary catalogue is still missed.
+
+**Test.** `known_copy_checks_wrong_file_for_literal_path.py` and `known_copy_gets_authors_source_path.py` in `tests/known_bugs/scripts/known/`.
+
+**Cost.** Work that derives a path opens its other inputs once more. Not measured.

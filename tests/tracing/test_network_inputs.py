@@ -143,3 +143,101 @@ def test_abstract_socket_and_datagram_of_compiled_code_are_volatile(directory, c
     )
     with TracedProcess(directory) as process:
         assert process.execute(source).trace.volatile_reasons
+
+
+def catch_errors(source):
+    return f"try: exec({source!r})\nexcept Exception: pass"
+
+
+@pytest.mark.parametrize("status", [403, 404, 429, 503])
+@pytest.mark.parametrize("call", ["exists(url)", "cat(url)", "open(url).read()", "isdir(url)"])
+def test_failed_read_of_a_versioned_url_is_volatile(base_url, bodies, process, status, call):
+    bodies["/a"] = lambda request: (status if request.command == "GET" else 200, {"ETag": '"1"'}, b"1")
+    source = f"import fsspec; url = '{base_url}/a'; fsspec.filesystem('http').{call}"
+    assert process.execute(catch_errors(source)).trace.volatile_reasons
+
+
+def test_truncated_response_is_volatile(base_url, bodies, process):
+    bodies["/a"] = lambda request: (200, {"ETag": '"1"', "Content-Length": "9", "Connection": "close"}, b"1")
+    source = f"url = '{base_url}/a'; {CLIENTS['fsspec cat']}"
+    assert process.execute(catch_errors(source)).trace.volatile_reasons
+
+
+@pytest.mark.parametrize("client", CLIENTS)
+def test_failed_read_of_an_immutable_url_is_volatile(base_url, bodies, directory, client):
+    bodies["/busy"] = lambda request: (503, {}, b"")
+    with TracedProcess(directory, RECELL_IMMUTABLE_URLS=f"{base_url}/") as process:
+        for name, is_volatile in [("busy", True), ("absent", False)]:
+            execution = process.execute(catch_errors(f"url = '{base_url}/{name}'; {CLIENTS[client]}"))
+            assert bool(execution.trace.volatile_reasons) == is_volatile
+
+
+def test_failed_s3_read_is_volatile(base_url, bodies, directory):
+    bodies["/bucket/a"] = lambda request: (403 if request.command == "GET" else 200, {"ETag": '"1"'}, b"1")
+    source = (
+        f"import fsspec; fsspec.filesystem('s3', anon=True, endpoint_url='{base_url}').cat_file('bucket/a')"
+    )
+    with TracedProcess(directory, AWS_EC2_METADATA_DISABLED="true") as process:
+        assert "PermissionError" in str(process.execute(catch_errors(source)).trace.volatile_reasons)
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "filesystem('http', client_kwargs={'headers': {'X-Key': '1'}}).exists(url)",
+        "filesystem('http', client_kwargs={'cookies': {'session': '1'}}).exists(url)",
+        "filesystem('http').exists(url, headers={'Authorization': 'Bearer 1'})",
+        "filesystem('http').exists(url, params={'year': 1990})",
+    ],
+)
+def test_request_that_the_check_cannot_repeat_is_volatile(base_url, process, call):
+    assert process.execute(f"import fsspec; url = '{base_url}/absent'; fsspec.{call}").trace.volatile_reasons
+
+
+def test_version_on_a_server_without_head_is_an_input(base_url, bodies, process):
+    headers = {"ETag": '"1"'}
+    bodies["/a"] = lambda request: (200 if request.command == "GET" else 404, headers, b"1")
+    execution = process.execute(f"url = '{base_url}/a'; {CLIENTS['fsspec cat']}")
+    assert execution.describe_changes() == []
+    headers["ETag"] = '"2"'
+    assert execution.describe_changes() == [f"{base_url}/a version"]
+
+
+def test_target_of_a_redirect_is_an_input(base_url, bodies, process):
+    headers = {"Location": "/index?signature=1"}
+    bodies |= dict.fromkeys(["/index?signature=1", "/index?signature=2", "/other"], b"1")
+    bodies["/latest"] = lambda request: (302, headers, b"")
+    execution = process.execute(f"url = '{base_url}/latest'; {CLIENTS['fsspec cat']}")
+    headers["Location"] = "/index?signature=2"
+    assert execution.describe_changes() == []
+    headers["Location"] = "/other"
+    assert execution.describe_changes() == [f"{base_url}/latest version"]
+
+
+def test_each_page_of_an_http_search_is_an_input(base_url, bodies, process):
+    bodies |= dict.fromkeys(["/data", "/data/"], b'<a href="/data/1990/">1990</a>')
+    bodies |= dict.fromkeys(["/data/1990", "/data/1990/"], b'<a href="/data/1990/a.csv">a</a>')
+    execution = process.execute(f"import fsspec; result = fsspec.filesystem('http').find('{base_url}/data/')")
+    assert (execution.result, execution.describe_changes()) == ([f"{base_url}/data/1990/a.csv"], [])
+    bodies |= dict.fromkeys(["/data/1990", "/data/1990/"], b'<a href="/data/1990/b.csv">b</a>')
+    assert execution.describe_changes()
+
+
+def test_program_that_names_another_host_at_an_immutable_address_is_volatile(base_url, directory):
+    immutable_url = base_url.replace("127.0.0.1", "localhost")
+    program = "import sys, urllib.request; urllib.request.urlopen(sys.argv[1])"
+    with TracedProcess(directory, RECELL_IMMUTABLE_URLS=f"{immutable_url}/", no_proxy="*") as process:
+        for url, is_volatile in [(immutable_url, False), (base_url, True)]:
+            execution = process.execute(
+                f"subprocess.check_call([sys.executable, '-c', {program!r}, '{url}/index'])"
+            )
+            assert bool(execution.trace.volatile_reasons) == is_volatile
+
+
+@pytest.mark.xfail(strict=True, reason="only the bytes that the program sends name the host")
+def test_program_that_reads_the_url_of_another_host_from_a_file_is_volatile(base_url, directory):
+    (directory / "url").write_text(f"{base_url}/index")
+    program = "import urllib.request; urllib.request.urlopen(open('url').read())"
+    immutable_url = base_url.replace("127.0.0.1", "localhost")
+    with TracedProcess(directory, RECELL_IMMUTABLE_URLS=f"{immutable_url}/", no_proxy="*") as process:
+        assert process.execute(f"subprocess.run([sys.executable, '-c', {program!r}])").trace.volatile_reasons

@@ -233,6 +233,8 @@ def _acquire_file(original: Function, manager: Any, *args: Any, **kwargs: Any) -
     next_descriptor = _find_free_descriptor() if get_mount_table().has_shared_mounts else -1
     file, is_cached = original(manager, *args, **kwargs)
     path = manager._args[0] if manager._args else None
+    if isinstance(path, str) and "://" in path and is_recording():
+        add_note(NoteKind.NATIVE_URL, path)
     is_writable = manager._mode in ("w", "a", "r+")
     if isinstance(path, str | os.PathLike) and "://" not in str(path) and not is_writable:
         # An input is checked again when the work ends, so each handle is examined once per observation.

@@ -3,23 +3,31 @@
 Every other connection is seen by the tracer and makes the work volatile.
 """
 
+import contextlib
+import contextvars
 import functools
 import json
 import os
-import re
-from contextlib import AbstractContextManager
+import sys
+from collections.abc import Callable, Iterator
+from http import HTTPStatus
 from types import ModuleType
 from typing import Any
 from urllib.parse import urlsplit
 
+from recell.formats.context_variables import use_value
 from recell.libraries.import_hooks import call_after_import
 from recell.tracing.hooks.patching import Function, call_untraced, wrap_function
 from recell.tracing.observations.urls import (
+    ABSENT_STATUSES,
+    ABSENT_VERSION,
+    CREDENTIAL,
     DELIMITED_EXTENT,
     VersionUnavailableError,
     account_network,
     fetch_version,
     is_network_accounted,
+    is_version_check,
     make_url_subject,
 )
 from recell.tracing.recording.access_log import NoteKind
@@ -31,11 +39,19 @@ _FILE_CLASSES = (
     ("fsspec.implementations.http", "HTTPStreamFile"),
     ("s3fs.core", "S3File"),
 )
-_CREDENTIAL = re.compile(r"//[^/]*@|[?&][^=&]*(token|key|sig|secret|passw|auth|credential)", re.IGNORECASE)
+_PLAIN_HEADERS = frozenset({"host", "accept", "accept-encoding", "user-agent", "range"})
+_DEFINITE_ERRORS = (
+    *ABSENT_STATUSES,
+    HTTPStatus.METHOD_NOT_ALLOWED,
+    HTTPStatus.REQUESTED_RANGE_NOT_SATISFIABLE,
+)
 _READ_METHODS = ("_cat_file", "_get_file", "_info", "_exists", "_isfile", "_isdir")
 _LISTING_METHODS = ("_ls", "_find")
 _FIND_PARAMETERS = ("path", "maxdepth", "withdirs", "detail", "prefix")
 _EXTENT_PARAMETERS = ("maxdepth", "withdirs", "prefix")
+
+# The HTTPFileSystem whose read is in progress.
+_http_file_system = contextvars.ContextVar[Any]("http_file_system", default=None)
 
 
 def install_network_hooks() -> None:
@@ -82,31 +98,97 @@ def _open_urllib_request(
     original: Function, opener: Any, fullurl: Any, data: Any = None, *args: Any, **kwargs: Any
 ) -> Any:
     url, method = (fullurl, "GET") if isinstance(fullurl, str) else (fullurl.full_url, fullurl.get_method())
-    with _account_request(method if data is None else "POST", url):
-        return original(opener, fullurl, data, *args, **kwargs)
+    with _account_request(method if data is None else "POST", url) as report_status:
+        try:
+            response = original(opener, fullurl, data, *args, **kwargs)
+        except sys.modules["urllib.error"].HTTPError as error:
+            report_status(error.code)
+            raise
+        report_status(getattr(response, "status", None) or HTTPStatus.OK)
+        return response
 
 
 def _send_requests_request(original: Function, session: Any, request: Any, **kwargs: Any) -> Any:
-    with _account_request(request.method, request.url):
-        return original(session, request, **kwargs)
+    with _account_request(request.method, request.url) as report_status:
+        response = original(session, request, **kwargs)
+        report_status(response.status_code)
+        return response
 
 
 async def _send_aiohttp_request(
     original: Function, session: Any, method: str, str_or_url: Any, **kwargs: Any
 ) -> Any:
-    with _account_request(method, str(str_or_url)):
-        return await original(session, method, str_or_url, **kwargs)
+    import asyncio
+
+    url, file_system, version = str(str_or_url), _http_file_system.get(), None
+    if file_system is not None:  # One call, such as `find`, may request many URLs.
+        version = await asyncio.to_thread(_record_version, file_system, url)
+    with _account_request(method, url) as report_status:
+        response = await original(session, method, str_or_url, **kwargs)
+        report_status(response.status)
+    if version is not None and (kwargs.get("params") or not _matches_version(response, version)):
+        mark_volatile(f"got a response from {_get_host(url)} that an anonymous request does not get")
+    return response
 
 
-def _account_request(method: str, url: str) -> AbstractContextManager[None]:
-    """Judge a request by its URL: on a pooled connection it makes no system call that is traced."""
+def _matches_version(response: Any, version: str) -> bool:
+    """Return whether the aiohttp `response` is that of a plain request, whose check gave `version`."""
+    names = {name.lower() for item in (*response.history, response) for name in item.request_info.headers}
+    if response.status in ABSENT_STATUSES:
+        return version == ABSENT_VERSION and names <= _PLAIN_HEADERS
+    # Servers change the ETag of a body that they compress.
+    etag = "" if "Content-Encoding" in response.headers else response.headers.get("ETag", "")
+    return version != ABSENT_VERSION and version.startswith(etag) and names <= {*_PLAIN_HEADERS, "cookie"}
+
+
+@contextlib.contextmanager
+def _account_request(method: str, url: str) -> Iterator[Callable[[int], None]]:
+    """Judge a request by its URL: on a pooled connection it makes no system call that is traced.
+
+    The caller reports the status of the response. Without one, the request has failed.
+    """
+    is_own_request = not is_network_accounted.get() or _http_file_system.get() is not None
+    is_checked = is_own_request and is_recording() and not url.startswith(("file:", "data:"))
     is_immutable_read = method.upper() in ("GET", "HEAD") and _is_immutable(url)
-    if (
-        not (is_network_accounted.get() or is_immutable_read or url.startswith(("file:", "data:")))
-        and is_recording()
-    ):
-        mark_volatile(f"used the network ({urlsplit(url).netloc.rpartition('@')[2]})")
-    return account_network()
+    if is_checked and not (is_network_accounted.get() or is_immutable_read):
+        mark_volatile(f"used the network ({_get_host(url)})")
+        is_checked = False
+    statuses: list[int] = []
+    try:
+        with account_network():
+            yield statuses.append
+    finally:
+        if is_checked and not (statuses and _is_definite(statuses[0])):
+            mark_volatile(
+                f"got {f'status {statuses[0]}' if statuses else 'no response'} from {_get_host(url)}"
+            )
+
+
+def _is_definite(status: int) -> bool:
+    """Return whether `status` describes the resource, and not the present state of its server or client."""
+    return status < HTTPStatus.BAD_REQUEST or status in _DEFINITE_ERRORS
+
+
+def _get_host(url: str) -> str:
+    return urlsplit(url).netloc.rpartition("@")[2]
+
+
+@contextlib.contextmanager
+def _account_read(file_system: Any) -> Iterator[None]:
+    """Exempt the requests of a read whose version is recorded, unless it fails: the work may catch that."""
+    try:
+        with account_network(), use_value(_http_file_system, None if _is_s3(file_system) else file_system):
+            yield
+    except (FileNotFoundError, IsADirectoryError, NotADirectoryError):
+        raise
+    except BaseException as error:
+        if is_recording() and not is_version_check.get():
+            mark_volatile(f"met a {type(error).__name__} in a read through {type(file_system).__name__}")
+        raise
+
+
+def _is_s3(file_system: Any) -> bool:
+    return "s3" in file_system.protocol
 
 
 async def _read_object(
@@ -121,7 +203,7 @@ async def _read_object(
             arguments = dict(zip(_FIND_PARAMETERS, args, strict=False)) | kwargs
             extent = json.dumps({name: arguments[name] for name in _EXTENT_PARAMETERS if arguments.get(name)})
         await asyncio.to_thread(_record_version, file_system, path, extent)
-    with account_network():
+    with _account_read(file_system):
         return await original(file_system, *args, **kwargs)
 
 
@@ -131,7 +213,7 @@ def _open_object(
     if mode != "rb" or is_network_accounted.get():
         return original(file_system, path, mode, *args, **kwargs)
     version = _record_version(file_system, path)
-    with account_network():
+    with _account_read(file_system):
         file = original(file_system, path, mode, *args, **kwargs)
     file._recell_version = version
     return file
@@ -142,20 +224,20 @@ def _read_open_object(original: Function, file: Any, *args: Any, **kwargs: Any) 
         version = _record_version(file.fs, file.path)
         if getattr(file, "_recell_version", version) != version:
             mark_volatile(f"read {file.path} through a handle that was opened before the object changed")
-    with account_network():
+    with _account_read(file.fs):
         return original(file, *args, **kwargs)
 
 
 def _record_version(file_system: Any, path: str, listing_extent: str = "") -> str | None:
     """Make the present version of `path` an input, once per observation, and return it if there is one."""
-    is_s3 = "s3" in file_system.protocol
+    is_s3 = _is_s3(file_system)
     url = "s3://" + file_system._strip_protocol(path) if is_s3 else str(path)
     if _is_immutable(url):
         return None
-    if not is_s3 and (_CREDENTIAL.search(url) or file_system.kwargs.keys() & {"params", "headers", "auth"}):
+    if not is_s3 and (CREDENTIAL.search(url) or file_system.kwargs.keys() & {"params", "headers", "auth"}):
         mark_volatile(f"read from {urlsplit(url).hostname} with credentials, headers or parameters")
         return None
-    kind = NoteKind.URL_LISTING if listing_extent else NoteKind.URL
+    kind = NoteKind.URL_LISTING if listing_extent and is_s3 else NoteKind.URL
     subject = make_url_subject(url, file_system.storage_options, listing_extent)
     versions = state.url_versions
     if (kind, subject) not in versions:

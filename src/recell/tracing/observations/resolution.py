@@ -29,7 +29,7 @@ from recell.tracing.locations.paths import (
     split_listing_subject,
 )
 from recell.tracing.observations.identity import hash_location, observe_identity
-from recell.tracing.observations.urls import get_url, is_immutable_peer
+from recell.tracing.observations.urls import find_mutable_urls, get_url, is_immutable_peer
 from recell.tracing.observations.validation import Validator
 from recell.tracing.recording.access_log import AccessLog, Note, NoteKind, Write
 from recell.tracing.scope import suspend_tracing
@@ -132,10 +132,14 @@ class _Resolver:
         self._reasons += [
             f"modified {format_subject(self._to_subject(path))} in place" for path in log.modified_in_place
         ]
+        # Several host names can share an address, so a connection alone does not tell which one was used.
+        texts = [argument for command in log.commands for argument in command]
+        texts += [note.subject for note in log.notes if note.kind == NoteKind.NATIVE_URL]
+        names_other_url = bool(log.connections and find_mutable_urls(texts, view.immutable_url_prefixes))
         self._reasons += [
             f"used the network ({address}:{port})" if port else f"connected to {address}"
             for address, port in sorted(log.connections)
-            if not is_immutable_peer(address, port, view.immutable_url_prefixes)
+            if names_other_url or not is_immutable_peer(address, port, view.immutable_url_prefixes)
         ]
         writes = []
         for write in log.writes:

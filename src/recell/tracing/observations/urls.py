@@ -10,6 +10,7 @@ import contextvars
 import functools
 import json
 import os
+import re
 import threading
 from collections.abc import Iterable, Mapping
 from typing import Any
@@ -20,6 +21,8 @@ from recell.formats.errors import RecellError
 from recell.tracing.scope import suspend_tracing
 
 ABSENT_VERSION = ""
+ABSENT_STATUSES = (404, 410)
+CREDENTIAL = re.compile(r"//[^/]*@|[?&][^=&]*(token|key|sig|secret|passw|auth|credential)", re.IGNORECASE)
 DELIMITED_EXTENT = "ls"
 REQUEST_TIMEOUT = 30.0
 
@@ -27,6 +30,8 @@ _PUBLIC_OPTIONS = ("anon", "endpoint_url", "region_name", "profile", "requester_
 
 # True while network access is covered by a URL observation or a declaration of immutability.
 is_network_accounted = contextvars.ContextVar("is_network_accounted", default=False)
+# True in the requests of `fetch_version`, also on other threads.
+is_version_check = contextvars.ContextVar("is_version_check", default=False)
 
 # The complete options, credentials included, that this process has seen for each set of public ones.
 _private_options: dict[str, Mapping[str, Any]] = {}
@@ -63,7 +68,7 @@ def fetch_version(subject: str, is_listing: bool) -> str:
     Raises VersionUnavailableError if there is none to compare.
     """
     url, _, encoded_options = subject.partition("\n")
-    with account_network(), suspend_tracing():
+    with account_network(), use_value(is_version_check, True), suspend_tracing():
         try:
             if url.startswith("s3://"):
                 return _fetch_s3_version(url, encoded_options, is_listing)
@@ -72,6 +77,13 @@ def fetch_version(subject: str, is_listing: bool) -> str:
             return ABSENT_VERSION
         except Exception as error:
             raise VersionUnavailableError(f"read {url}, which has no version to check ({error})") from error
+
+
+def find_mutable_urls(texts: Iterable[str], url_prefixes: Iterable[str]) -> list[str]:
+    """Return the URLs in `texts` that none of `url_prefixes` covers."""
+    prefixes = tuple(url_prefixes)
+    urls = (url for text in texts for url in re.findall(r"https?://[^\s'\"]+", text))
+    return [url for url in urls if not f"{url}/".startswith(prefixes)]
 
 
 def is_immutable_peer(address: str, port: int, url_prefixes: Iterable[str]) -> bool:
@@ -94,23 +106,32 @@ def _select_public_options(options: Mapping[str, Any]) -> dict[str, Any]:
     return {name: options[name] for name in _PUBLIC_OPTIONS if options.get(name)}
 
 
-def _fetch_http_version(url: str) -> str:
+def _fetch_http_version(url: str, method: str = "HEAD") -> str:
+    """Return the ETag and, after a redirect, the final URL: an ETag identifies a version of one resource."""
     import urllib.error
     import urllib.request
 
     if not url.startswith(("http://", "https://")):
         raise ValueError("unsupported URL scheme")
     try:
-        request = urllib.request.Request(url, method="HEAD")
+        request = urllib.request.Request(url, method=method)
         with urllib.request.urlopen(request, timeout=REQUEST_TIMEOUT) as response:
             etag: str = response.headers.get("ETag", "")
+            final_url = response.url
     except urllib.error.HTTPError as error:
-        if error.code in (404, 410):
+        error.close()
+        if method == "HEAD" and error.code in (*ABSENT_STATUSES, 405, 501):  # A server may route only GET.
+            return _fetch_http_version(url, "GET")
+        if error.code in ABSENT_STATUSES:
             return ABSENT_VERSION
         raise
     if not etag or etag.startswith("W/"):
         raise ValueError("the server sends no strong ETag")
-    return etag
+    if final_url == request.full_url:
+        return etag
+    # The query of a signed URL is secret, and differs in each redirect.
+    resource = final_url.partition("?")[0] if CREDENTIAL.search(final_url) else final_url
+    return f"{etag} {hash_parts(resource.encode()).hex()}"
 
 
 @functools.cache

@@ -38,6 +38,7 @@ class NoteKind(enum.IntEnum):
     OPTIONAL_TREE_REMOVAL = 25  # as OPTIONAL_DIRECTORY, and the directory is removed if it exists
     OPTIONAL_FILE = 26  # the path must be absent or a file
     UNSTAGE = 31  # the task must make its changes on the real files
+    NATIVE_URL = 35  # compiled code may request the URL
     KEEP_STAGED = 30  # from now on, a call that would end staging fails
 
 

@@ -32,7 +32,7 @@ from recell.fingerprint.input_binding import set_process_binding
 from recell.formats.content import Content
 from recell.formats.digest import Digest
 from recell.formats.entry import SHARED_NAMESPACE, Entry
-from recell.formats.errors import ContentMissingError, InvalidInputError
+from recell.formats.errors import ContentMissingError, InvalidInputError, RecellError
 from recell.formats.task_tree import TaskTable
 from recell.formats.trace import FileEffect, Observation, View
 from recell.tracing.files.digests import FileDigests
@@ -287,7 +287,15 @@ class Session:
             if is_changed and self.create_validator(context.view).find_changes(summary.observations):
                 context.volatile_reasons.append("set an environment variable that its nested tasks read")
 
+        def record_finished_tasks() -> None:
+            """`invalidate` must also reach the tasks of a parent that has failed."""
+            if self._log is log:
+                self._log = None
+                with contextlib.suppress(RecellError):
+                    context.task_tree = log.store_tree()
+
         context.finalizers.append(merge_summary)
+        context.cleanups.insert(0, record_finished_tasks)
 
     def _describe_parent_conflicts(self, log: TaskLog, view: View) -> list[str]:
         """Check what the finished task itself saw of the files that its nested tasks in `log` wrote."""

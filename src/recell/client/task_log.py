@@ -114,14 +114,21 @@ class TaskLog:
                 task_reasons.add("may have drawn random numbers after the cell ended")
             reasons += [f"ran task {batch.name}, which {reason}" for reason in sorted(task_reasons)]
         observations.update(observe_versions(versions))
-        tables = [_build_table(name, batches) for name, batches in batches_by_name.items()] + self.tables
         return TaskSummary(
-            self._session.store.put([encode_task_tree(tables)])[0] if tables else NO_CONTENT,
+            self.store_tree(),
             list(observations),
             effects,
             list(dict.fromkeys(reasons)),
             [self._summarize_group(name, batches) for name, batches in batches_by_name.items()],
         )
+
+    def store_tree(self) -> Content:
+        """Store and return the tree of the tasks that have finished."""
+        batches_by_name: dict[str, list[Batch]] = {}
+        for batch in self.batches:
+            batches_by_name.setdefault(batch.name, []).append(batch)
+        tables = [_build_table(name, batches) for name, batches in batches_by_name.items()] + self.tables
+        return self._session.store.put([encode_task_tree(tables)])[0] if tables else NO_CONTENT
 
     def _get_segments(self) -> list[Segment]:
         return [(batch, range(len(batch.results))) for batch in self.batches if batch.pending_count]
@@ -160,16 +167,19 @@ def _iterate_failures(batch: "Batch") -> Iterator[DeferredFailure]:
 
 
 def _build_table(name: str, batches: "list[Batch]") -> TaskTable:
-    table = TaskTable(
-        name, [], [], [], sorted({tree for batch in batches for tree in batch.subtrees if tree})
-    )
+    subtrees = {tree for batch in batches for tree in batch.subtrees.copy()}
+    subtrees.update(item.failure.task_tree for batch in batches for item in _iterate_failures(batch))
+    table = TaskTable(name, [], [], [], sorted(filter(None, subtrees)))
     for batch in batches:
-        unsaved = batch.errors.keys() | batch.volatile_reasons.keys()
+        unsaved = (
+            {index for index, item in enumerate(batch.results) if not item} if batch.pending_count else set()
+        )
+        unsaved |= batch.errors.copy().keys() | batch.volatile_reasons.copy().keys()
         for target, column in (
             (table.fingerprints, batch.fingerprints),
             (table.variants, batch.variants),
             (table.results, batch.results),
         ):
             saved = [item for index, item in enumerate(column) if index not in unsaved] if unsaved else column
-            target += cast(list[bytes], saved)  # Every task has finished.
+            target += cast(list[bytes], saved)
     return table

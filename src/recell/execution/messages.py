@@ -102,6 +102,7 @@ class Failure(msgspec.Struct, frozen=True, omit_defaults=True):
     stderr: str = ""
     has_modified_in_place: bool = False
     may_have_external_effect: bool = False
+    task_tree: Content = NO_CONTENT  # Of the nested tasks that had finished.
     needs_own_account: bool = False
     staging_directory: str = ""
     needs_real_files: bool = False

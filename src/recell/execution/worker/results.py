@@ -142,6 +142,7 @@ class ResultWriter:
                 details.failure,
                 stdout=details.stdout,
                 stderr=details.stderr,
+                task_tree=details.task_tree,
                 has_modified_in_place=has_modified_in_place,
                 may_have_external_effect=bool(
                     details.volatile_reasons

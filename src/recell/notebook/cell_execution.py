@@ -41,6 +41,8 @@ from recell.tracing.recording.access_log import AccessLog
 # A kernel replays a cell that took fewer seconds than this in case it is needed, to spare the user a restart.
 MAX_SPECULATIVE_DURATION = 10.0
 
+# Such code is not traced, so a cell that uses what it left in a cache is volatile too.
+_RAN_BETWEEN_CELLS = "ran between cells"
 _CONTENT_KINDS = (ObservationKind.FILE, ObservationKind.ENVIRONMENT_VARIABLE, ObservationKind.URL)
 
 
@@ -127,6 +129,7 @@ class CellExecution:
             or bool(
                 self._runtime.modules.reloaded_names or self._changes.patches or self._changes.list_packages()
             )
+            or bool(self.tracker.imports)
             or self._runtime.variables.has_rebound_names()
         )
 
@@ -213,7 +216,7 @@ class CellExecution:
             libraries.local_modules,
             values,
             trace.observations,
-            [*trace.volatile_reasons, *self.faults],
+            [*trace.volatile_reasons, *self.faults, *[_RAN_BETWEEN_CELLS] * self._source.is_empty],
         )
         time_zone = Observation(
             ObservationKind.ENVIRONMENT_VARIABLE, "TZ", get_variable_state("TZ", view.environ)

@@ -75,6 +75,13 @@ class CellSource:
                 read |= loaded_names - bound
         return read
 
+    def get_displayed_name(self) -> str:
+        """Return the variable that is the cell's last expression, or "" if that is no plain name."""
+        match self._tree.body[-1:] if self._tree else []:
+            case [ast.Expr(ast.Name(name))]:
+                return name
+        return ""
+
     def list_imports(self) -> set[str]:
         """Return the modules in the cell's import statements."""
         nodes = list(ast.walk(self._tree)) if self._tree and "import" in self.text else []

@@ -27,7 +27,7 @@ from recell.notebook.cell_execution import CellCapture, CellExecution
 from recell.notebook.cell_index import Miss, SavedCell, build_reads_tree, create_unindexed_cell
 from recell.notebook.cell_source import CellSource
 from recell.notebook.engine import Engine, Step
-from recell.notebook.ipython.output_history import provide_output_history
+from recell.notebook.ipython.output_history import find_history_holders, provide_output_history
 from recell.notebook.ipython.tracked_shell import TrackedShell
 from recell.notebook.libraries.early_imports import EarlyImports
 from recell.notebook.libraries.local_modules import adopt_edited_sources
@@ -68,6 +68,7 @@ class RunningCell:
     tasks: TaskLog
     scopes: contextlib.ExitStack
     early_imports: EarlyImports
+    earlier_jobs: list[str]  # Those whose writes would count as this cell's.
     start_time: float = field(default_factory=time.monotonic)
     task_groups: list[TaskGroupReport] = field(default_factory=list)
 
@@ -121,10 +122,12 @@ class Executor:
         self._engine.files.apply_deletions()
         self.runtime.synchronize_process(self._engine.state)
         history_names = provide_output_history(self.runtime, self._engine.steps, source)
+        earlier_jobs = self.runtime.background_work.list_writers()
         execution = CellExecution(self.runtime, self._engine.state, source)
         view = capture_view(self._session.directory)
         with contextlib.ExitStack() as scopes:
             scopes.callback(execution.stop_observing)
+            execution.tracker.read_variables(find_history_holders(self.runtime, history_names))
             tasks = scopes.enter_context(self._session.record_tasks())
             self._running_tasks.append(tasks)
             scopes.callback(self._running_tasks.remove, tasks)
@@ -133,13 +136,13 @@ class Executor:
             scopes.enter_context(use_idle_work(imports.import_in_cell))
             if history_names:
                 mark_volatile(f"read the history variable {', '.join(history_names)}")
-            return RunningCell(index, source, execution, view, tasks, scopes.pop_all(), imports)
+            return RunningCell(index, source, execution, view, tasks, scopes.pop_all(), imports, earlier_jobs)
 
     def stop_cell(self, cell: RunningCell, timeout: float | None = None) -> bool:
         """Stop observing, and return whether the cell's tasks finished within `timeout`."""
         with cell.scopes:
             self.runtime.modules.import_reachable_modules()
-            self.runtime.background_work.record_busy_jobs()
+            cell.execution.tracker.read_variables(self.runtime.background_work.record_busy_jobs())
         if isinstance(self._shell.cell_error, KeyboardInterrupt) or INTERRUPTED in cell.execution.faults:
             cell.tasks.cancel()
         try:
@@ -175,6 +178,10 @@ class Executor:
         add_updated_inputs(capture.trace, updates)
         for path, text in log.logged_texts.items() if log else ():
             capture.record.logged_texts[PathMapper(cell.view).to_subject(path)] = text
+        if log and log.writes and not capture.record.volatile_reasons:
+            capture.record.volatile_reasons += [
+                f"overlapped with {job} and wrote a file" for job in cell.earlier_jobs
+            ]
         capture.record.has_widgets = has_live_widgets(messages) or any(
             map(is_widget, capture.variables.values.values())
         )
@@ -284,7 +291,6 @@ class Executor:
         capture = execution.capture_cell(
             [], None, capture_view(self._session.directory), self._session.digests
         )
-        capture.record.volatile_reasons.append("ran between cells")
         self.runtime.replayer.add_execution(capture.initial_state, capture.record)
         return capture if capture.record.list_written_names() or capture.record.settings else None
 

@@ -10,6 +10,7 @@ from collections.abc import Sequence
 from recell.notebook.cell_source import CellSource
 from recell.notebook.engine import Step
 from recell.notebook.runtime import Runtime
+from recell.notebook.variables.value_description import search_references
 
 _HISTORY_NAME = re.compile(r"_{1,3}|_i{1,3}|_i?\d+|_[io]h|In|Out")
 
@@ -31,6 +32,24 @@ def provide_output_history(runtime: Runtime, steps: Sequence[Step], source: Cell
         aliases = {"_" * age, f"_{index}"}.intersection(names)
         if aliases or "Out" in names or "_oh" in names:
             if index not in results:
-                results[index] = runtime.replayer.replay_cells(step.origin.state, origins=[step.origin])
+                results[index] = _restore_result(runtime, step)
             shell.push(dict.fromkeys(aliases, results[index]), interactive=False)  # type: ignore[no-untyped-call]
     return names
+
+
+def find_history_holders(runtime: Runtime, history_names: list[str]) -> list[str]:
+    """Return the loaded variables that share an object with the history variables `history_names`."""
+    if not history_names:
+        return []
+    objects = search_references([runtime.shell.namespace.get(name) for name in history_names])[0]
+    values = runtime.variables.get_loaded_values().items()
+    return [name for name, value in values if not objects.keys().isdisjoint(search_references(value)[0])]
+
+
+def _restore_result(runtime: Runtime, step: Step) -> object:
+    """Return what the restored `step` displayed. A variable's own object is preferred to a replay's copy."""
+    name, variables = CellSource(step.origin.source).get_displayed_name(), runtime.variables
+    if name in step.state.bindings and variables.state.bindings.get(name) is step.state.bindings[name]:
+        variables.load_variables([name])
+        return variables.namespace.get(name)
+    return runtime.replayer.replay_cells(step.origin.state, origins=[step.origin])

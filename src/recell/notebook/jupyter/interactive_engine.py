@@ -2,6 +2,7 @@
 
 import threading
 import time
+import weakref
 from dataclasses import dataclass, field
 
 from recell.client.cell_reporter import CellReporter
@@ -22,6 +23,7 @@ from recell.notebook.jupyter.cell_occurrences import CellOccurrences
 from recell.notebook.jupyter.checkpoint_names import choose_name
 from recell.notebook.jupyter.early_reads import EarlyReads
 from recell.notebook.jupyter.execution_order import describe_order_hazards, describe_outdated_inputs
+from recell.notebook.jupyter.idle_code import IdleCode
 from recell.notebook.jupyter.idle_imports import import_during_checks
 from recell.notebook.jupyter.kernel_checkpoints import KernelCheckpoints
 from recell.notebook.jupyter.lost_races import LostRaces
@@ -92,6 +94,8 @@ class InteractiveEngine:
         self.order = NotebookOrder(session.store, notebook)
         self.continuation: Continuation | None = None
         self.background_cells: list[RunningCell] = []
+        self.idle_code = IdleCode(self.executor.runtime)
+        self._stopped_cells = weakref.WeakSet[RunningCell]()
         self._guarded_files = GuardedFiles(self.engine)
         self._races = LostRaces(self.engine)
         self._occurrences = CellOccurrences()
@@ -170,7 +174,7 @@ class InteractiveEngine:
             raise
         finally:
             self._request = None
-            if request.running not in self.background_cells:
+            if request.running not in self.background_cells or request.running in self._stopped_cells:
                 self._show_status(request)
             self.enter_idle_state()
 
@@ -202,6 +206,8 @@ class InteractiveEngine:
         self.checkpoints.resume_session()
         with defer_first_interrupt():
             execution, self._idle_execution = self._idle_execution, None
+            if execution is not None:
+                self.idle_code.report_reads(execution.tracker)
             if execution is not None and (
                 capture := self.executor.capture_idle_changes(execution, has_new_settings)
             ):
@@ -231,7 +237,8 @@ class InteractiveEngine:
 
     def _list_running_cells(self) -> list[tuple[str, float, TaskLog]]:
         request = self._request
-        cells = dict.fromkeys([*self.background_cells, request.running if request else None])
+        waiting_cells = (cell for cell in list(self.background_cells) if cell not in self._stopped_cells)
+        cells = dict.fromkeys([*waiting_cells, request.running if request else None])
         return [(f"[{cell.index}]", cell.start_time, cell.tasks) for cell in cells if cell]
 
     def _retire_classes(self, source: CellSource) -> None:
@@ -355,12 +362,16 @@ class InteractiveEngine:
                 step.origin.wait_until_saved = None
                 is_saved.set()
                 self.background_cells.remove(cell)
-            self._show_status(request)
+            if cell not in self._stopped_cells:
+                self._show_status(request)
             self._commit_saved_steps()
 
         step.origin.wait_until_saved, request.step = wait_until_saved, step
         self.background_cells.append(cell)
-        request.status_line.show_progress(cell.tasks, time.monotonic() - cell.start_time)
+        if request.report.status == "failed" and cell.tasks.wait(0):  # Only its record awaits other cells.
+            self._stopped_cells.add(cell)
+        else:
+            request.status_line.show_progress(cell.tasks, time.monotonic() - cell.start_time)
         threading.Thread(target=save_when_finished, name="recell-save", daemon=True).start()
         return step
 

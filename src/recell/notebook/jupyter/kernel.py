@@ -1,9 +1,10 @@
 """The kernel class: ipykernel, with each cell restored or executed by an InteractiveEngine."""
 
 import contextlib
+import functools
 import os
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from ipykernel.ipkernel import IPythonKernel
@@ -29,6 +30,7 @@ from recell.tracing.tracer import install_hooks
 # The front end's first requests are answered within this many seconds.
 PREPARATION_DELAY = 0.1
 
+_SUBSHELLS = "kernel subshells"
 _IDENTIFIER = re.compile(r"(?<![\w.])[^\W\d]\w*")
 
 
@@ -54,12 +56,29 @@ class RecellKernel(IPythonKernel):
         self._startup_code = StartupCode(self.shell)
         self._magic = RecellMagic(self)
         self.shell.register_magic_function(self._magic.run_command, "line", "recell")
+        for name in ("comm_open", "comm_msg", "comm_close"):
+            self.shell_handlers[name] = functools.partial(self._handle_comm, self.shell_handlers[name])
         self.shell.Completer.custom_matchers.append(self._match_unloaded_names)
 
     def start(self) -> None:
         self._startup_code.capture_effects(self.parent)
         super().start()  # type: ignore[no-untyped-call]
         self.io_loop.call_later(PREPARATION_DELAY, self._prepare_first_cell)
+
+    @property
+    def kernel_info(self) -> dict[str, Any]:
+        """Subshells are not offered: only one execution at a time can be observed."""
+        info: dict[str, Any] = super().kernel_info
+        return info | {
+            "supported_features": [item for item in info["supported_features"] if item != _SUBSHELLS]
+        }
+
+    async def create_subshell_request(self, socket: Any, ident: Any, parent: Any) -> None:
+        error = NotImplementedError(
+            "The recell kernel has no subshells, because it observes one cell at a time"
+        )
+        if self.session is not None:
+            self.session.send(socket, "create_subshell_reply", _build_error_reply(error, 0), parent, ident)
 
     def get_interactive_engine(self) -> InteractiveEngine:
         if self._interactive is None:
@@ -97,6 +116,7 @@ class RecellKernel(IPythonKernel):
         self, source: CellSource, index: int, cell_id: str, shows_status: bool, **options: Any
     ) -> tuple[dict[str, Any], CellReport]:
         """Restore or execute `source`, and return its reply. `options` are those of `do_execute`."""
+        expressions = options.pop("user_expressions", None)
         with self._track_cell(source, index, cell_id, shows_status) as report:
             reply = await super().do_execute(  # type: ignore[no-untyped-call]
                 source.text, False, cell_id=cell_id or None, **options
@@ -106,6 +126,8 @@ class RecellKernel(IPythonKernel):
         # A cell can also fail after its last statement.
         if report.status == "failed" and reply["status"] == "ok" and self.shell.cell_error:
             reply = _build_error_reply(self.shell.cell_error, index)
+        if expressions and reply["status"] == "ok":  # The values of a restored cell are only now in effect.
+            reply["user_expressions"] = self.shell.user_expressions(expressions)  # type: ignore[no-untyped-call]
         return reply, report
 
     async def do_execute(
@@ -147,12 +169,12 @@ class RecellKernel(IPythonKernel):
 
     def do_complete(self, code: str, cursor_pos: int) -> Any:
         self._load_named_variables(code[:cursor_pos].rpartition("\n")[2])
-        with self.shell.use_listener(self.shell.passive_listener):
+        with self._observe_introspection(code[:cursor_pos]):
             return super().do_complete(code, cursor_pos)  # type: ignore[no-untyped-call]
 
     def do_inspect(self, code: str, cursor_pos: int, *arguments: Any, **options: Any) -> Any:
         self._load_named_variables(code)
-        with self.shell.use_listener(self.shell.passive_listener):
+        with self._observe_introspection(code):
             return super().do_inspect(code, cursor_pos, *arguments, **options)  # type: ignore[no-untyped-call]
 
     def do_shutdown(self, restart: bool) -> Any:
@@ -160,6 +182,22 @@ class RecellKernel(IPythonKernel):
             self._interactive.checkpoints.close()
         self.shell.namespace.set_listener(self.shell.passive_listener)
         return super().do_shutdown(restart)  # type: ignore[no-untyped-call]
+
+    def _handle_comm(self, handler: Callable[..., Any], *arguments: Any) -> Any:
+        if self._interactive is not None:
+            self._interactive.idle_code.add_callbacks()
+            mark_volatile("overlapped with a message from a widget")  # A cell may be in an `await`.
+        return handler(*arguments)
+
+    @contextlib.contextmanager
+    def _observe_introspection(self, code: str) -> Iterator[None]:
+        with contextlib.ExitStack() as stack:
+            stack.enter_context(self.shell.use_listener(self.shell.passive_listener))
+            if self._interactive is not None:
+                stack.enter_context(
+                    self._interactive.idle_code.observe_introspection(_IDENTIFIER.findall(code))
+                )
+            yield
 
     def _prepare_first_cell(self) -> None:
         """Initialize what depends neither on the cluster nor on the notebook, and so cannot be outdated."""

@@ -1,9 +1,10 @@
-"""Threads and asyncio tasks that outlive their cell, and can change variables while later cells run."""
+"""Threads, asyncio tasks and callbacks that outlive their cell, and can change variables later."""
 
 import builtins
 import os
 import sys
 import threading
+import weakref
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from types import FrameType
@@ -15,11 +16,13 @@ from recell.formats.content import NO_CONTENT
 from recell.formats.digest import DIGEST_SIZE
 from recell.formats.module_names import get_package
 from recell.libraries.packages import ENGINE_PACKAGES, is_audited
+from recell.notebook.process.pending_callbacks import PendingCallbacks
 from recell.notebook.records import Variable
 from recell.notebook.state import State
 from recell.notebook.variables.capture import VariableChanges
 from recell.notebook.variables.live_variables import is_tracked_name
 from recell.notebook.variables.value_description import search_references
+from recell.tracing.hooks.callers import is_user_call
 from recell.tracing.hooks.patching import Function, wrap_function
 
 # Every cell depends on this setting. No cell that started while it was set is reused.
@@ -39,6 +42,9 @@ class BackgroundJob:
     modules: set[str] = field(default_factory=set)
     # Whether it runs an unaudited library and, being no daemon, will end.
     is_library_call: bool = False
+    is_callback: bool = False
+    # Whether user code started the thread, whatever it runs.
+    is_user_thread: bool = False
 
     def holds_any(self, objects: dict[int, object]) -> bool:
         return not objects.keys().isdisjoint(self.objects)
@@ -52,6 +58,8 @@ class BackgroundJob:
         calls: list[Any] = [item for item in self.objects.values() if type(item).__name__ == "_WorkItem"]
         if calls:
             return not all(call.future.done() for call in calls)
+        if self.is_callback:
+            return True
         return self.is_library_call or "__main__" in self.modules or any(map(is_local_module, self.modules))
 
 
@@ -69,6 +77,9 @@ class BackgroundWork:
         self._known_descriptions: set[str] = set()
         self._busy_descriptions: set[str] = set()
         wrap_function("_thread", "start_new_thread", _start_visible_thread)
+        self._may_have_writers = False
+        self._callbacks, self._user_threads = PendingCallbacks(), weakref.WeakSet[threading.Thread]()
+        wrap_function("threading", "Thread.start", self._start_thread)
         self._engine_threads = set(threading.enumerate())
 
     def list_jobs(self) -> list[BackgroundJob]:
@@ -84,15 +95,26 @@ class BackgroundWork:
             name = getattr(thread := threads.get(thread_id), "name", str(thread_id))
             if thread not in self._engine_threads and not name.startswith(("recell-", "coordinator")):
                 candidates.append((f"the thread {name}", thread, list(_iterate_frames(frame))))
-        return [
-            _describe_job(description, root, frames)
-            for description, root, frames in candidates
-            if _find_entry_package(frames) not in _SCHEDULING_PACKAGES
-        ]
+        jobs = []
+        for description, root, frames in candidates:
+            if _find_entry_package(frames) not in _SCHEDULING_PACKAGES:
+                jobs.append(job := _describe_job(description, root, frames))
+                job.is_user_thread = root in self._user_threads
+        if callbacks := self._callbacks.list_objects():
+            objects, global_names, modules = search_references(callbacks)
+            jobs.append(BackgroundJob("a callback", objects, global_names, modules, is_callback=True))
+        return jobs
 
-    def record_busy_jobs(self) -> None:
-        """Call this before the tracer stops. What these jobs read from then on is not observed."""
-        self._busy_descriptions = {job.description for job in self.list_jobs() if job.is_busy()}
+    def list_writers(self) -> list[str]:
+        """Describe the jobs of earlier cells that may write a file while the next cell runs."""
+        jobs = self.list_jobs() if self._may_have_writers else []
+        return [job.description for job in jobs if job.is_user_thread or job.is_busy()]
+
+    def record_busy_jobs(self) -> set[str]:
+        """Return the globals that they name. Call this before the tracer stops, and they run unobserved."""
+        jobs = [job for job in self.list_jobs() if job.is_busy()]
+        self._busy_descriptions = {job.description for job in jobs}
+        return {name for job in jobs for name in job.global_names}
 
     def capture_jobs(self, jobs: list[BackgroundJob], changes: VariableChanges, state: State) -> list[str]:
         """Remember the `jobs` that can change a variable, and return why the cell is volatile, if it is."""
@@ -113,16 +135,26 @@ class BackgroundWork:
             names = {name for name in holders if not variables[name].error}
             names.update(_find_data_globals(job.global_names, variables))
             local_modules = set(filter(is_local_module, job.modules))
-            if is_active := bool(names or local_modules or job.is_library_call):
+            if is_active := bool(names or local_modules or job.is_library_call or job.is_callback):
                 self.descriptions.append(job.description)
                 self.exposed_names |= names
                 self.local_modules |= local_modules
-            is_new = "__main__" in job.modules and job.description not in self._known_descriptions
+            is_new = (
+                job.is_user_thread or "__main__" in job.modules
+            ) and job.description not in self._known_descriptions
             if not reasons and (is_active or is_new or (holders and job.has_pending_call())):
                 reasons.append(f"left {job.description} running")
-        self._known_descriptions = {job.description for job in jobs if "__main__" in job.modules}
+        self._known_descriptions = {
+            job.description for job in jobs if job.is_user_thread or "__main__" in job.modules
+        }
+        self._may_have_writers = bool(jobs)
         _discard_contents(changes, {name for name in self.exposed_names if changes.objects.get(name)})
         return reasons
+
+    def _start_thread(self, original: Function, thread: threading.Thread, /) -> Any:
+        if is_user_call({__name__}):
+            self._user_threads.add(thread)
+        return original(thread)
 
 
 def _discard_contents(changes: VariableChanges, names: set[str]) -> None:

@@ -20,6 +20,7 @@ from recell.tracing.scope import Mode
 from recell.tracing.seccomp.call import Call, memory
 from recell.tracing.seccomp.handler import SyscallHandler
 from recell.tracing.seccomp.listener import Listener
+from recell.tracing.seccomp.process_ages import ProcessAges
 from recell.tracing.seccomp.protocol import (
     SUCCESS,
     TOUCHED,
@@ -60,6 +61,7 @@ class _Tracee:
         # A notebook's sandbox serves every later call, also between observations. A task has its own.
         self._sandbox: SandboxHandler | None = None
         self._untracked_calls: UntrackedCalls | tuple[()] = ()
+        self._process_ages: ProcessAges | None = None  # The programs of a task end with it.
         self._paused_observations: list[tuple[Configure, SyscallHandler | None, int]] = []
 
     def observe_call(self, notification: Notification) -> int | None:
@@ -71,12 +73,24 @@ class _Tracee:
             mode = Mode.SUSPENDED
         if self._sandbox:
             return self._sandbox.handle_call(Call(notification, mode))
-        if not (number := self.channel.observation_number[0]):
+        number = self.channel.observation_number[0]
+        is_earlier_program = self._process_ages and self._process_ages.is_earlier_program(
+            notification[1], number
+        )
+        if not number:
             self.channel.has_intercepted[0] = True
             return -errno.EACCES if self._is_survivor_write(notification) else None
         if not self._needs_handler(notification, mode):
             return None
         handler = self._get_handler(number)
+        if (
+            is_earlier_program
+            and is_write(Call(notification, mode))
+            and notification not in self._untracked_calls
+        ):
+            handler.recorder.log.mark_volatile(
+                "overlapped with a program of an earlier cell that wrote a file"
+            )
         result = handler.handle_call(Call(notification, mode))
         signatures = handler.recorder.signatures_before_update
         if changed_paths := handler.recorder.log.modified_in_place:
@@ -110,6 +124,8 @@ class _Tracee:
         recorder = handler.recorder
         self._handler = None
         self._update_journal.save_signatures({})
+        if self._process_ages:
+            self._process_ages.discard_exited_threads()
         try:
             for note in request.notes:
                 recorder.record_note(note)
@@ -147,6 +163,7 @@ class _Tracee:
             return str(error).encode()
         self._gate = UpdateGate(self._gate_descriptors[0], process_id) if self._gate_descriptors else None
         self._update_journal = UpdateJournal(self._staging_root, process_id)
+        self._process_ages = None if self._gate else self._process_ages or ProcessAges(process_id)
         return SUCCESS
 
     def _is_survivor_write(self, notification: Notification) -> bool:

@@ -1,7 +1,5 @@
 """Replays and the repeated imports of local modules change no real file, and mix no two executions."""
 
-import os
-
 import pytest
 
 from tests.notebook.test_jupyter_kernel import open_kernel, run_cells
@@ -119,10 +117,10 @@ def test_deterministic_modules_stay_restored_in_a_colleagues_copy(project):
 def test_replay_keeps_the_times_and_mode_of_a_real_entry(project, statement):
     (path := project.directory / "marker").mkdir()
     path.chmod(0o755)
-    cells = [IMPORTS, f"{GENERATOR}\n{statement}", "print(list(items))"]
+    change = "os.chmod('marker', 0o700)\nos.utime('marker', (1000, 1000))"
+    cells = [IMPORTS, f"{GENERATOR}\n{statement}", change, "print(list(items))"]
     project.run(cells)
-    path.chmod(0o700)
-    os.utime(path, (1000, 1000))
+    path.chmod(0o755)
     result = project.run(edit_last_cell(cells))
     assert result.replayed == [2], result.get_reason(2)
     assert (path.stat().st_mtime, path.stat().st_mode & 0o777) == (1000, 0o700)

@@ -30,22 +30,27 @@ class UnixUser:
         path.chmod(mode)
         return path
 
+    def start_python(self, *arguments: object) -> subprocess.Popen:
+        return subprocess.Popen(**self._get_options(arguments, None), stderr=subprocess.DEVNULL)
+
     def run_python(self, *arguments: object, cwd: Path | None = None) -> subprocess.CompletedProcess:
         process = subprocess.run(
-            [sys.executable, "-B", *map(str, arguments)],
-            user=self.id,
-            group=GROUP_ID,
-            extra_groups=[],
-            umask=0o027,
-            env=self.environment,
-            cwd=cwd or self.home,
-            stdin=subprocess.DEVNULL,
-            capture_output=True,
-            text=True,
-            timeout=300,
+            **self._get_options(arguments, cwd), capture_output=True, text=True, timeout=300
         )
         assert process.returncode == 0, process.stdout + process.stderr
         return process
+
+    def _get_options(self, arguments: tuple[object, ...], cwd: Path | None) -> dict:
+        return {
+            "args": [sys.executable, "-B", *map(str, arguments)],
+            "user": self.id,
+            "group": GROUP_ID,
+            "extra_groups": [],
+            "umask": 0o027,
+            "env": self.environment,
+            "cwd": cwd or self.home,
+            "stdin": subprocess.DEVNULL,
+        }
 
 
 def describe_permissions(root: Path) -> dict[str, tuple]:

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 
 import msgspec
 from cryptography import x509
+from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
@@ -72,6 +73,25 @@ def get_serial(credential: Credential) -> str:
 
 def get_expiry(credential: Credential) -> datetime.datetime:
     return x509.load_pem_x509_certificate(credential.certificate.encode()).not_valid_after_utc
+
+
+def sign_message(credential: Credential, message: bytes) -> bytes:
+    key = serialization.load_pem_private_key(credential.private_key.encode(), None)
+    assert isinstance(key, ec.EllipticCurvePrivateKey)
+    return key.sign(message, ec.ECDSA(hashes.SHA256()))
+
+
+def find_signing_role(authority: str, certificate: str, message: bytes, signature: bytes) -> str | None:
+    """Return the role of `certificate`, if it is from `authority` and `signature` of `message` is its own."""
+    try:
+        signer = x509.load_pem_x509_certificate(certificate.encode())
+        signer.verify_directly_issued_by(x509.load_pem_x509_certificate(authority.encode()))
+        key = signer.public_key()
+        assert isinstance(key, ec.EllipticCurvePublicKey)
+        key.verify(signature, message, ec.ECDSA(hashes.SHA256()))
+    except (InvalidSignature, TypeError, ValueError):
+        return None
+    return str(signer.subject.get_attributes_for_oid(NameOID.ORGANIZATIONAL_UNIT_NAME)[0].value)
 
 
 def _start_certificate(

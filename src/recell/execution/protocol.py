@@ -5,6 +5,7 @@ from typing import TypeAlias
 
 import msgspec
 
+from recell.cluster.key_access import KeyProof
 from recell.execution.messages import Call, Failure, Outcomes
 from recell.formats.batches import split_by_size
 from recell.formats.blob import Blob
@@ -84,6 +85,7 @@ class SubmitRequest(msgspec.Struct, array_like=True):
     groups: list[EncodedGroup]
     batches: list[CallBatch]
     depth: int = 0
+    key_proof: KeyProof | None = None
 
 
 class CancelRequest(msgspec.Struct, array_like=True):
@@ -121,13 +123,17 @@ UPDATE_BATCHES = Method("queue_client.update_batches", list[BatchUpdate], None)
 
 
 class WorkerInfo(msgspec.Struct, frozen=True):
-    """`owner`, if set, is the only user whose tasks the worker runs. `address` serves its cached blobs."""
+    """`owner`, if set, is the only user whose tasks the worker runs. `address` serves its cached blobs.
+
+    A worker that `can_read_keys` runs only the tasks of clients that can too (cluster/key_access.py).
+    """
 
     node_id: str
     slot_count: int
     environment: dict[str, str]
     owner: str | None = None
     address: str = ""
+    can_read_keys: bool = False
 
 
 class PullRequest(msgspec.Struct, array_like=True):

@@ -5,6 +5,7 @@ import itertools
 import random
 from collections.abc import Callable, Iterable, Sequence
 
+from recell.cluster.key_access import create_key_proof
 from recell.cluster.store_client import StoreClient
 from recell.execution import protocol
 from recell.execution.messages import Call, Outcomes, TaskGroup
@@ -30,6 +31,7 @@ from recell.formats.errors import (
 from recell.rpc.background import BackgroundTasks
 from recell.rpc.connection import Connection
 from recell.rpc.errors import ConnectionLostError, decode_error
+from recell.tracing.scope import suspend_tracing
 
 # After a failover, workers get this long to reclaim their running tasks before the calls arrive again.
 RESUBMIT_DELAY = 0.25
@@ -59,6 +61,8 @@ class QueueClient:
         # A map and its reduction start at one proxy, which still has the small results between them.
         self._first_proxy_index = self._generator.getrandbits(32)
         self._store = store
+        with suspend_tracing():
+            self._key_proof = create_key_proof(store.config)
         self._environment_timeout = environment_timeout
         self._batch_ids = itertools.count()
         self._batches: dict[int, RoutedBatch] = {}
@@ -163,7 +167,7 @@ class QueueClient:
             if connection not in self._connections:
                 self._connections.append(connection)
                 connection.add_close_callback(lambda: self._handle_disconnect(connection))
-            request = protocol.SubmitRequest(self._store.gc_epoch, [], [], get_call_depth())
+            request = protocol.SubmitRequest(self._store.gc_epoch, [], [], get_call_depth(), self._key_proof)
             groups = {}
             for batch in filter(self._is_active, batches):
                 group, calls, indexes = batch.submission.group, batch.submission.calls, sorted(batch.indexes)

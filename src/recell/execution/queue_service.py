@@ -7,6 +7,7 @@ from collections import Counter
 from collections.abc import Awaitable
 from typing import cast
 
+from recell.cluster.key_access import is_valid_proof
 from recell.cluster.replication.entry_lists import make_retired_key
 from recell.cluster.replication.messages import PEER_ROLES
 from recell.execution import protocol
@@ -37,8 +38,14 @@ class QueueService:
     """The queue ignores placement: `index` refuses foreign keys, and clients and workers reroute."""
 
     def __init__(
-        self, index: LocalIndex, generator: random.Random | None = None, max_call_count: int = MAX_CALL_COUNT
+        self,
+        index: LocalIndex,
+        generator: random.Random | None = None,
+        max_call_count: int = MAX_CALL_COUNT,
+        authorities: tuple[str, ...] = (),
     ) -> None:
+        """`authorities` are the CA certificates against which a KeyProof is checked."""
+        self._authorities = authorities
         self._index = index
         self._queue = TaskQueue(generator or random.Random(), self._is_home, max_call_count)
         self._proxy = Proxy(index)
@@ -122,11 +129,15 @@ class QueueService:
         queue = self._edit_queue()
         if queue.add_client(peer):
             peer.add_close_callback(lambda: self._edit_queue().remove_client(peer))
+        user, proof = peer.identity.user, request.key_proof
+        can_read_keys = peer.identity.is_admin or bool(
+            proof and is_valid_proof(proof, user, self._authorities)
+        )
         for batch in request.batches:
             if batch.group_id not in groups:
                 raise ProtocolError(f"batch {batch.id} names an unknown group")
             group = groups[batch.group_id]
-            queue.submit_batch(peer, peer.identity.user, group, batch, request.gc_epoch, request.depth)
+            queue.submit_batch(peer, user, group, batch, request.gc_epoch, request.depth, can_read_keys)
 
     def _cancel_batches(self, request: protocol.CancelRequest, peer: Connection) -> None:
         self._edit_queue().cancel_batches(peer, request.batch_ids, interrupt=request.interrupt)

@@ -64,7 +64,8 @@ async def add_store_services(
 
     await _retry_until_available(prepare_coordinator)
     store = services.add(StoreService(config, node, coordinator, storage))
-    services.add(QueueService(store))
+    credentials = filter(None, (config.credential, config.coordinator.credential))
+    services.add(QueueService(store, authorities=tuple(item.authority for item in credentials)))
     services.add(CatalogService(coordinator))
     for service in create_maintenance_services(store, coordinator):
         services.add(service)

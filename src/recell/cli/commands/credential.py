@@ -49,6 +49,12 @@ def issue_credential(
     except OSError as error:
         raise InvalidInputError(f"cannot write {output_path}: {error.strerror}") from None
     click.echo(f"Wrote {output_path}. It contains a private key: give it only to {user}, as RECELL_CLUSTER.")
+    if role == "user" and any("worker" in node.roles for node in load_config(directory.cluster_file).nodes):
+        click.echo(
+            f"Workers that can read the cluster's keys run no tasks of {user} from another account. Issue a "
+            "credential with `--role worker`, and run `recell node FILE` under a service account.",
+            err=True,
+        )
 
 
 @command.command("list")

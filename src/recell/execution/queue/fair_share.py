@@ -12,7 +12,7 @@ MAX_HOLDER_WAIT = 2.0
 
 class _UserShare:
     def __init__(self) -> None:
-        self.lanes: OrderedDict[tuple[GroupId, int, bool], Lane] = OrderedDict()
+        self.lanes: OrderedDict[tuple[GroupId, int, bool, bool], Lane] = OrderedDict()
         self.lease_count = 0.0
 
     def iterate_lanes(self, worker: WorkerRecord) -> Iterator[Lane]:
@@ -52,11 +52,16 @@ class FairShare:
     def __iter__(self) -> Iterator[Lane]:
         return (lane for share in self._shares.values() for lane in share.lanes.values())
 
-    def open_lane(self, user: str, group: EncodedGroup, depth: int, is_proxied: bool) -> Lane:
+    def open_lane(
+        self, user: str, group: EncodedGroup, depth: int, is_proxied: bool, can_read_keys: bool
+    ) -> Lane:
         """Return the lane with these attributes, creating it if necessary."""
-        lanes, key = self._shares.setdefault(user, _UserShare()).lanes, (group.id, depth, is_proxied)
+        lanes, key = (
+            self._shares.setdefault(user, _UserShare()).lanes,
+            (group.id, depth, is_proxied, can_read_keys),
+        )
         if key not in lanes:
-            lanes[key] = Lane(user, group, depth, is_proxied)
+            lanes[key] = Lane(user, group, depth, is_proxied, can_read_keys)
             lanes.move_to_end(key, last=False)
         if depth:
             self._nested_lanes[lanes[key]] = None
@@ -64,7 +69,7 @@ class FairShare:
 
     def close_lane(self, lane: Lane) -> None:
         self._nested_lanes.pop(lane, None)
-        del self._shares[lane.user].lanes[lane.group.id, lane.depth, lane.is_proxied]
+        del self._shares[lane.user].lanes[lane.group.id, lane.depth, lane.is_proxied, lane.can_read_keys]
 
     def find_lane(self, worker: WorkerRecord, preferred_groups: Sequence[GroupId] = ()) -> Lane | None:
         """Return the lane from which `worker` should receive its next lease."""
@@ -89,7 +94,7 @@ class FairShare:
     def record_lease(self, lane: Lane) -> None:
         share = self._shares[lane.user]
         share.lease_count += 1
-        share.lanes.move_to_end((lane.group.id, lane.depth, lane.is_proxied))
+        share.lanes.move_to_end((lane.group.id, lane.depth, lane.is_proxied, lane.can_read_keys))
 
     def advance_time(self, elapsed: float) -> None:
         for user, share in list(self._shares.items()):

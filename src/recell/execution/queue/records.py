@@ -40,12 +40,14 @@ class Lane(msgspec.Struct, eq=False):
     may take the `open_count` calls of `open_backlogs`. The others are reserved for their holders.
     Every queue has a similar share of the group's calls, unless the lane `is_proxied`. In that case,
     workers claimed `recent_claim_count` calls in the last `recent_wait_time` seconds with any queued.
+    `can_read_keys` is true of the clients that submitted the calls.
     """
 
     user: str
     group: EncodedGroup
     depth: int = 0
     is_proxied: bool = False
+    can_read_keys: bool = False
     backlogs: "dict[WorkerRecord | None, Backlog]" = {}
     open_backlogs: OrderedDict[Backlog, None] = msgspec.field(default_factory=OrderedDict)
     queued_count: int = 0
@@ -188,7 +190,7 @@ class WorkerRecord(msgspec.Struct, eq=False):
         if lane.group.worker_owner:
             is_own = lane.group.worker_owner.rpartition("/")[0] == lane.user  # It is "<user>/<client id>".
             return is_own and self.info.owner == lane.group.worker_owner
-        return self.info.owner in (None, lane.user)
+        return self.info.owner in (None, lane.user) and (lane.can_read_keys or not self.info.can_read_keys)
 
     def find_mismatches(self, lane: Lane) -> dict[str, str]:
         """Return this worker's version of each distribution that differs. "" means not installed."""

@@ -5,7 +5,7 @@ import random
 from collections import Counter
 from collections.abc import Callable, Hashable, Iterable, Sequence
 
-from recell.execution.messages import Call, Failure, InputMissing, Saved, Volatile
+from recell.execution.messages import Call, Failed, Failure, InputMissing, Saved, Volatile
 from recell.execution.protocol import (
     CLAIM_TIMEOUT,
     LEASE_DURATION,
@@ -96,12 +96,13 @@ class TaskQueue:
         request: CallBatch,
         gc_epoch: int,
         depth: int = 0,
+        can_read_keys: bool = False,
     ) -> None:
         """Raises QueueFullError if the queue is full and `user` holds more than 1% of it."""
         if not request.calls or request.id in self.table.batches[client]:
             return
         self._check_capacity(user)
-        lane = self.lanes.open_lane(user, group, depth, request.is_proxied)
+        lane = self.lanes.open_lane(user, group, depth, request.is_proxied, can_read_keys)
         batch = Batch(client, request.id, lane, gc_epoch, request.first_call_id)
         self.table.add_batch(batch)
         batch.lane.submitted_count += len(request.calls)
@@ -290,6 +291,8 @@ class TaskQueue:
                 self._outbox.expired_workers.append(worker.peer)
         self.workers.expire_wakes()
         self._expire_proxied_tasks(elapsed)
+        for lane in list(filter(self.workers.needs_own_account, self.lanes)):
+            self._refuse_calls(lane)
         for lane in self.lanes:
             self._reroute_tasks(lane, elapsed)
         self.dispatcher.advance_time(elapsed)
@@ -365,6 +368,17 @@ class TaskQueue:
         return (
             task_cost > LEASE_DURATION or lane.recent_claim_count < MIN_PROXIED_PROGRESS * lane.queued_count
         )
+
+    def _refuse_calls(self, lane: Lane) -> None:
+        message = (
+            f"Task {lane.group.name} of {lane.user} has no worker, because the connected ones run under an "
+            "account that can read the cluster's keys. Start workers under another account with `recell node`"
+        )
+        failure = Failure(message, needs_own_account=True)
+        for waiter in [item for backlog in lane.backlogs.values() for item in backlog.waiters]:
+            outcomes = self._outbox.get_update(waiter.batch).outcomes
+            outcomes.failed += [Failed(waiter.get_index(task_id), failure) for task_id in waiter.calls]
+            self._withdraw_calls(waiter, interrupt=False)
 
     def _redirect_calls(self, waiters: list[Waiter]) -> None:
         for waiter in waiters:

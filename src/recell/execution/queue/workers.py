@@ -60,6 +60,7 @@ class WorkerRegistry:
         environment = self._environments.setdefault(environment, environment)
         if peer in self._workers:
             self._workers[peer].environment = environment
+            self._workers[peer].info = replace(info, environment={})
             return
         self._workers[peer] = WorkerRecord(peer, replace(info, environment={}), environment)
         self.slot_count += info.slot_count
@@ -137,9 +138,17 @@ class WorkerRegistry:
         """Return the peers of up to `count` random workers that can run `lane`."""
         return [worker.peer for worker in self._choose_workers(self, lane, count)]
 
+    def needs_own_account(self, lane: Lane) -> bool:
+        """Return whether all workers for the queued calls of `lane` can read keys that its clients cannot."""
+        if lane.can_read_keys or lane.group.worker_owner or not lane.queued_count:
+            return False
+        return not any(worker.accepts_submitter(lane) for worker in self) and any(
+            worker.info.owner in (None, lane.user) for worker in self
+        )
+
     def explain_blockage(self, lane: Lane) -> tuple[str, bool] | None:
         """If no worker can run `lane`, return the reason and whether it is an environment mismatch."""
-        if any(worker.can_run(lane) for worker in self):
+        if any(worker.can_run(lane) for worker in self) or self.needs_own_account(lane):
             return None
         candidates = [worker for worker in self if worker.accepts_submitter(lane)]
         if not candidates:

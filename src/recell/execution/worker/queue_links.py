@@ -125,8 +125,8 @@ class QueueLinks:
             )
             lease_count -= count
 
-    def announce_environment(self, environment: dict[str, str]) -> None:
-        self._info = replace(self._info, environment=environment)
+    def announce_environment(self, environment: dict[str, str], can_read_keys: bool) -> None:
+        self._info = replace(self._info, environment=environment, can_read_keys=can_read_keys)
         for connection in self._connections.values():
             connection.notify(protocol.REGISTER_WORKER, self._info)
 

@@ -1,5 +1,6 @@
 """Assembles a worker."""
 
+import asyncio
 import os
 import random
 from collections import Counter
@@ -7,6 +8,7 @@ from collections import Counter
 import msgspec
 
 from recell.cluster.concurrency import Notifier
+from recell.cluster.key_access import can_read_keys
 from recell.cluster.store_client import StoreClient
 from recell.execution.protocol import GET_PEER_BLOBS, PRELOAD, CacheUpdate, Lease, TaskId, WorkerInfo
 from recell.execution.worker.disk_cache import DiskCache, choose_capacity
@@ -63,6 +65,7 @@ class Worker:
         self._is_draining = False
         self._last_group_id = b""
         self._environment = EnvironmentWatcher()
+        self._can_read_keys = can_read_keys(client.config)
         scratch_directory = create_scratch_directory()
         # Tasks that submit tasks connect with the worker's credential.
         cluster_file = create_cluster_file(client, scratch_directory)
@@ -70,7 +73,12 @@ class Worker:
         processes = ProcessPool(options.slot_count, scratch_directory, environ, self._counters)
         processes.preload_modules(take_modules(options.data_directory))
         info = WorkerInfo(
-            options.node_id, options.slot_count, get_installed_versions(), options.owner, options.address
+            options.node_id,
+            options.slot_count,
+            get_installed_versions(),
+            options.owner,
+            options.address,
+            self._can_read_keys,
         )
         default_capacity = choose_capacity(scratch_directory, options.slot_count)
         self._disk = DiskCache(
@@ -141,6 +149,10 @@ class Worker:
         while True:
             await wait_for_tick(ENVIRONMENT_CHECK_INTERVAL)
             self._check_environment()
+            # `cluster up` may add a store node to this host.
+            if not self._can_read_keys and await asyncio.to_thread(can_read_keys, self._client.config):
+                self._can_read_keys = True
+                self._links.announce_environment(get_installed_versions(), can_read_keys=True)
             self._resources.processes.remove_replaced_servers()
             if names := self._resources.processes.take_new_modules():
                 self._links.report_modules(names)
@@ -159,7 +171,7 @@ class Worker:
     def _check_environment(self) -> None:
         if self._environment.detect_change():
             self._resources.processes.replace_fork_servers()
-            self._links.announce_environment(get_installed_versions())
+            self._links.announce_environment(get_installed_versions(), self._can_read_keys)
 
     def _request_leases(self) -> None:
         resources = self._resources

@@ -1,13 +1,16 @@
 """A secret that a notebook uses, but neither prints nor keeps in a variable, does not leave the site."""
 
 import contextlib
+import io
+import json
 import os
 
 import pytest
 
 from recell.formats.blob import decode_blob
 from recell.formats.errors import CorruptDataError
-from recell.formats.pack import read_pack
+from recell.formats.pack import PACK_HEADER, read_pack
+from recell.storage.log import GROUP_HEADER_SIZE
 from tests.support.bundles import start_saving_kernel
 from tests.support.http_server import run_http_server
 from tests.support.notebooks import Project
@@ -19,6 +22,31 @@ SOURCES = {
     "dask_option": "import dask\ndask.config.set({'archive.access': os.environ['API_TOKEN']});",
     "credential_file": "open(os.environ['XDG_CONFIG_HOME'] + '/credentials', 'w').write(open('.env').read())",
     "url_query": "len(fsspec.filesystem('http').cat_file(URL + '/t?token=' + os.environ['API_TOKEN']))",
+    "url_query_with_any_name": "len(fsspec.filesystem('http').cat_file(URL + '/t?k=' + os.environ['PIN']))",
+    "variable_with_any_name": "os.environ['DB'] = 'user=lab;' + open('.env').read()",
+    "variable_set_around_an_import": (
+        "os.environ['DB'] = open('.env').read()\nimport cftime\ndel os.environ['DB']"
+    ),
+    "environment_restored_by_mock": (
+        "from unittest import mock\nwith mock.patch.dict(os.environ, LEVEL='1'):\n    pass\nimport cftime"
+    ),
+    "variable_set_in_a_task": (
+        "recell.task(lambda: COUNT('') and os.environ.update(DB=open('.env').read())).submit().result()"
+    ),
+    "dask_option_from_file": "import dask\ndask.config.set({'archive.login': ['lab', open('.env').read()]});",
+    "dask_variable": (
+        "import dask\ndask.config.set({'archive.region': 'eu'})\nlen(dask.config.get('archive.pin'))"
+    ),
+    "fsspec_option": (
+        "fsspec.config.conf['s3'] = {'key': open('.env').read()}\nstore = fsspec.filesystem('s3')"
+    ),
+    "fsspec_mapper": "store = fsspec.get_mapper('s3://bucket/tas.zarr')",
+    "fsspec_chain": "file = fsspec.open('simplecache::s3://bucket/tas.nc')",
+    "fsspec_open_file": "file = fsspec.filesystem('https').open(URL + '/public')",
+    "fsspec_task_argument_and_result": (
+        "store = recell.task(lambda item: COUNT('') and item).submit(fsspec.filesystem('s3')).result()"
+    ),
+    "zarr_store": "import zarr\nstore = zarr.storage.FsspecStore.from_url('s3://bucket/tas.zarr')",
 }
 
 
@@ -30,18 +58,51 @@ def read_bundle(directory):
     return b"".join(parts)
 
 
+def read_stores(cluster):
+    """A store node's pack is a series of groups: a header that starts with PACK_HEADER, and records."""
+    parts = [path.read_bytes() for path in (cluster.path / "data").rglob("*") if path.is_file()]
+    for group in [group for data in parts for group in data.split(PACK_HEADER)[1:]]:
+        records = group[GROUP_HEADER_SIZE - len(PACK_HEADER) :]
+        with contextlib.suppress(CorruptDataError):  # The changes to the table follow the records.
+            parts.extend(
+                bytes(decode_blob(blob).body) for blob in read_pack(io.BytesIO(PACK_HEADER + records))
+            )
+    return b"".join(parts)
+
+
 @pytest.mark.parametrize("name", SOURCES)
-def test_secret_is_not_exported(cluster, tmp_path, name):
-    secret = os.urandom(16).hex()
+def test_secret_is_neither_saved_nor_exported(cluster, tmp_path, name):
+    secret, marker = f"s{os.urandom(16).hex()}", os.urandom(8).hex()
     project = Project(tmp_path)
-    project.environment["API_TOKEN"] = secret
+    project.environment |= dict.fromkeys(
+        ["API_TOKEN", "PIN", "DASK_ARCHIVE__PIN", "FSSPEC_S3_SECRET"], secret
+    )
     project.environment["XDG_CONFIG_HOME"] = str(project.write_file("../config/empty", "").parent.resolve())
+    project.environment["FSSPEC_CONFIG_DIR"] = str(tmp_path / "config/fsspec")
+    configuration = {"s3": {"client_kwargs": {"aws_session_token": secret}}}
+    if name == "fsspec_open_file":
+        configuration["https"] = {"headers": {"Authorization": secret}}
+    project.write_file("../config/fsspec/keys.json", json.dumps(configuration))
     project.write_file(".env", secret)
-    with run_http_server({f"/t?token={secret}": b"data"}) as url:
-        project.run([f"import fsspec, os, recell\nURL = {url!r}\nmarker = 'ab' * 5000", SOURCES[name]])
+    with run_http_server(
+        {f"/t?token={secret}": b"data", f"/t?k={secret}": b"data", "/public": b"data"}
+    ) as url:
+        project.run([f"import fsspec, os, recell\nURL = {url!r}\nmarker = {marker!r} * 5000", SOURCES[name]])
     project.run_command("export", project.name, tmp_path / "bundle")
-    exported = read_bundle(tmp_path / "bundle")
-    assert (b"ab" * 5000 in exported, secret.encode() in exported) == (True, False)
+    for data in (read_bundle(tmp_path / "bundle"), read_stores(cluster)):
+        assert (marker.encode() * 5000 in data, secret.encode() in data) == (True, False)
+
+
+def test_variable_that_is_not_saved_keeps_later_cells_reusable(cluster, tmp_path):
+    project = Project(tmp_path)
+    cells = [
+        "import os\nos.environ['LEVEL'] = 'high'",
+        "os.environ['DB'] = open('.env').read()",
+        "print(len(os.environ['DB']), os.environ['LEVEL'])",
+    ]
+    for content, expected_indexes in (("a1", [1, 2, 3]), ("a1", [2]), ("b22", [2, 3])):
+        project.write_file(".env", content)
+        project.check(cells, executed=expected_indexes)
 
 
 READ_TASK = "read = recell.task(lambda count: open('private.csv').read() * count)"

@@ -339,3 +339,19 @@ def test_task_that_reads_an_unserializable_option_fails(project):
             print(error)
     """
     assert "128MiB\nThe task needs the dask option 'project.lock'" in run_script(project, source)
+
+
+def test_import_in_a_task_follows_the_variable_that_it_set(cluster, tmp_path):
+    project = Project(tmp_path)
+    script = """
+        import os, recell
+        def read_limits(limit):
+            os.environ.update(LIMIT=limit, DASK_STUDY__LIMIT=limit)
+            import dask, limits
+            return COUNT("") and limits.LIMIT * dask.config.get("study.limit")
+        recell.task(lambda: __import__("dask") and COUNT(""), cache=False).submit().result()
+        print(recell.task(read_limits).map("234").result())
+    """
+    for factor in (1, 10):
+        project.write_file("limits.py", f"import os\nLIMIT = {factor} * int(os.getenv('LIMIT', 0))")
+        assert run_script(project, script) == f"{[factor * limit**2 for limit in (2, 3, 4)]}"

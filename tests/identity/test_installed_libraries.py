@@ -269,3 +269,17 @@ def test_task_that_lacks_a_library_change_is_reported_once(tmp_path, site_direct
     for source, expected_count in [("stateful.Model()", 0), ("stateful.calibrate()", 1)]:
         result = project.run(["import recell, stateful", source, *[f"recell.{call}.result()"] * 2])
         assert result.process.stderr.count("the notebook changed the state of stateful") == expected_count
+
+
+def test_edit_of_an_installed_module_reruns_cells_and_tasks(tmp_path, site_directory, private_cluster):
+    install_library(site_directory, "physics", "1.0", "GRAVITY = 10")
+    project = Project(tmp_path)
+    cells = [
+        "import physics, recell",
+        "print(physics.GRAVITY)",
+        "print(recell.task(lambda: COUNT('task') and physics.GRAVITY).submit().result())",
+    ]
+    for value, expected_count in [(10, 1), (10, 0), (98, 1), (97, 1)]:
+        (site_directory / "physics.py").write_text(f"GRAVITY = {value}")
+        result = project.run(cells)
+        assert (result.texts[1:], result.counts["task"]) == ([f"{value}\n"] * 2, expected_count)

@@ -11,7 +11,7 @@ from types import SimpleNamespace
 import pytest
 
 from tests.support.accounts import UnixUser, describe_permissions
-from tests.support.cluster import LocalCluster
+from tests.support.cluster import LocalCluster, wait_until
 from tests.support.notebooks import build_notebook
 from tests.support.traced_process import TracedProcess
 
@@ -84,16 +84,21 @@ def site():
             pytest.skip("other accounts cannot read this Python environment")
         service.write_file(root / "public", "public", 0o644)
         service.write_file(service.create_directory(root / "service", 0o755) / "secret", "service", 0o600)
-        cluster = LocalCluster(service.home / "cluster")
+        cluster, workers = LocalCluster(root / "cluster"), []
         try:
-            service.run_python(
-                "-m", "recell", "cluster", "up", "--dir", cluster.path, "--stores=1", "--workers=2"
-            )
-            for user in (alice, bob):
+            cluster.start("--stores=1", "--workers=0")
+            path = shutil.copy(cluster.issue_credential("service", "--role=worker"), service.home)
+            service.take_ownership(Path(path), 0o600)
+            workers += [service.start_python("-m", "recell", "node", path, "--slots=1") for _ in range(2)]
+            wait_until(lambda: len(cluster.get_statuses()) == 3)
+            for user in (alice, bob, service):
                 path = shutil.copy(cluster.issue_credential(f"user{user.id}"), user.home)
                 user.environment["RECELL_CLUSTER"] = str(user.take_ownership(Path(path), 0o600))
-            yield SimpleNamespace(root=root, alice=alice, bob=bob)
+            yield SimpleNamespace(root=root, service=service, alice=alice, bob=bob)
         finally:
+            for worker in workers:
+                worker.kill()
+                worker.wait()
             cluster.destroy()
 
 
@@ -176,6 +181,22 @@ def test_nothing_is_reused_by_a_user_who_cannot_read_its_input(
     for user, expected in ((site.alice, "embargoed\n"), (site.bob, "denied\n")):
         directory = user.create_directory(parent_directory / str(user.id), 0o755)
         assert run_notebook(user, directory, sources).stdout == expected
+
+
+@pytest.mark.parametrize("expression", ["{}", "int({})", "print({}, flush=True) or os._exit(1)"])
+@pytest.mark.parametrize("name", ["data/value", "link"])
+def test_saved_result_of_a_nested_task_needs_the_users_access(site, parent_directory, name, expression):
+    data = site.service.create_directory(parent_directory / "data", 0o700)
+    site.service.write_file(data / "value", "restricted", 0o644)
+    (parent_directory / "link").symlink_to(data / "value")
+    read_call = f"call_nested(lambda: Path('{parent_directory / name}').read_text())"
+    source = SCRIPT.format(expression=expression.format(read_call), cache=False)
+    outputs = []
+    for user in (site.service, site.bob):
+        process = user.run_python("-c", source, "actual", cwd=parent_directory)
+        outputs.append(process.stdout + process.stderr)
+    assert ["restricted" in output for output in outputs] == [True, False], outputs
+    assert "PermissionError" in outputs[1]
 
 
 def test_acl_entries_decide_where_a_task_runs(site, parent_directory):

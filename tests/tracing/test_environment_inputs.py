@@ -27,14 +27,52 @@ def describe_changes(execution, **variables):
         "os.system('echo $REGION')",
         "subprocess.run([sys.executable, '-Ic', 'import os; os.environ.get(\"REGION\")'])",
         "subprocess.run(['sh', 'script.sh'])",
+        "subprocess.run(['sh', 'job.slurm'])",
+        "os.system('cat job.slurm | sh')",
+        "os.system('sh long')",
+        "os.system(': ' + 'x' * 9000 + '; echo $REGION')",
+        "subprocess.run(['sh', '-c', 'eval ${400}', *'x' * 400, 'echo $REGION'])",
+        "os.system('echo $((REGION + 1))')",
+        "subprocess.run(['sh'], input=b'echo $REGION')",
+        "with subprocess.Popen(['sh'], stdin=-1, text=True) as sh: print('echo $REGION', file=sh.stdin)",
+        "import joblib; joblib.Parallel(2)([(lambda: os.getenv('REGION'), (), {})])",
+        "from unittest import mock\nwith mock.patch.dict(os.environ, LEVEL='1'): pass\nos.getenv('REGION')",
         "os.waitpid(os.fork() or os._exit(bool(os.getenv('REGION'))), 0)",
     ],
 )
 def test_variable_read_is_an_input_and_the_login_is_not(process, directory, source):
     (directory / "script.sh").write_text("echo ${REGION}")
+    (directory / "job.slurm").write_text("echo ${REGION}")
+    (directory / "long").write_text(": padding\n" * 150_000 + "echo ${REGION}")
     execution = process.execute(source)
     assert describe_changes(execution, USER="colleague", RECELL_HOME="/elsewhere") == []
     assert describe_changes(execution, REGION="arctic")
+
+
+@pytest.mark.parametrize(
+    ("source", "name"),
+    [
+        ("os.system('echo $SLURM_PROCID')", "SLURM_PROCID"),
+        ("subprocess.run(['sh'], input=b'echo $USER')", "USER"),
+        ("os.system('ls ~/limits')", "HOME"),
+        ("os.system('sh job')", "HOME"),
+        *(
+            (f"import string; string.Template('${name}').safe_substitute(dict(os.environ))", name)
+            for name in ("HISTORICAL", "TERMINAL_VELOCITY", "TEMPERATURE_PROXY", "OCEAN_COLOR_BAND", "LCL")
+        ),
+    ],
+)
+def test_variable_that_resembles_a_session_variable_is_an_input(process, directory, source, name):
+    (directory / "job").write_text("cat ~/limits/heat.txt")
+    assert describe_changes(process.execute(source), **{name: "/changed"})
+
+
+def test_restored_variable_is_an_input(directory):
+    source = (
+        "value = os.environb._data[b'REGION']; os.environb[b'REGION'] = b'1'; os.environb[b'REGION'] = value"
+    )
+    with TracedProcess(directory, REGION="alps") as process:
+        assert describe_changes(process.execute(f"{source}; os.getenv('REGION')"), REGION="andes")
 
 
 def test_variable_set_before_it_is_read_is_not_an_input(process):

@@ -11,6 +11,7 @@ from recell.fingerprint.snapshot import FunctionSnapshot, snapshot_function
 from recell.formats.digest import hash_parts
 from recell.formats.errors import SerializationError
 from recell.formats.merkle import ContentTree
+from recell.tracing.environment.variables import is_session_variable
 from recell.tracing.locations.path_literals import source_paths
 from recell.tracing.scope import suspend_tracing
 from recell.tracing.view import hash_settings
@@ -64,6 +65,7 @@ def capture_definition(task: "Task[Any, Any]", session: "Session") -> CapturedDe
         retries=task.retries,
         timeout=task.timeout,
         cache=task.cache and not view.sandbox,
+        needs_fresh_imports=not all(map(is_session_variable, snapshot.assigned_variables)),
     )
     identity = hash_parts(snapshot.identity, task.version.encode(), hash_settings(view))
     definition = TaskDefinition(identity, group, snapshot.components)

@@ -32,6 +32,6 @@ class LibraryNotices:
         self._reported_packages |= changed_packages
         for package in sorted(changed_packages):
             self._notify(
-                f"the notebook changed the state of {package}, and {task_name} runs without that change. "
+                f"the notebook changed the state of {package}, and {task_name} may run without that change. "
                 "If it is a setting that the task needs, repeat it inside the task"
             )

@@ -35,12 +35,14 @@ from recell.formats.entry import SHARED_NAMESPACE, Entry
 from recell.formats.errors import ContentMissingError, InvalidInputError, RecellError
 from recell.formats.task_tree import TaskTable
 from recell.formats.trace import FileEffect, Observation, View
+from recell.tracing.environment.library_inputs import LibraryInputs
 from recell.tracing.files.digests import FileDigests
 from recell.tracing.files.resolver import ViewFileResolver
 from recell.tracing.files.snapshot import FileSnapshot
 from recell.tracing.locations.paths import PathMapper
 from recell.tracing.observations.assumptions import Assumptions
 from recell.tracing.observations.validation import Validator
+from recell.tracing.options.configuration import latest_configuration
 from recell.tracing.options.error_modes import capture_error_modes
 from recell.tracing.options.tasks import capture_options
 from recell.tracing.scope import share_staged_writes, suspend_tracing
@@ -92,14 +94,16 @@ class Session:
     def get_view(self) -> View:
         """Return the present view. It is the same object for as long as nothing changes."""
         with suspend_tracing():
-            options, modes = capture_options(), capture_error_modes()
+            context = get_task_context()
+            options, modes = capture_options(context.view if context else None), capture_error_modes()
             sources = (
                 os.getcwd(),
                 dict(vars(os.environ)["_data"]),
-                get_task_context(),
+                context,
                 self.namespace,
                 options,
                 modes,
+                dict(latest_configuration),
             )
         cached_view, cached_sources = self._cached_view
         if sources == cached_sources:
@@ -107,8 +111,14 @@ class Session:
         view = replace(
             capture_view(self.directory), options=options, error_modes=modes, namespace=self.namespace
         )
-        if context := get_task_context():
-            view = replace(context.view, working_directory=view.working_directory, environ=view.environ)
+        if context:
+            view = replace(
+                context.view,
+                working_directory=view.working_directory,
+                environ=view.environ,
+                options=options,
+                error_modes=modes,
+            )
         view = cached_view if view == cached_view else view
         self._cached_view = (view, sources)
         return view
@@ -274,7 +284,8 @@ class Session:
         def merge_summary() -> None:
             self._log = None
             summary = log.summarize()
-            context.observations += summary.observations
+            observations = list(map(LibraryInputs(context.view).rebase_options, summary.observations))
+            context.observations += observations
             context.effects += summary.effects
             context.task_tree = summary.tree
             context.volatile_reasons += summary.volatile_reasons
@@ -284,7 +295,7 @@ class Session:
             is_changed = any(
                 item.definition.group.view.environ != context.view.environ for item in log.batches
             )
-            if is_changed and self.create_validator(context.view).find_changes(summary.observations):
+            if is_changed and self.create_validator(context.view).find_changes(observations):
                 context.volatile_reasons.append("set an environment variable that its nested tasks read")
 
         def record_finished_tasks() -> None:

@@ -20,6 +20,7 @@ class TaskGroup(msgspec.Struct, frozen=True, omit_defaults=True):
     If `cache` is false, every call executes and its outcome is Volatile.
     `call_keywords` are the names under which the last arguments of each call are passed.
     `worker_owner` is that of EncodedGroup. If it `is_unstaged`, its tasks change the real files.
+    If it `needs_fresh_imports`, a task may set a variable for one, so each gets a process with no library.
     """
 
     name: str
@@ -34,6 +35,7 @@ class TaskGroup(msgspec.Struct, frozen=True, omit_defaults=True):
     call_keywords: list[str] = []
     worker_owner: str = ""
     is_unstaged: bool = False
+    needs_fresh_imports: bool = False
 
 
 class Ancestor(msgspec.Struct, array_like=True, frozen=True, gc=False):

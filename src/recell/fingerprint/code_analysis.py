@@ -34,6 +34,7 @@ class CodeReferences(msgspec.Struct):
     `attribute_paths` has, per global, each chain of attributes loaded from it: `np.fft.rfft` gives
     `("fft", "rfft")`, and any other use the empty chain. `global_names` includes `written_globals`.
     `writes_outer_state` is set if it may rebind a global, a free variable or a class attribute.
+    `assigned_variables` are the environment variables that it may set, with "" for one of unknown name.
     """
 
     global_names: set[str] = set()
@@ -43,6 +44,7 @@ class CodeReferences(msgspec.Struct):
     attribute_names: set[str] = set()
     constants: list[object] = []
     imports: list[Import] = []
+    assigned_variables: set[str] = set()
     reads_all_globals: bool = False
     writes_outer_state: bool = False
 
@@ -92,6 +94,10 @@ def _analyze_instructions(code: types.CodeType, references: CodeReferences) -> N
     instructions = [item for item in dis.get_instructions(code) if item.opname not in ("EXTENDED_ARG", "NOP")]
     for index, instruction in enumerate(instructions):
         operation, name = instruction.opname, instruction.argval
+        if name == "environ" and operation.startswith("LOAD_") and operation != "LOAD_CONST":
+            references.assigned_variables.update(
+                _find_assigned_variables(instructions[index + 1 : index + 3])
+            )
         if operation in _GLOBAL_LOADS:
             end = index + 1
             while instructions[end].opname in _ATTRIBUTE_LOADS:
@@ -114,6 +120,16 @@ def _analyze_instructions(code: types.CodeType, references: CodeReferences) -> N
         elif operation == "IMPORT_NAME":
             level, imported_names = instructions[index - 2].argval, instructions[index - 1].argval
             references.imports.append(Import(name, imported_names or (), level))
+
+
+def _find_assigned_variables(following: list[dis.Instruction]) -> list[str]:
+    """`following` are the two instructions after one that loads `os.environ`."""
+    first, *others = following
+    if first.opname in _ATTRIBUTE_LOADS:
+        return [""] if first.argval in ("clear", "pop", "setdefault", "update") else []
+    if others and others[0].opname in ("STORE_SUBSCR", "DELETE_SUBSCR"):
+        return [first.argval if first.opname == "LOAD_CONST" and type(first.argval) is str else ""]
+    return []
 
 
 def _analyze_strings(code: types.CodeType, references: CodeReferences) -> None:

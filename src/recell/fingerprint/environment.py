@@ -125,6 +125,10 @@ def get_version(distribution_name: str) -> str | None:
     return f"{distribution.version} (build {hash_parts(*map(str.encode, sorted(code_lines))).hex()[:12]})"
 
 
+def get_metadata_directory(distribution_name: str) -> str:
+    return _scan_distributions()[distribution_name].metadata_directory
+
+
 def find_plugins(group: str) -> list[tuple[str, str]]:
     """Return the distributions that have entry points in `group`, each with the text of those entries."""
     return _read_entry_points().get(group, [])

@@ -6,15 +6,18 @@ A process that has no library state, as in `load_checkpoint`, loads a saved copy
 
 import contextvars
 import functools
-from collections.abc import Callable, Mapping, Set
+from collections.abc import Callable, Iterable, Mapping, Set
 from typing import Any, Protocol
 
 from recell.fingerprint.context import EncodingContext, get_decoding_context
 from recell.fingerprint.encoder import Encoder
+from recell.fingerprint.environment import get_packages
 from recell.fingerprint.objects import encode_value, reduce_object
 from recell.fingerprint.registry import make_call
+from recell.fingerprint.task_patches import Setting, adopted_settings
 from recell.formats.digest import hash_parts
 from recell.formats.errors import SerializationError
+from recell.formats.module_names import get_package
 
 # The name of a module, and a path from there that only the directory interprets.
 Address = tuple[str, Any]
@@ -34,6 +37,9 @@ class ObjectDirectory(Protocol):
     def find_changed_packages(self, packages: Set[str]) -> set[str]:
         """Return those of `packages` whose state notebook code has changed."""
 
+    def list_settings(self, packages: Set[str], dependencies: Set[str]) -> list[Setting]:
+        """Return the literals that notebook code has assigned in `packages` and in their `dependencies`."""
+
 
 _directory: ObjectDirectory | None = None
 # If set, it replaces the directory. It returns the object for a holder key and the copy in the payload.
@@ -48,6 +54,14 @@ def set_object_directory(directory: ObjectDirectory) -> None:
 def find_changed_packages(packages: Set[str]) -> set[str]:
     """Return those of `packages` whose state notebook code has changed. A script's changes are unknown."""
     return _directory.find_changed_packages(packages) if _directory and packages else set()
+
+
+def list_settings(module_names: Iterable[str], distribution_names: Iterable[str]) -> list[Setting]:
+    """Return the settings that a task adopts if it uses `module_names`, which need `distribution_names`."""
+    if _directory is None:
+        return list(adopted_settings)
+    dependencies = {package for name in distribution_names for package in get_packages(name)}
+    return _directory.list_settings(set(map(get_package, module_names)), dependencies)
 
 
 def encode_with_addresses(value: object, context: EncodingContext) -> Encoder:

@@ -9,6 +9,7 @@ import weakref
 from collections.abc import Callable, Iterable
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeAlias, TypeVar
 
+from recell.fingerprint.file_systems import omit_configured_options
 from recell.formats.module_names import get_package
 
 if TYPE_CHECKING:
@@ -104,6 +105,8 @@ def convert_reduction(value: Any, reduced: Any, sharing: Sharing) -> Reduction |
     """Convert `reduced`, a result of the pickle protocol for `value`."""
     if isinstance(reduced, str):
         return Reference(getattr(value, "__module__", None) or _find_module_name(value, reduced), reduced)
+    if type(function := reduced[0]) is types.FunctionType and function.__module__ == "fsspec.spec":
+        reduced = (*omit_configured_options(*reduced[:2]), *reduced[2:])
     return Reduction(*reduced, sharing=sharing)  # type: ignore[misc]
 
 

@@ -10,6 +10,7 @@ import re
 import sys
 import types
 from collections.abc import Iterable
+from importlib.machinery import SourceFileLoader
 from typing import Any
 
 import msgspec
@@ -90,7 +91,8 @@ def capture_references(function: types.FunctionType, encoder: Encoder) -> None:
     if references.reads_all_globals:
         _capture_all_globals(scope, encoder)
     for statement in references.imports:
-        _capture_import(statement, scope, encoder)
+        if not (references.assigned_variables and _awaits_variables(statement)):
+            _capture_import(statement, scope, encoder)
     capture_accessors(references, encoder)
     for name, colormap in find_colormaps(function).items():
         encoder.defer_statement((register_colormap, name), make_call(register_colormap, name, colormap))
@@ -231,6 +233,19 @@ def _reduce_to_source(scope: dict[str, Any], name: str, encoder: Encoder) -> Red
         _capture_global(scope, "__file__", [()], encoder)
     encoder.findings.has_mutable_code_state = True
     return make_call(evaluate_global, get_scope(scope, encoder), scope.get("__package__"), source, name)
+
+
+def _awaits_variables(statement: Import) -> bool:
+    """Return whether `statement` is the first import of a local module that reads environment variables.
+
+    A task that sets one imports such a module itself, from the file, which is then one of its inputs.
+    """
+    name = statement.module_name
+    if statement.level or "." in name or name in sys.modules or not is_local_module(name):
+        return False
+    spec = importlib.util.find_spec(name)
+    source = spec and isinstance(spec.loader, SourceFileLoader) and spec.loader.get_source(name)
+    return bool(source and re.search(r"\b(environ|getenv)\b", source))
 
 
 def _capture_import(statement: Import, scope: dict[str, Any], encoder: Encoder) -> None:

@@ -3,6 +3,7 @@
 import functools
 import mmap
 import os
+import pickle
 import types
 import weakref
 from collections.abc import Callable, Sequence
@@ -12,17 +13,20 @@ import msgspec
 
 from recell.fingerprint.classes import set_snapshot_classes
 from recell.fingerprint.code import encode_code, encode_sidecar, load_sidecar
+from recell.fingerprint.code_analysis import analyze_code
 from recell.fingerprint.container_snapshot import MUTABLE_CONTAINER_TYPES, ContainerSnapshot
 from recell.fingerprint.context import DecodingContext, EncodingContext, Findings, decode_frames
 from recell.fingerprint.custom_serializers import get_custom_serializers, install_serializers
 from recell.fingerprint.definitions import clear_definitions
+from recell.fingerprint.edited_packages import hash_environment_edits
 from recell.fingerprint.environment import get_environment
+from recell.fingerprint.library_objects import list_settings
 from recell.fingerprint.locators import Locator
 from recell.fingerprint.modules import is_user_module, replace_modules
 from recell.fingerprint.quoted_functions import unbind_functions
 from recell.fingerprint.registry import Reduction
 from recell.fingerprint.scopes import list_scopes
-from recell.fingerprint.task_patches import revert_patches
+from recell.fingerprint.task_patches import adopt_setting, revert_patches
 from recell.fingerprint.values import hash_value, set_constant_classes
 from recell.fingerprint.verification import encode_verified
 from recell.formats.content import Payload
@@ -41,6 +45,7 @@ class FunctionSnapshot(msgspec.Struct, frozen=True):
     `identity` covers code, captured values and `environment`. `payload` owns its bytes and also has
     source positions. `components` has a digest per global and function, to explain a changed identity.
     `modules` are the libraries that the callable uses, and `scopes` the live globals of its user code.
+    `assigned_variables` are those of CodeReferences, if the code also has an import statement.
     """
 
     identity: Digest
@@ -50,6 +55,7 @@ class FunctionSnapshot(msgspec.Struct, frozen=True):
     modules: list[str]
     locators: list[Locator]
     scopes: list[dict[str, Any]]
+    assigned_variables: set[str]
 
 
 class _Trailer(msgspec.Struct, array_like=True):
@@ -60,6 +66,10 @@ class _Trailer(msgspec.Struct, array_like=True):
     serializers: list[list[bytes]]
     # All that a call can change is lists, dicts and sets.
     has_plain_state: bool = False
+    # A pickled list of Setting, which is part of the identity.
+    settings: bytes = b""
+    # Makes a worker load the function anew, and so examine its libraries, after one of them was edited.
+    edits: bytes = b""
 
 
 def snapshot_function(
@@ -75,8 +85,11 @@ def snapshot_function(
     findings = encoder.findings
     modules = sorted(name for name in findings.modules if not is_user_module(name))
     environment = get_environment(modules)
+    settings = list_settings(modules, environment)
     identity = hash_parts(
-        msgspec.msgpack.encode((FINGERPRINT_VERSION, environment)), encoder.compute_digest()
+        msgspec.msgpack.encode((FINGERPRINT_VERSION, environment)),
+        encoder.compute_digest(),
+        *(repr(setting).encode() for setting in settings),
     )
     is_stateful = bool(findings.objects or findings.borrowed or findings.has_mutable_code_state)
     has_plain_state = MUTABLE_CONTAINER_TYPES.issuperset(map(type, findings.objects.values())) and not (
@@ -87,6 +100,8 @@ def snapshot_function(
         or findings.indexes
     )
     trailer = _Trailer(is_stateful, encode_sidecar(findings, []), get_custom_serializers(), has_plain_state)
+    trailer.settings = pickle.dumps(settings) if settings else b""
+    trailer.edits = hash_environment_edits(tuple(environment))
     trailer_data = msgspec.msgpack.encode(trailer)
     if previous and (previous.identity, previous.payload.frames[-1]) == (identity, trailer_data):
         return previous
@@ -94,8 +109,19 @@ def snapshot_function(
     payload.frames = [*map(bytes, payload.frames), trailer_data]
     locators = [value for value in findings.global_values.values() if type(value) is Locator]
     components = _hash_components(findings)
+    components |= {".".join(map(str, (name, *path))): hash_value(value) for name, path, value in settings}
+    references = list(map(analyze_code, findings.code_objects))
+    has_imports = any(item.imports for item in references)
+    assigned_variables = {name for item in references if has_imports for name in item.assigned_variables}
     return FunctionSnapshot(
-        identity, payload, environment, components, modules, locators, list_scopes(encoder)
+        identity,
+        payload,
+        environment,
+        components,
+        modules,
+        locators,
+        list_scopes(encoder),
+        assigned_variables,
     )
 
 
@@ -108,6 +134,8 @@ class LoadedFunction:
         self._pickle = bytes(frames[0])
         self._buffer_factories = [_create_buffer_factory(frame) for frame in frames[1:-1]]
         self._is_used = False
+        for setting in pickle.loads(self._trailer.settings) if self._trailer.settings else ():
+            adopt_setting(setting)
         self._load_function()
 
     def prepare_call(self) -> Callable[..., Any]:

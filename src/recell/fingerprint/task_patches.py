@@ -1,6 +1,10 @@
-"""What a client has added to a library and a task's code names: accessors, methods and colormaps."""
+"""What a client has added to a library and a task's code names: accessors, methods and colormaps.
+
+A task also adopts the literals that a notebook has assigned in the libraries that it uses.
+"""
 
 import functools
+import importlib
 import sys
 import types
 from collections.abc import Callable
@@ -8,6 +12,11 @@ from typing import Any
 
 from recell.fingerprint.code_analysis import iterate_code
 
+# The name of a module, the attribute names or dictionary keys that lead on from it, and a literal value.
+Setting = tuple[str, tuple[Any, ...], Any]
+
+# In a task process, those of the loaded function. Its nested tasks adopt them too.
+adopted_settings: list[Setting] = []
 _reverters: dict[tuple[object, str], Callable[[], object]] = {}
 
 
@@ -19,6 +28,24 @@ def patch_class(owner: type, name: str, value: object) -> None:
         else functools.partial(delattr, owner, name),
     )
     setattr(owner, name, value)
+
+
+def adopt_setting(setting: Setting) -> None:
+    module_name, (*path, key), value = setting
+    owner = functools.reduce(_get_item, path, importlib.import_module(module_name))
+    _reverters.setdefault(
+        (id(owner), repr(key)), functools.partial(_set_item, owner, key, _get_item(owner, key))
+    )
+    _set_item(owner, key, value)
+    adopted_settings.append(setting)
+
+
+def _get_item(owner: Any, key: Any) -> Any:
+    return dict.__getitem__(owner, key) if isinstance(owner, dict) else getattr(owner, key)
+
+
+def _set_item(owner: Any, key: Any, value: Any) -> None:
+    (dict.__setitem__ if isinstance(owner, dict) else setattr)(owner, key, value)
 
 
 def find_colormaps(function: types.FunctionType) -> dict[str, Any]:
@@ -48,5 +75,6 @@ def register_colormap(name: str, colormap: Any) -> None:
 
 def revert_patches() -> None:
     """Is called in a task process before it loads another function."""
+    adopted_settings.clear()
     while _reverters:
         _reverters.popitem()[1]()

@@ -54,6 +54,7 @@ class View(msgspec.Struct, frozen=True):
     `replaced_variables` has the previous value of each variable that a library set while it was imported.
     `options` has the changed options of libraries, by package. `namespace` is that of the import in use.
     `staging_directory`, if set, is where tasks stage their files instead of the worker's TMPDIR.
+    `configuration` has, by package, the JSON form of its configuration files. `options` are relative to it.
     """
 
     directory: str
@@ -69,6 +70,7 @@ class View(msgspec.Struct, frozen=True):
     staging_directory: str = ""
     sandbox: Sandbox | None = None
     namespace: str = ""
+    configuration: dict[str, str] = {}
 
 
 class ObservationKind(enum.IntEnum):
@@ -91,6 +93,8 @@ class ObservationKind(enum.IntEnum):
     SHARED_LIBRARIES = 17  # those of a binary
     LIBRARIES = 18  # `state` is an encoded list of a task's observations of libraries
     OPTIONS = 19  # those that a task's client has set for a package
+    CONFIGURATION = 24  # a group of options, as the user's configuration of a library sets them
+    EDITS = 25  # those to the files of an installed package
     SUMMARY = 32  # the version of a summary of Dask layers, which is never validated
 
 

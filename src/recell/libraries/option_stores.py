@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from recell.formats.module_names import get_package
+from recell.formats.system_calls import create_anonymous_file
 
 Options = dict[str, Any]
 
@@ -26,6 +27,7 @@ class OptionStore:
     `read_storage` returns them without copying, in nested dictionaries if `is_nested`. `write_option` gets
     None for one that is unset. `find_topic` maps a key to the part of the library that it affects. Work
     depends on the options of a topic if it accesses one, and on those without a topic if it uses the library.
+    `add_configuration` returns the defaults as changed by a result of `configuration_files.py`.
     Keys that match `ignored_pattern` are no options, and tasks do not adopt those of `client_pattern`.
     """
 
@@ -34,6 +36,7 @@ class OptionStore:
     write_option: Callable[[Any, str, Any], object]
     read_defaults: Callable[[Any], Options]
     find_topic: Callable[[str], str] = lambda key: ""
+    add_configuration: Callable[[Any, Options, Options], Options] = lambda module, defaults, _: defaults
     is_nested: bool = False
     ignored_pattern: str = "$"
     client_pattern: str = "$"
@@ -69,8 +72,12 @@ class OptionStore:
     def read_live_options(self) -> Options:
         return self.list_live_options(self.find_storage())
 
-    def list_defaults(self) -> Options:
-        return self.list_options(self.read_defaults(sys.modules[self.module_name]))
+    def list_defaults(self, configuration: Options) -> Options:
+        module = sys.modules[self.module_name]
+        defaults = self.read_defaults(module)
+        return self.list_options(
+            self.add_configuration(module, defaults, configuration) if configuration else defaults
+        )
 
     def set_options(self, options: Options) -> None:
         for key, value in subtract_options(options, self.read_options()).items():
@@ -158,6 +165,21 @@ def _write_matplotlib_option(matplotlib: Any, key: str, value: Any) -> None:
         dict.__setitem__(matplotlib.rcParams, key, value)
 
 
+def _add_matplotlib_configuration(matplotlib: Any, defaults: Options, lines: Options) -> Options:
+    with open(create_anonymous_file("matplotlibrc"), "w", encoding="utf-8") as file:
+        print(*lines.values(), sep="\n", file=file, flush=True)
+        file.seek(0)
+        parameters = matplotlib.rc_params_from_file(f"/dev/fd/{file.fileno()}", use_default_template=False)
+    return defaults | dict(dict.items(parameters))
+
+
+def _write_fsspec_option(config: Any, protocol: str, options: Any) -> None:
+    if options is None:
+        config.conf.pop(protocol, None)
+    else:
+        config.conf[protocol] = options
+
+
 def _read_pandas_defaults(config: Any) -> Options:
     """Return those of a task process. pandas has another column limit in a kernel."""
     return {key: option.defval for key, option in config._registered_options.items()} | {
@@ -178,7 +200,10 @@ OPTION_STORES = {
             "dask.config",
             lambda config: config.config,
             _write_dask_option,
-            lambda config: config.merge(*config.defaults, config.collect()),
+            lambda config: config.merge(*config.defaults, config.collect_env()),
+            add_configuration=lambda config, defaults, files: config.merge(
+                defaults, files, config.collect_env()
+            ),
             find_topic=lambda key: key.partition(".")[0].replace("_", "-"),
             is_nested=True,
             ignored_pattern=r"(scheduler|scheduler-address|pool|cache|callbacks|distributed)$",
@@ -191,12 +216,21 @@ OPTION_STORES = {
             lambda decimal: _read_decimal_context(decimal.DefaultContext),
         ),
         OptionStore(
+            "fsspec.config",
+            lambda config: config.conf,
+            _write_fsspec_option,
+            lambda config: {},
+            find_topic=lambda protocol: protocol,
+            add_configuration=lambda config, defaults, configuration: configuration,
+        ),
+        OptionStore(
             "matplotlib",
             lambda matplotlib: _add_color_codes(matplotlib.rcParams, matplotlib.colors._colors_full_map),
             _write_matplotlib_option,
             lambda matplotlib: _add_color_codes(matplotlib.rcParamsDefault, matplotlib.colors.BASE_COLORS),
             # Its caches keep what it derived from single options, so all of them are one topic.
             find_topic=lambda key: "rc",
+            add_configuration=_add_matplotlib_configuration,
             ignored_pattern="backend|interactive",  # Set whenever the first figure is created.
         ),
         OptionStore(

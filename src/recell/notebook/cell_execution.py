@@ -6,6 +6,8 @@ import os
 from contextlib import AbstractContextManager
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from recell.fingerprint.files import get_file_states
 from recell.formats.module_names import get_package
 from recell.formats.trace import FileEffect, Observation, ObservationKind, View, compute_variant
@@ -18,7 +20,7 @@ from recell.notebook.libraries.held_objects import capture_library_objects
 from recell.notebook.libraries.imports import CellImports
 from recell.notebook.libraries.pending_imports import expand_library_imports
 from recell.notebook.process.random_state import take_unseeded_draws
-from recell.notebook.process.settings import is_secret
+from recell.notebook.process.settings import list_unsaved_variables
 from recell.notebook.records import STARTUP_CODE, CellRecord, Message, Read, ReadKind
 from recell.notebook.replay.interrupted_cell import InterruptedCell
 from recell.notebook.replay.lineage import MAX_CHEAP_DURATION
@@ -185,8 +187,15 @@ class CellExecution:
         if record.used_libraries and MAX_CHEAP_DURATION <= self._duration < MAX_SPECULATIVE_DURATION:
             record.is_replayed_early = any(group.has_errors() for group in record.groups)
         record.dependencies = resolve_reads(self._state, sorted(reads))
+        redact_variables = runtime.process_settings.redact_variables
+        record.imports = [
+            replace(item, environment=redact_variables(item.environment, self._source.text))
+            for item in record.imports
+        ]
+        import_settings = [setting for item in record.imports for setting in item.environment]
         record.volatile_reasons += [
-            f"set the secret {name}" for name, value in settings.items() if is_secret(name, value)
+            f"set the {name} to a value that is not in its source, and may be a secret"
+            for name in list_unsaved_variables([*settings.items(), *import_settings])
         ]
         record.volatile_reasons += [
             f"used module {name}, whose import gave other data in this process"

@@ -21,10 +21,12 @@ from recell.tracing.hooks.metadata import install_metadata_hooks
 from recell.tracing.hooks.network import install_network_hooks
 from recell.tracing.hooks.numba_compiler import install_numba_hooks
 from recell.tracing.hooks.path_functions import install_path_hooks
+from recell.tracing.hooks.program_input import install_program_input_hooks
 from recell.tracing.hooks.signals import install_signal_hooks
 from recell.tracing.locations.path_literals import mark_dual_paths, mark_exposed_paths, source_paths
 from recell.tracing.locations.path_origins import apply_origins
 from recell.tracing.observations.identity import WORKING_DIRECTORY
+from recell.tracing.observations.url_recheck import recheck_urls
 from recell.tracing.outputs.update_gate import UpdateGate
 from recell.tracing.recording.access_log import AccessLog, Note, NoteKind, PausedWork
 from recell.tracing.recording.early_threads import EarlyThreads
@@ -121,6 +123,8 @@ class Tracer:
         log = self._backend.end_observation()
         if log is None or not log.writes:  # Searching for a staged file costs requests on a shared mount.
             state.staging_directory = ""
+        if log and log.notes and not exception_info[0]:
+            recheck_urls(log)
         if self._early_threads.names and (reasons := self._early_threads.list_volatile_reasons()):
             log = log or AccessLog()
             log.volatile_reasons += reasons
@@ -162,6 +166,7 @@ def install_hooks() -> None:
     get_library_prefixes()
     tempfile.gettempdir()
     install_environ_hooks()
+    install_program_input_hooks()
     install_import_hooks()
     install_installation_hooks()
     install_path_hooks()

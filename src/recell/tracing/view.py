@@ -9,6 +9,7 @@ from recell.formats.errors import InvalidInputError
 from recell.formats.trace import View
 from recell.tracing.environment.variables import copy_environ, is_host_variable
 from recell.tracing.locations.paths import is_utf8, name_working_directory
+from recell.tracing.options.configuration import capture_configuration
 from recell.tracing.options.error_modes import encode_error_modes
 from recell.tracing.outputs.accounts import UNREACHABLE_ROOT_NAME, capture_account
 from recell.tracing.scope import state, suspend_tracing
@@ -38,6 +39,7 @@ def capture_view(directory: str | os.PathLike[str]) -> View:
             replaced_variables=dict(state.replaced_variables),
             account=capture_account(),
             sandbox=state.sandbox,
+            configuration=capture_configuration(),
         )
 
 

@@ -13,6 +13,7 @@ from distributed.deploy.utils import nprocesses_nthreads
 from recell.client.batch_workers import REQUEST_VARIABLE, WORKERS_COMMAND
 from recell.client.dask.attached_cluster import AttachedCluster
 from recell.formats.digest import compute_short_id
+from recell.tracing.environment.variables import public_values
 
 # The limit of `adapt()` without a maximum.
 DEFAULT_MAX_JOB_COUNT = 100
@@ -52,9 +53,10 @@ class BatchCluster(AttachedCluster):
         return max(counts, default=0)
 
     def _request_jobs(self, job_count: int) -> None:
-        os.environ[REQUEST_VARIABLE] = (
-            json.dumps([*self._arguments, f"--max-jobs={job_count}"]) if job_count else ""
-        )
+        request = json.dumps([*self._arguments, f"--max-jobs={job_count}"]) if job_count else ""
+        os.environ[REQUEST_VARIABLE] = request
+        if not any(item.startswith("--setup=") for item in self._arguments):  # It may export a secret.
+            public_values.add(request)
 
     def __repr__(self) -> str:
         return f"<{self._arguments[0].upper()}Cluster: attached to recell>"

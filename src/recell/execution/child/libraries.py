@@ -108,7 +108,7 @@ def cache_library_states() -> None:
 def switch_library_view(view: View) -> list[str]:
     """Adopt the options of `view`. Return the variables that a loaded library read with other values."""
     global _library_view
-    _get_task_options().adopt_options(view.options)
+    _get_task_options().adopt_options(view)
     previous, _library_view = _library_view, view
     names = list_changed_names(select_library_variables(previous), select_library_variables(view))
     subjects = find_usage(list_libraries()).subjects if names else ()

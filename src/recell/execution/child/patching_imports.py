@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from types import ModuleType
 
 from recell.execution.child.library_changes import library_watch, watch_loaded_libraries
+from recell.fingerprint.edited_packages import hash_edits, list_outdated_packages
 from recell.formats.module_names import get_package
 from recell.libraries.import_hooks import call_after_import
 from recell.libraries.option_stores import OPTION_STORES, Options, subtract_options
@@ -34,6 +35,8 @@ def watch_import(package: str) -> Iterator[None]:
         yield
     finally:
         initial, present = _initial_options.pop(), _read_options()
+        for name in set(map(get_package, list(sys.modules))):
+            hash_edits(name)
         changes = library_watch.find_changes()
         library_watch.commit_changes(changes, INITIAL_EPOCH)
         has_set_options = any(subtract_options(initial[name], present[name]) for name in initial)
@@ -42,8 +45,12 @@ def watch_import(package: str) -> Iterator[None]:
 
 
 def list_foreign_patches(modules: list[str]) -> list[str]:
-    """Return the loaded patching packages that importing `modules` would not have loaded."""
-    return sorted(_patching_packages and _patching_packages - find_usage(frozenset(modules)).packages)
+    """Return the loaded patching packages that importing `modules` would not have loaded.
+
+    A package that they would load in another form, because it was edited since, counts too.
+    """
+    packages = find_usage(frozenset(modules)).packages
+    return sorted((_patching_packages - packages) | list_outdated_packages(packages))
 
 
 def _read_options() -> dict[str, Options]:

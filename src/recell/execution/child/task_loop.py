@@ -46,6 +46,7 @@ def serve_batches(
                 break
             set_running_call(batch.call_ids[index], batch.ancestor_lists[index] if batch.depth else ())
             data = channel.encode_message(runner.run_task(inputs, arguments))
+            runner.is_reusable &= not runner.group.needs_fresh_imports
             if store.detect_modified_input():
                 # The process ends without a record, so the task runs again as after any crash.
                 raise CorruptDataError("A file in the worker's cache was modified while the task read it")

@@ -26,6 +26,7 @@ class _ServerKey(NamedTuple):
 
     variables: frozenset[tuple[str, str | None]] = frozenset()
     packages: frozenset[str] = frozenset()
+    can_preload: bool = True
 
 
 _logger = logging.getLogger(__name__)
@@ -102,7 +103,7 @@ class ProcessPool:
         if len(self._group_keys) > MAX_PREFERRED_GROUPS:
             del self._group_keys[next(iter(self._group_keys))]
         server = self._use_server(key)
-        if self._can_preload:
+        if self._can_preload and key.can_preload:
             server.preload_modules(group.preload_modules)
         return server
 
@@ -155,7 +156,9 @@ class ProcessPool:
         }
         overrides = frozenset(item for item in values.items() if item[1] != self._environ.get(item[0]))
         packages = map(get_package, group.preload_modules if self._patching_packages else ())
-        return _ServerKey(overrides, frozenset(packages) - SELF_CONTAINED_PACKAGES)
+        return _ServerKey(
+            overrides, frozenset(packages) - SELF_CONTAINED_PACKAGES, not group.needs_fresh_imports
+        )
 
     def _use_server(self, key: _ServerKey) -> ForkClient:
         """Return the running fork server of `key`. Starting it may evict the least recently used one."""
@@ -185,7 +188,9 @@ class ProcessPool:
 
     def _prepare_processes(self, server: ForkClient, modules: list[str]) -> None:
         """Fork one process to replace a closed one, and a second that starts while the next task runs."""
-        if self._can_preload:
+        if self._can_preload and any(
+            key.can_preload for key, item in self._servers.items() if item is server
+        ):
             server.preload_modules(
                 name for name in modules if get_package(name) not in self._patching_packages
             )

@@ -38,7 +38,9 @@ from recell.tracing.environment.library_graph import Usage, find_subpackages, fi
 from recell.tracing.environment.library_inputs import LibraryInputs
 from recell.tracing.environment.variables import get_variable_state
 from recell.tracing.options import monitor
+from recell.tracing.options.configuration import list_configuration_subjects
 
+_ADAPTER_PREFIX = "recell.fingerprint.adapters."
 # A task runs elsewhere, and an enumeration only provides constants.
 _INERT_TYPE_NAMES = ("recell.Task", "enum.EnumType")
 
@@ -62,6 +64,7 @@ class CellLibraries:
         self._tracker, self._changes, self._imports, self._reads = tracker, changes, imports, reads
         self.unsaved_changes: list[str] = []
         self._observed_imports: set[str] = set()
+        self._option_groups: set[str] = set()
         self._read_names = set(filter(is_tracked_name, tracker.reads))
         self.modules, self._imported_modules = self._find_used_modules()
         self.local_modules = set(filter(is_local_module, self.modules | self._imported_modules))
@@ -82,7 +85,11 @@ class CellLibraries:
         """Return the settings that the cell `source` changed, apart from those of libraries' state."""
         for group in changes.groups:
             self.modules.update(*(variable.modules for variable in group.variables.values()))
-        libraries = {*get_environment(self.modules), *self.modules}
+        # The pickle of an array names only the adapter of numpy.
+        libraries = {
+            *get_environment(self.modules),
+            *(name.removeprefix(_ADAPTER_PREFIX) for name in self.modules),
+        }
         self._read_warning_settings(source, messages, "numpy" in libraries)
         return self._capture_process_settings(source, libraries)
 
@@ -93,7 +100,7 @@ class CellLibraries:
         for name in (item.module for item in self._imports.imports if item.is_replayed):
             for library in {get_library(get_package(name)), *patches}:
                 seen_changes.setdefault(library, hash_parts(name.encode()))
-        written_packages = self._runtime.libraries.internal_writes.changed_packages
+        written_packages = self._runtime.libraries.internal_writes.list_changed_packages(record.is_cheap)
         seen_changes |= dict.fromkeys(map(get_library, written_packages), UNHASHED_CHANGE)
         usage = self._find_usage(record, seen_changes)
         read_settings, record.library_changes = classify_usage(usage, record.is_cheap)
@@ -120,7 +127,9 @@ class CellLibraries:
         return [
             *observations,
             *self._capture_replaced_variables(view),
-            *LibraryInputs(view).observe_subjects(usage.subjects),
+            *LibraryInputs(view).observe_subjects(
+                usage.subjects | list_configuration_subjects(self._option_groups)
+            ),
         ]
 
     def _find_used_modules(self) -> tuple[set[str], set[str]]:
@@ -217,9 +226,10 @@ class CellLibraries:
             is_running := bool(runtime.background_work.descriptions)
         ) or BACKGROUND_WORK in self._state.settings:
             settings[BACKGROUND_WORK] = b"running" if is_running else b""
-        option_settings = runtime.library_options.capture_changes(self.unsaved_changes.append)
+        option_settings = runtime.library_options.capture_changes(source, self.unsaved_changes.append)
         packages = self._find_library_usage(self.modules).packages | libraries
-        read_settings |= runtime.library_options.list_used_groups(packages)
+        self._option_groups = runtime.library_options.list_used_groups(packages)
+        read_settings |= self._option_groups
         if MODULE_PATH in settings or ("sys" in libraries and "path" in self._tracker.attributes):
             read_settings.add(MODULE_PATH)
         for item in runtime.accumulated_states:

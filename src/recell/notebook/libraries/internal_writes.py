@@ -125,10 +125,10 @@ class InternalWrites:
             reader = partial(_read_entry_attributes, cache, names.stored.copy())
             self._add_snapshot((key, len(names.stored)), package, reader)
 
-    def list_held_objects(self) -> dict[int, object]:
-        """Return, by id, the objects in replaced streams and in the parts that the cell could reach."""
+    def list_held_objects(self, is_cheap: bool) -> dict[int, object]:
+        """Return, by id, the objects in replaced streams and in the parts that a cheap cell could reach."""
         objects = _read_deeply(self._replaced_streams)
-        for snapshot in self._snapshots.values():
+        for snapshot in self._snapshots.values() if is_cheap else ():
             objects += () if snapshot.is_certain else snapshot.read_items()
         held = dict(zip(iterate_ids(objects), objects, strict=True))
         return {key: held[key] for key in held.keys() - self._watch.nodes.keys()}
@@ -161,6 +161,10 @@ class InternalWrites:
             self.changed_packages.add("sys")
         if self._replaced_streams:  # Any code may have read or written them.
             self.suspected_packages.add("sys")
+
+    def list_changed_packages(self, is_cheap: bool) -> set[str]:
+        """Only the suspicions about a cheap cell count, so an expensive one has changed a replaced stream."""
+        return self.changed_packages | ({"sys"} if self._replaced_streams and not is_cheap else set())
 
     def _collect_default_options(self, package: str, module: object) -> None:
         values = filter(is_mutable, OPTION_STORES[package].read_live_options().values())

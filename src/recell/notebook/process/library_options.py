@@ -9,6 +9,9 @@ variable is replayed, and the option then gets the replay's object instead of a 
 
 import contextlib
 import functools
+import numbers
+import os
+import re
 import sys
 from collections.abc import Callable, Iterable, Iterator, Set
 from typing import Any
@@ -18,7 +21,6 @@ from recell.formats.trace import Observation, ObservationKind
 from recell.libraries.import_hooks import call_after_import
 from recell.libraries.option_stores import OPTION_STORES, Options, copy_containers, is_equal, subtract_options
 from recell.notebook.dependencies import resolve_reads
-from recell.notebook.process.settings import may_contain_secret
 from recell.notebook.records import CellRecord, Read, ReadKind
 from recell.notebook.state import State
 from recell.notebook.variables.packed_values import pack_values, unpack_values
@@ -26,11 +28,17 @@ from recell.notebook.variables.value_description import search_references
 from recell.tracing.hooks.patching import Function, wrap_function
 from recell.tracing.library_state.nodes import ATOM_TYPES
 from recell.tracing.options import monitor
+from recell.tracing.options.configuration import list_defaults
 from recell.tracing.scope import suspend_tracing
 
 # Ignoring an error only hides a warning, so most cells depend on the other modes alone.
 NUMPY_ERROR_OPTIONS = "numpy error options"
 _NUMPY_HANDLING_OPTIONS = "numpy error handling options"
+# These take any key, and often have credentials. Only the keys that match have a known, harmless meaning.
+_PUBLIC_KEYS = {
+    "dask": re.compile(r"(array|bag|dataframe|optimization|recell|tokenize)\..*|temporary.directory"),
+    "fsspec": re.compile(r"weakref_instance_cache"),
+}
 
 
 def add_task_options(record: CellRecord, state: State, observations: set[Observation]) -> None:
@@ -115,8 +123,8 @@ class LibraryOptions:
                 objects |= _find_mutable_objects(options[key])
         return objects
 
-    def capture_changes(self, report_unsaved: Callable[[str], None]) -> dict[str, bytes]:
-        """Return the settings that the running cell assigned. `report_unsaved` gets why one is missing.
+    def capture_changes(self, source: str, report_unsaved: Callable[[str], None]) -> dict[str, bytes]:
+        """Return the settings that the cell `source` assigned. `report_unsaved` gets why one is missing.
 
         Call it before `list_used_groups`. An assignment that was not observed counts as a use of the group,
         because another one may have left no trace by assigning the present value.
@@ -137,7 +145,9 @@ class LibraryOptions:
             settings = {}
             for key in changed_keys | (assigned_keys & options.keys()):
                 try:
-                    packed = self._pack_option(package, subtract_options({key: options[key]}, defaults))
+                    option = subtract_options({key: options[key]}, defaults)
+                    self._check_secrets(package, option, source)
+                    packed = pack_values(option, self._namespace)
                 except SerializationError as error:
                     report_unsaved(f"set a library option that cannot be saved ({error})")
                     packed, self._defaults[package][key] = b"", options[key]
@@ -176,11 +186,12 @@ class LibraryOptions:
         except SerializationError:
             return b""
 
-    def _pack_option(self, package: str, option: Options) -> bytes:
-        """Dask's configuration takes any key, and often has the credentials of a cluster."""
-        if package == "dask" and may_contain_secret(repr(option).encode()):
-            raise SerializationError("it looks like a secret")
-        return pack_values(option, self._namespace)
+    def _check_secrets(self, package: str, option: Options, source: str) -> None:
+        """Raise SerializationError if `option` has text that neither `source` nor its saved value has."""
+        for key, value in option.items() if package in _PUBLIC_KEYS else ():
+            known_data = source.encode() + self._list_applied_values(package).get(key, b"")
+            if not _PUBLIC_KEYS[package].fullmatch(key) and not _has_only_known_text(value, known_data):
+                raise SerializationError(f"the value of {key!r} is not in its source, and may be a secret")
 
     def _set_options(self, package: str, options: Options) -> None:
         """Set `options`, and reset all others of `package`."""
@@ -198,13 +209,23 @@ class LibraryOptions:
         defaults = self._defaults[package]
         if new_keys := keys.keys() - defaults.keys():
             with suspend_tracing():
-                library_defaults = OPTION_STORES[package].list_defaults()
+                library_defaults = list_defaults(package)
             defaults |= {key: library_defaults.get(key) for key in new_keys}
         return {key: defaults[key] for key in keys}
 
     def _handle_import(self, package: str, module: object) -> None:
         self._defaults[package] = OPTION_STORES[package].read_options()
         self._snapshots[package] = copy_containers(OPTION_STORES[package].find_storage())
+
+
+def _has_only_known_text(value: object, known_data: bytes) -> bool:
+    if isinstance(value, str | bytes | os.PathLike):
+        return os.fsencode(value) in known_data
+    if isinstance(value, dict):
+        value = list(dict.items(value))
+    if isinstance(value, list | tuple | set | frozenset):
+        return all(_has_only_known_text(item, known_data) for item in value)
+    return value is None or isinstance(value, numbers.Number)
 
 
 def _find_mutable_objects(value: object) -> dict[int, object]:

@@ -4,15 +4,16 @@ Restoring a cell applies them at once: they need no import, and they decide whic
 """
 
 import contextlib
+import difflib
 import json
 import os
 import posix
-import re
 import sys
 from collections.abc import Callable, Iterable, Iterator
 
+from recell.fingerprint.environment import get_library_directories
 from recell.formats.digest import hash_parts
-from recell.tracing.environment.variables import copy_environ, is_session_variable
+from recell.tracing.environment.variables import copy_environ, is_session_variable, public_values
 
 WORKING_DIRECTORY = "working directory"
 MODULE_PATH = "sys.path"
@@ -20,34 +21,23 @@ UMASK = "umask"
 
 _ENVIRONMENT_PREFIX = "environment variable "
 _UNSET = b"-"
-_SECRET_TAG = b"#"
-_MIN_SECRET_LENGTH = 6
-_SECRET = re.compile(r"(?i)^[^=]*(key|token|secret|passw|credential|auth)|://[^/]*@")
+_DIGEST_TAG = b"#"
 
 
-def is_secret(name: str, value: bytes) -> bool:
-    """Return whether the setting holds only the digest of an environment variable."""
-    return name.startswith(_ENVIRONMENT_PREFIX) and value.startswith(_SECRET_TAG)
-
-
-def may_contain_secret(data: bytes) -> bool:
-    """Return whether `data` has a word such as "token", or the value of a secret environment variable."""
-    if _SECRET.search(data.decode("latin-1").replace("=", " ")):
-        return True
-    return any(
-        len(value) >= _MIN_SECRET_LENGTH and os.fsencode(value) in data and _SECRET.search(name)
-        for name, value in os.environ.items()
+def list_unsaved_variables(settings: Iterable[tuple[str, bytes]]) -> list[str]:
+    """Return the names of those of `settings` that hold only the digest of an environment variable."""
+    return sorted(
+        {
+            name
+            for name, value in settings
+            if name.startswith(_ENVIRONMENT_PREFIX) and value[:1] == _DIGEST_TAG
+        }
     )
 
 
 def encode_variables(names: Iterable[str]) -> tuple[tuple[str, bytes], ...]:
-    """Return the settings for the present values of the environment variables `names`, except secrets."""
-    values = ((name, os.environ.get(name)) for name in names)
-    return tuple(
-        (_ENVIRONMENT_PREFIX + name, _encode_variable(value))
-        for name, value in values
-        if not _SECRET.search(f"{name}={value}")
-    )
+    """Return settings with the present values of the variables `names`. Saving needs `redact_variables`."""
+    return tuple((_ENVIRONMENT_PREFIX + name, _encode_variable(os.environ.get(name))) for name in names)
 
 
 class ProcessSettings:
@@ -55,9 +45,10 @@ class ProcessSettings:
 
     def __init__(self, directory: str) -> None:
         self._directory = directory
-        self._initial_path = list(sys.path)
         self._initial_environ = copy_environ()
         self._applied: dict[str, bytes] = {}
+        # The values that this process has replaced by their digests.
+        self._redacted_values: dict[bytes, bytes] = {}
         # Unknown until the first change, because reading the umask means setting it.
         self._initial_umask: int | None = None
         self._umask = b""
@@ -74,8 +65,10 @@ class ProcessSettings:
                 self._apply_umask(value)
             elif name == MODULE_PATH:
                 self._apply_module_path(value)
-            elif name.startswith(_ENVIRONMENT_PREFIX) and not is_secret(name, value):
-                self._apply_variable(name.removeprefix(_ENVIRONMENT_PREFIX), value)
+            elif name.startswith(_ENVIRONMENT_PREFIX):
+                value = self._redacted_values.get(value, value)
+                if not value.startswith(_DIGEST_TAG):
+                    self._apply_variable(name.removeprefix(_ENVIRONMENT_PREFIX), value)
         self._applied = dict(settings)
 
     @contextlib.contextmanager
@@ -100,7 +93,7 @@ class ProcessSettings:
             name: settings.get(name, b"")
             for name, _ in self._applied.items() ^ settings.items()
             if name.startswith(_ENVIRONMENT_PREFIX)
-            and not (_SECRET.search(name) or is_session_variable(name.removeprefix(_ENVIRONMENT_PREFIX)))
+            and not is_session_variable(name.removeprefix(_ENVIRONMENT_PREFIX))
         }
         applied = self._applied
         self.apply_settings(applied | differences)
@@ -140,7 +133,7 @@ class ProcessSettings:
         """Return what the cell `source` changed since the snapshot.
 
         `assignments` has the environment variables that it set. Setting the value that was already there
-        counts if user code did so. A secret that is not in the source is saved as its digest only.
+        counts if user code did so.
         """
         previous_directory, previous_path, previous_environ = self._snapshot
         changes = {}
@@ -157,33 +150,65 @@ class ProcessSettings:
             changes[MODULE_PATH] = self._encode_module_path(previous_path)
         for name, is_explicit in assignments.items():
             value = os.environ.get(name)
-            if value and value not in source and _SECRET.search(f"{name}={value}"):
-                changes[_ENVIRONMENT_PREFIX + name] = _SECRET_TAG + hash_parts(os.fsencode(value))
-            elif (
+            if (
                 value != previous_environ.get(name)
                 or is_explicit
                 or (name in source and "setdefault" not in source)
             ):
-                changes[_ENVIRONMENT_PREFIX + name] = _encode_variable(value)
+                changes[_ENVIRONMENT_PREFIX + name] = self._redact_value(_encode_variable(value), source)
         self._applied |= changes
         return changes
 
+    def redact_variables(
+        self, settings: Iterable[tuple[str, bytes]], source: str
+    ) -> tuple[tuple[str, bytes], ...]:
+        """Return what may be saved of `settings`, from `encode_variables` during the cell `source`."""
+        previous_environ = self._snapshot[2]
+        return tuple(
+            (name, redacted)
+            for name, value in settings
+            if (redacted := self._redact_value(value, source)) == value
+            or value != _encode_variable(previous_environ.get(name.removeprefix(_ENVIRONMENT_PREFIX)))
+        )
+
+    def _redact_value(self, value: bytes, source: str) -> bytes:
+        """Any value may be a secret, unless it is part of the cell `source` or of an installed library."""
+        if (text := os.fsdecode(value[1:])) in source or text in public_values:
+            return value
+        self._redacted_values[digest := _DIGEST_TAG + hash_parts(value)] = value
+        return digest
+
     def _encode_module_path(self, previous_path: list[str]) -> bytes:
-        """Encode the entries that cells added before and after the initial ones."""
-        known_entries = [
-            entry for part in _decode_module_path(self._applied.get(MODULE_PATH)) for entry in part
+        """Encode the entries that cells added before the others, after them, and at indexes among them."""
+        base = self._remove_added_entries(previous_path)
+        # Importing a library adds its vendored packages, and does so again when the cell is restored.
+        library_prefixes = tuple(f"{directory}/" for directory in get_library_directories())
+        path = [
+            entry
+            for entry in sys.path
+            if isinstance(entry, str) and (entry in base or not entry.startswith(library_prefixes))
         ]
-        before: list[str] = []
-        after: list[str] = []
-        part = before
-        for entry in sys.path:
-            if entry in self._initial_path:
-                part = after
-            elif entry in known_entries or (
-                isinstance(entry, str) and entry not in previous_path and "site-packages" not in entry
-            ):
-                part.append(entry)
-        return json.dumps([before, after]).encode() if before or after else b""
+        added = [
+            (index, entry)
+            for tag, index, _, start, stop in difflib.SequenceMatcher(None, base, path, False).get_opcodes()
+            for entry in (path[start:stop] if tag != "equal" else ())
+        ]
+        parts = [
+            [entry for index, entry in added if index == 0],
+            [entry for index, entry in added if 0 < index == len(base)],
+            [(index, entry) for index, entry in added if 0 < index < len(base)],
+        ]
+        return json.dumps(parts if parts[2] else parts[:2]).encode() if added else b""
+
+    def _remove_added_entries(self, path: list[str]) -> list[str]:
+        """Return `path` without the entries of the applied setting. Each may duplicate another one."""
+        before, after, inserted = _decode_module_path(self._applied.get(MODULE_PATH))
+        remaining = list(path)
+        for entries in ([*before, *(entry for _, entry in inserted)], after):
+            for entry in filter(remaining.__contains__, entries):
+                remaining.remove(entry)
+            remaining.reverse()
+        return remaining
 
     def _apply_umask(self, value: bytes) -> None:
         if (mask := int(value, 8) if value else self._initial_umask) is not None:
@@ -191,9 +216,11 @@ class ProcessSettings:
         self._umask = value
 
     def _apply_module_path(self, value: bytes) -> None:
-        removed = [entry for part in _decode_module_path(self._applied.get(MODULE_PATH)) for entry in part]
-        before, after = _decode_module_path(value)
-        sys.path[:] = [*before, *(entry for entry in sys.path if entry not in removed), *after]
+        path = self._remove_added_entries(sys.path)
+        before, after, inserted = _decode_module_path(value)
+        for index, entry in reversed(inserted):
+            path.insert(index, entry)
+        sys.path[:] = [*before, *path, *after]
 
     def _apply_variable(self, name: str, value: bytes) -> None:
         text = os.fsdecode(value[1:]) if value else self._initial_environ.get(name)
@@ -223,5 +250,6 @@ def _encode_variable(value: str | None) -> bytes:
     return _UNSET if value is None else b"=" + os.fsencode(value)
 
 
-def _decode_module_path(value: bytes | None) -> list[list[str]]:
-    return list(json.loads(value)) if value else [[], []]
+def _decode_module_path(value: bytes | None) -> tuple[list[str], list[str], list[tuple[int, str]]]:
+    before, after, *inserted = json.loads(value) if value else ([], [])
+    return before, after, inserted[0] if inserted else []

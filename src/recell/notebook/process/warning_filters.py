@@ -1,10 +1,13 @@
 """The warning filters that cells added, as a process setting.
 
-The filters that importing a library adds are left where they are, since the import is repeated.
+The filters that importing a library adds are no part of it, since the import is repeated. The exception is
+one that overrides a cell's "error" filter: the order of the two decides whether a call raises.
 """
 
 import contextlib
+import dis
 import sys
+import traceback
 import warnings
 from collections.abc import Iterator
 from typing import Any
@@ -13,7 +16,7 @@ from recell.formats.module_names import get_package
 from recell.libraries.core import is_core
 from recell.libraries.packages import ENGINE_PACKAGES
 from recell.notebook.variables.packed_values import pack_values, unpack_values
-from recell.tracing.hooks.callers import is_library_import
+from recell.tracing.hooks.callers import is_library_code, is_library_import
 from recell.tracing.hooks.patching import Function, wrap_permanently
 from recell.tracing.options.error_modes import import_filters
 
@@ -21,6 +24,8 @@ WARNING_FILTERS = "warning filters"
 # Equals WARNING_FILTERS if one of them makes a warning an exception, which can affect any cell.
 WARNING_ERRORS = "warnings that are errors"
 _SHELL_PACKAGES = ENGINE_PACKAGES - {"__main__"}
+_IMPORT_OPCODES = (dis.opmap["IMPORT_NAME"], dis.opmap["IMPORT_FROM"])
+_REPEATING_MODULES = ("recell.fingerprint.", "recell.notebook.runtime")
 
 # An item of `warnings.filters`: action, message, category, module and line number.
 Filter = tuple[Any, ...]
@@ -86,12 +91,34 @@ class WarningFilters:
         ]
         module._filters_mutated()
 
+    def _record_import_filter(self, item: Filter, previous_filters: list[Any]) -> None:
+        """`item` is now the first filter. A repeated import must not put it ahead of a later cell's."""
+        added_filters = [other for other in previous_filters if id(other) in self._added_filters]
+        overrides_error = any(
+            action == "error" and (issubclass(item[2], category) or issubclass(category, item[2]))
+            for action, _, category, *_ in added_filters
+        )
+        if overrides_error and _is_import_statement():
+            self._added_filters[id(item)], self._has_new_calls = (item, False), True
+            return
+        import_filters[id(item)] = item
+        if overrides_error and _is_repeated_import():
+            module: Any = warnings
+            leading_ids = {key for key, (_, is_appended) in self._added_filters.items() if not is_appended}
+            index = max(
+                (index + 1 for index, other in enumerate(previous_filters) if id(other) in leading_ids),
+                default=0,
+            )
+            module.filters[:] = [*previous_filters[:index], item, *previous_filters[index:]]
+            module._filters_mutated()
+
     def _record_call(self, original: Function, /, *arguments: Any, **keywords: Any) -> None:
+        previous_filters = list(warnings.filters)
         original(*arguments, **keywords)
         caller = get_package(dict.get(sys._getframe(2).f_globals, "__name__"))
         if is_library_import():
             if warnings.filters and not keywords.get("append"):
-                import_filters[id(warnings.filters[0])] = warnings.filters[0]
+                self._record_import_filter(warnings.filters[0], previous_filters)
         elif not (is_core(caller) or caller in _SHELL_PACKAGES):
             self._has_new_calls = True
             if warnings.filters:
@@ -100,3 +127,23 @@ class WarningFilters:
                 self._added_filters[id(item)] = item, is_appended
             else:
                 self._reset_list_ids.add(id(warnings.filters))
+
+
+def _is_repeated_import() -> bool:
+    """Return whether the engine started the running import, for a restored cell or value."""
+    for frame, _ in traceback.walk_stack(None):
+        if not is_library_code(frame.f_code):
+            return False
+        if str(frame.f_globals.get("__name__")).startswith(_REPEATING_MODULES):
+            return True
+    return True
+
+
+def _is_import_statement() -> bool:
+    """Return whether an import statement of the user's code started the running import."""
+    frame = next(
+        (frame for frame, _ in traceback.walk_stack(None) if not is_library_code(frame.f_code)), None
+    )
+    return (
+        bool(frame and frame.f_code.co_code[frame.f_lasti] in _IMPORT_OPCODES) and not _is_repeated_import()
+    )

@@ -105,7 +105,7 @@ class CellVariables:
             tracker.writes,
             external_values,
             runtime.modules.initial_digests,
-            self._list_held_objects() if is_cheap else None,
+            self._list_held_objects(is_cheap),
         )
         if any(
             item.error == HELD_BY_LIBRARY for group in changes.groups for item in group.variables.values()
@@ -129,10 +129,10 @@ class CellVariables:
         )
         return changes
 
-    def _list_held_objects(self) -> dict[int, object]:
+    def _list_held_objects(self, is_cheap: bool) -> dict[int, object]:
         runtime = self._runtime
         return (
-            runtime.libraries.internal_writes.list_held_objects()
+            runtime.libraries.internal_writes.list_held_objects(is_cheap)
             | runtime.library_options.list_held_objects()
         )
 

@@ -10,6 +10,7 @@ import sys
 from collections.abc import Container, Iterable, Iterator
 from typing import NamedTuple
 
+from recell.fingerprint.edited_packages import can_have_edits
 from recell.fingerprint.environment import get_environment, get_packages, get_providers
 from recell.fingerprint.modules import is_local_module, is_user_module
 from recell.formats.module_names import get_package
@@ -170,6 +171,7 @@ def _compute_usage(module_names: frozenset[str]) -> Usage:
     subjects.update((ObservationKind.DISTRIBUTION, name) for name in environment)
     subjects.update((ObservationKind.MODULE, name) for name in libraries)
     loaded = {name for name in libraries | required if name in sys.modules and not is_local_module(name)}
+    subjects.update((ObservationKind.EDITS, name) for name in filter(can_have_edits, libraries | loaded))
     return Usage(
         frozenset(resolve_providers(subjects)),
         frozenset(loaded),

@@ -2,12 +2,14 @@
 
 import functools
 import os
+import re
 from collections.abc import Iterable, Mapping
 
 import msgspec
 
 from recell.fingerprint import environment
 from recell.fingerprint.conda import CONDA_PREFIX
+from recell.fingerprint.edited_packages import hash_edits
 from recell.formats.digest import hash_parts
 from recell.formats.trace import Observation, ObservationKind, View
 from recell.libraries.packages import is_audited
@@ -16,18 +18,21 @@ from recell.tracing.environment.package_variables import NATIVE_VARIABLES, selec
 from recell.tracing.environment.programs import find_program
 from recell.tracing.environment.variables import select_library_variables
 from recell.tracing.locations.paths import PathMapper
+from recell.tracing.options.configuration import get_configuration_state
 from recell.tracing.scope import suspend_tracing
 
 # A binary is named by a path subject, or by one of these and a name.
 PACKAGE_PREFIX, PROGRAM_PREFIX, LIBRARY_PREFIX = "package ", "program ", "library "
 # With this, a subject of BINARY_VARIABLES names the Python files of a package.
 SOURCE_PREFIX = "source "
-# Shell loops export names such as N, and most large binaries have such a constant.
-MIN_INSTALLED_VARIABLE_LENGTH = 3
+# Shell loops export names such as N, and most of the large binaries in these places have such a constant.
+_SYSTEM_BINARY = re.compile(r"/(usr/)?(s?bin|lib)|.*/(site|dist)-packages/")
 
 VARIABLE_KINDS = frozenset({ObservationKind.LIBRARY_VARIABLES, ObservationKind.BINARY_VARIABLES})
 LIBRARY_KINDS = VARIABLE_KINDS | {
+    ObservationKind.CONFIGURATION,
     ObservationKind.DISTRIBUTION,
+    ObservationKind.EDITS,
     ObservationKind.MODULE,
     ObservationKind.OPTIONS,
     ObservationKind.PLUGINS,
@@ -69,12 +74,27 @@ class LibraryInputs:
             return environment.hash_module(subject)
         if kind is ObservationKind.OPTIONS:
             return self._view.options[subject].digest if subject in self._view.options else b""
+        if kind is ObservationKind.EDITS:
+            return hash_edits(subject)
+        if kind is ObservationKind.CONFIGURATION:
+            return get_configuration_state(subject, self._view)
         if kind is ObservationKind.PLUGINS:
             plugins = environment.find_plugins(subject)
             return hash_parts(msgspec.msgpack.encode(plugins)) if plugins else b""
         names = sorted(self.select_read_variables(kind, subject, self._variables.keys()))
         digests = (hash_parts(f"{name}={self._variables[name]}".encode())[:16] for name in names)
         return msgspec.msgpack.encode(dict(zip(names, digests, strict=True)))
+
+    def rebase_options(self, item: Observation) -> Observation:
+        """Return a task's observation `item` as an input of the work that submitted it under this view.
+
+        If the task had other options, that work assigned them.
+        """
+        if item.kind is ObservationKind.LIBRARIES:
+            return pack_observations(list(map(self.rebase_options, unpack_observations(item))))
+        if item.kind in (ObservationKind.OPTIONS, ObservationKind.CONFIGURATION):
+            return msgspec.structs.replace(item, state=self.get_state(item.kind, item.subject))
+        return item
 
     def select_read_variables(self, kind: ObservationKind, subject: str, names: Iterable[str]) -> set[str]:
         """Return the `names` that a `subject` of VARIABLE_KINDS covers."""
@@ -88,14 +108,17 @@ class LibraryInputs:
             if package not in NATIVE_VARIABLES:
                 selected |= self.select_read_variables(kind, PACKAGE_PREFIX + package, names)
             return selected
-        if subject.startswith((PACKAGE_PREFIX, PROGRAM_PREFIX, LIBRARY_PREFIX)):
-            names = [name for name in names if len(name) >= MIN_INSTALLED_VARIABLE_LENGTH]
         if subject.startswith(PACKAGE_PREFIX) and is_audited(subject.removeprefix(PACKAGE_PREFIX)):
             # GDAL and PROJ contain words such as PROJECT and GROUP, which logins set.
             names = [name for name in names if "_" in name]
         paths = find_binaries(subject, self._view)
         paths += list_shared_libraries(paths, self._view.environ)
-        return {name for path in paths for name in select_variables(path, names)}
+        return {
+            name
+            for path in paths
+            for name in select_variables(path, names)
+            if len(name) > 1 or not _SYSTEM_BINARY.match(path)
+        }
 
     def describe_change(self, observation: Observation) -> str:
         kind, subject = observation.kind, observation.subject
@@ -104,6 +127,10 @@ class LibraryInputs:
             return f"{subject} " + " -> ".join(version.decode() or "absent" for version in states)
         if kind is ObservationKind.OPTIONS:
             return f"options of {subject}"
+        if kind is ObservationKind.EDITS:
+            return f"installed files of {subject}"
+        if kind is ObservationKind.CONFIGURATION:
+            return f"configuration of {subject}"
         if kind is ObservationKind.PLUGINS:
             return f"plugins of {subject}"
         if kind is ObservationKind.MODULE:

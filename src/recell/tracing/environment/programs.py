@@ -1,17 +1,23 @@
 """What executed programs depend on besides the files that they open."""
 
+import contextlib
 import os
 import re
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 from recell.tracing.environment.variables import is_session_variable
 
-MAX_SCRIPT_SIZE = 256 * 1024
+# Work whose scripts refer to more variables depends on all of them.
+MAX_VARIABLE_COUNT = 1024
 LOCALE_VARIABLES = ("LANG", "LC_ALL", "LC_COLLATE", "LC_CTYPE", "LC_MONETARY", "LC_NUMERIC", "LC_TIME")
 
 _LOCALIZED_PROGRAMS = frozenset(
     {"comm", "date", "join", "locale", "ls", "printf", "seq", "sort", "R", "Rscript"}
 )
+_BLOCK_SIZE = 2**20
+_HEAD_SIZE = 1024
+# A shell sets these itself.
+_SHELL_VARIABLES = frozenset({"_", "OLDPWD", "PWD", "SHLVL"})
 _SCRIPT_SUFFIXES = (".py", ".sh", ".bash", ".csh", ".R", ".r", ".jl", ".pl", ".m", ".ncl")
 # The processes of a pool are idle between the observations that give them work.
 POOL_PROCESS = re.compile(r"\b(multiprocessing|loky)\.")
@@ -23,7 +29,13 @@ _TIME_COMMAND = re.compile(
     r"|find .*-(\w?newer|[acm](time|min)|printf|ls)|.* -[no]t ",
     re.DOTALL,
 )
-_VARIABLE_REFERENCE = re.compile(r"""(?:\$\{?|(?i:env)[\w.]*[\s(\[{"']+)([A-Za-z_]\w*)""")
+_TIME_REFERENCE = re.compile(r"\b(get|st_)?[mc]time(_ns)?\b|\bfile\.info\b|\bdatenum\b")
+_FILE_TEST = re.compile(r"\[ .* -[no]t ")
+_SHELL_REFERENCE = re.compile(rb"\$[{(]?[#!]?([A-Za-z_]\w*)")
+_ARITHMETIC = re.compile(rb"\(\(([^\n]{1,256}?)\)\)")
+_NAME = re.compile(rb"\b[A-Z_][A-Z0-9_]*\b")
+_FUNCTION_REFERENCE = re.compile(rb"""(?i:env)[\w.]{0,32}[\s(\[{"']+([A-Za-z_]\w*)""")
+_HOME_REFERENCE = re.compile(rb"""~(?:/|(?<=["']~)["']|(?<=cd ~))""")
 
 
 def find_program(name: str, environ: Mapping[str, str]) -> str | None:
@@ -39,41 +51,82 @@ def uses_location(commands: Iterable[list[str]]) -> bool:
     return any(map(LOCATION_REFERENCE.search, [*arguments, *scripts]))
 
 
-def uses_file_times(commands: Iterable[list[str]]) -> bool:
-    """Return whether one of `commands` is known to print or compare modification times."""
-    return any(
+def uses_file_times(commands: Sequence[list[str]], read_paths: Iterable[str]) -> bool:
+    """Return whether one of `commands`, or a script among `read_paths`, is known to use file times."""
+    if any(
         _TIME_COMMAND.match(" ".join([os.path.basename(program), *arguments[1:]]))
         for program, *arguments in commands
-    )
+    ):
+        return True
+    arguments = {argument for command in commands for argument in command}
+    paths = (path for path in read_paths if path.endswith(_SCRIPT_SUFFIXES) or path in arguments)
+    texts = [*arguments, *map(_read_script, filter(os.path.isfile, paths))] if commands else []
+    return any(_TIME_REFERENCE.search(text) or _FILE_TEST.search(text) for text in texts)
 
 
 def find_variable_subjects(commands: Sequence[list[str]], read_paths: Iterable[str]) -> set[str]:
     """Return the environment variables that `commands` may read, as `getenv` is not a system call.
 
-    They are the ones that the arguments or scripts refer to, and those prefixed by a program's name.
-    The scripts include those among `read_paths`, which another script may have imported or sourced.
+    They are the ones that the arguments refer to, or a text file among `read_paths`, any of which may be a
+    script, and those prefixed by a program's name. Session variables do not count for an installed script.
     """
-    subjects: set[str] = set()
-    scripts = {path for path in read_paths if path.endswith(_SCRIPT_SUFFIXES)} if commands else set()
+    if not commands:
+        return set()
+    subjects = find_referenced_variables(
+        " ".join(command[1:]).encode(errors="replace") for command in commands
+    )
+    subjects |= find_referenced_variables(
+        block for path in set(read_paths) for block in _read_text_blocks(path)
+    )
+    programs = {command[0] for command in commands}
+    installed_subjects = find_referenced_variables(
+        block for path in programs for block in _read_text_blocks(path)
+    )
     for program, *arguments in commands:
         name = os.path.basename(program)
         prints_environment = name in ("env", "printenv") and len(arguments) < 2
-        subjects.add("*" if prints_environment else f"{name.upper()}_*")
-        subjects.update(_VARIABLE_REFERENCE.findall(" ".join(arguments)))
-        scripts.update([program], (argument for argument in arguments if argument.endswith(_SCRIPT_SUFFIXES)))
-    for script in scripts:
-        subjects.update(_VARIABLE_REFERENCE.findall(_read_script(script)))
-    uses_locale = any(os.path.basename(command[0]) in _LOCALIZED_PROGRAMS for command in commands)
+        installed_subjects.add("*" if prints_environment else f"{name.upper()}_*")
+    uses_locale = any(os.path.basename(program) in _LOCALIZED_PROGRAMS for program in programs)
     return {
-        *(subject for subject in subjects if not is_session_variable(subject)),
+        *subjects,
+        *(subject for subject in installed_subjects if not is_session_variable(subject)),
         *LOCALE_VARIABLES * uses_locale,
     }
 
 
+def find_referenced_variables(texts: Iterable[bytes]) -> set[str]:
+    """Return the subjects of the environment variables that `texts` would read if they were scripts."""
+    names: set[bytes] = set()
+    for text in texts:
+        names.update(_SHELL_REFERENCE.findall(text))
+        names.update(name for match in _ARITHMETIC.findall(text) for name in _NAME.findall(match))
+        names.update(_FUNCTION_REFERENCE.findall(text) if b"env" in text.lower() else ())
+        names.update([b"HOME"] if _HOME_REFERENCE.search(text) or b".home()" in text else ())
+    subjects = {name.decode() for name in names} - _SHELL_VARIABLES
+    return subjects if len(subjects) <= MAX_VARIABLE_COUNT else {"*", *filter(is_session_variable, subjects)}
+
+
+def is_text(data: bytes | bytearray) -> bool:
+    return b"\0" not in data[:_HEAD_SIZE]
+
+
+def _read_text_blocks(path: str) -> Iterator[bytes]:
+    """Yield the file `path` in blocks that end with a line, or nothing if it is not a regular text file."""
+    with contextlib.suppress(OSError):
+        if not os.path.isfile(path):
+            return
+        with open(path, "rb") as stream:
+            if is_text(block := stream.read(_HEAD_SIZE)):
+                while block := block + stream.read(_BLOCK_SIZE) + stream.readline(_BLOCK_SIZE):
+                    yield block
+                    block = b""
+
+
 def _read_script(path: str) -> str:
+    """Return the text of `path` if its name or its first line says that it is a script, or else ""."""
     try:
         with open(path, "rb") as stream:
             is_script = path.endswith(_SCRIPT_SUFFIXES) or stream.read(2) == b"#!"
-            return stream.read(MAX_SCRIPT_SIZE).decode(errors="replace") if is_script else ""
+            return stream.read().decode(errors="replace") if is_script else ""
     except OSError:
         return ""

@@ -9,11 +9,18 @@ from typing import Any
 from recell.formats.module_names import get_package
 from recell.formats.trace import ObservationKind
 from recell.libraries.packages import is_audited
+from recell.libraries.patching import patch_function
 from recell.tracing.environment.library_graph import add_library_input
 from recell.tracing.environment.library_inputs import SOURCE_PREFIX
 from recell.tracing.environment.programs import LOCALE_VARIABLES
-from recell.tracing.environment.variables import is_session_variable
-from recell.tracing.hooks.callers import find_caller, is_library_import, is_user_call, list_calling_libraries
+from recell.tracing.environment.variables import is_session_variable, public_values
+from recell.tracing.hooks.callers import (
+    find_caller,
+    is_library_code,
+    is_library_import,
+    is_user_call,
+    list_calling_libraries,
+)
 from recell.tracing.hooks.patching import Function, wrap_function, wrap_permanently
 from recell.tracing.recording.access_log import Note, NoteKind
 from recell.tracing.scope import add_note, is_recording, state
@@ -21,6 +28,7 @@ from recell.tracing.scope import add_note, is_recording, state
 _MAPPING_MODULES = frozenset(
     {"os", "collections.abc", "_collections_abc", "posixpath", "pathlib", "pathlib._local"}
 )
+_WRAPPER_MODULES = (__name__, wrap_permanently.__module__, patch_function.__module__)
 
 # The key objects of the latest iteration. Looking one of them up is part of that iteration.
 _iterated_keys: dict[str | bytes, str | bytes] = {}
@@ -69,10 +77,17 @@ def _get_variable(original: Function, environ: Any, key: Any) -> Any:
 
 def _get_reading_module() -> str:
     """Return the module that called `os.environ` or `os.getenv`. This is cheaper than `find_caller`."""
+    frame = _find_accessing_frame()
+    return str(dict.get(frame.f_globals, "__name__")) if frame else ""
+
+
+def _find_accessing_frame() -> FrameType | None:
     frame = sys._getframe(2).f_back
-    while frame and (name := str(dict.get(frame.f_globals, "__name__"))) in _MAPPING_MODULES:
+    while frame and (
+        (name := str(dict.get(frame.f_globals, "__name__"))) in _MAPPING_MODULES or name in _WRAPPER_MODULES
+    ):
         frame = frame.f_back
-    return name if frame else ""
+    return frame
 
 
 def _set_variable(original: Function, environ: Any, key: Any, value: Any) -> None:
@@ -85,8 +100,14 @@ def _set_variable(original: Function, environ: Any, key: Any, value: Any) -> Non
         )
     else:
         state.replaced_variables.pop(name, None)
-    # Later reads return the work's own value, so they are not reported.
-    state.sent_notes.add(Note(NoteKind.VARIABLE, name))
+        frame = _find_accessing_frame()
+        if frame and type(value) is str and is_library_code(frame.f_code) and value in frame.f_code.co_consts:
+            public_values.add(value)
+    # Later reads of the work's own value are not reported. It may also have put the original value back.
+    if state.view and state.view.environ.get(name) == os.fsdecode(value):
+        state.sent_notes.discard(Note(NoteKind.VARIABLE, name))
+    else:
+        state.sent_notes.add(Note(NoteKind.VARIABLE, name))
 
 
 def _iterate_variables(original: Function, environ: Any) -> Iterator[Any]:

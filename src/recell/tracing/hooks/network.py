@@ -21,7 +21,6 @@ from recell.tracing.hooks.patching import Function, call_untraced, wrap_function
 from recell.tracing.observations.urls import (
     ABSENT_STATUSES,
     ABSENT_VERSION,
-    CREDENTIAL,
     DELIMITED_EXTENT,
     VersionUnavailableError,
     account_network,
@@ -29,6 +28,7 @@ from recell.tracing.observations.urls import (
     is_network_accounted,
     is_version_check,
     make_url_subject,
+    may_have_credential,
 )
 from recell.tracing.recording.access_log import NoteKind
 from recell.tracing.scope import add_note, is_recording, mark_volatile, state
@@ -234,7 +234,7 @@ def _record_version(file_system: Any, path: str, listing_extent: str = "") -> st
     url = "s3://" + file_system._strip_protocol(path) if is_s3 else str(path)
     if _is_immutable(url):
         return None
-    if not is_s3 and (CREDENTIAL.search(url) or file_system.kwargs.keys() & {"params", "headers", "auth"}):
+    if not is_s3 and (may_have_credential(url) or file_system.kwargs.keys() & {"params", "headers", "auth"}):
         mark_volatile(f"read from {urlsplit(url).hostname} with credentials, headers or parameters")
         return None
     kind = NoteKind.URL_LISTING if listing_extent and is_s3 else NoteKind.URL

@@ -29,7 +29,7 @@ TRACKED_ELSEWHERE = frozenset(
     copyreg:dispatch_table dask.config:config linecache:cache matplotlib:rcParams numpy.random.mtrand:_rand
     os:environ os:environb pandas._config.config:_global_config posix:environ random:_inst sys:argv
     sys:meta_path sys:modules sys:path sys:path_hooks sys:path_importer_cache warnings:filters
-    xarray.core.options:OPTIONS
+    xarray.core.options:OPTIONS fsspec.config:conf
     """.split()
 )
 

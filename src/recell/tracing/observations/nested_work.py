@@ -44,7 +44,7 @@ def merge_observations(
     libraries = LibraryInputs(view)
     for item in members:
         if item.kind is ObservationKind.LIBRARIES:
-            members += unpack_observations(item)
+            members += map(libraries.rebase_options, unpack_observations(item))
             continue
         # The task saw other values of variables only if the work assigned them.
         if item.kind in VARIABLE_KINDS and item.signature != libraries.signature:

@@ -29,7 +29,7 @@ from recell.tracing.locations.paths import (
     split_listing_subject,
 )
 from recell.tracing.observations.identity import hash_location, observe_identity
-from recell.tracing.observations.urls import find_mutable_urls, get_url, is_immutable_peer
+from recell.tracing.observations.urls import find_mutable_urls, is_immutable_peer
 from recell.tracing.observations.validation import Validator
 from recell.tracing.recording.access_log import AccessLog, Note, NoteKind, Write
 from recell.tracing.scope import suspend_tracing
@@ -120,9 +120,10 @@ class _Resolver:
         observations = [*self._resolve_contents(), *self._resolve_metadata(), *self._resolve_urls()]
         observations += self._resolve_libraries(observations)
         names = {note.subject for note in log.notes if note.kind == NoteKind.VARIABLE}
+        read_paths = (item.subject for item in log.inputs if item.kind is ObservationKind.FILE)
         observations += [
             Observation(ObservationKind.ENVIRONMENT_VARIABLE, name, get_variable_state(name, view.environ))
-            for name in names | find_variable_subjects(log.commands, (item.subject for item in log.inputs))
+            for name in names | find_variable_subjects(log.commands, read_paths)
         ]
         observations += [
             observe_identity(note.subject, view) for note in log.notes if note.kind == NoteKind.IDENTITY
@@ -228,14 +229,11 @@ class _Resolver:
         return observations
 
     def _resolve_urls(self) -> list[Observation]:
-        observations = [
+        return [
             Observation(_URL_KINDS[note.kind], note.subject, note.detail.encode())
             for note in self._log.notes
             if note.kind in _URL_KINDS
         ]
-        changes = Validator(self._view, self._digests).find_changes(observations) if observations else []
-        self._reasons += [f"read {get_url(item.subject)}, which then changed" for item in changes]
-        return list(set(observations).difference(changes))
 
     def _resolve_libraries(self, observations: list[Observation]) -> list[Observation]:
         """Observe what the work searched the installation for, and the inputs of its binaries."""

@@ -18,15 +18,16 @@ from typing import Any
 from recell.formats.context_variables import use_value
 from recell.formats.digest import hash_parts
 from recell.formats.errors import RecellError
+from recell.libraries.configuration_files import PUBLIC_STORAGE_OPTIONS
+from recell.tracing.environment.variables import copy_environ
 from recell.tracing.scope import suspend_tracing
 
 ABSENT_VERSION = ""
 ABSENT_STATUSES = (404, 410)
 CREDENTIAL = re.compile(r"//[^/]*@|[?&][^=&]*(token|key|sig|secret|passw|auth|credential)", re.IGNORECASE)
 DELIMITED_EXTENT = "ls"
+MIN_CREDENTIAL_LENGTH = 8
 REQUEST_TIMEOUT = 30.0
-
-_PUBLIC_OPTIONS = ("anon", "endpoint_url", "region_name", "profile", "requester_pays", "version_aware")
 
 # True while network access is covered by a URL observation or a declaration of immutability.
 is_network_accounted = contextvars.ContextVar("is_network_accounted", default=False)
@@ -56,6 +57,14 @@ def make_url_subject(url: str, options: Mapping[str, Any], extent: str = "") -> 
     encoded_options = json.dumps(public_options, sort_keys=True)
     _private_options[encoded_options] = options
     return "\n".join(filter(None, [url, encoded_options, extent]))
+
+
+def may_have_credential(url: str) -> bool:
+    """Return whether `url` names a credential, or has the value of an environment variable in its query."""
+    from urllib.parse import parse_qsl, urlsplit
+
+    values = {value for _, value in parse_qsl(urlsplit(url).query) if len(value) >= MIN_CREDENTIAL_LENGTH}
+    return bool(CREDENTIAL.search(url) or (values and values.intersection(copy_environ().values())))
 
 
 def get_url(subject: str) -> str:
@@ -103,7 +112,7 @@ def is_immutable_peer(address: str, port: int, url_prefixes: Iterable[str]) -> b
 
 
 def _select_public_options(options: Mapping[str, Any]) -> dict[str, Any]:
-    return {name: options[name] for name in _PUBLIC_OPTIONS if options.get(name)}
+    return {name: options[name] for name in PUBLIC_STORAGE_OPTIONS if options.get(name)}
 
 
 def _fetch_http_version(url: str, method: str = "HEAD") -> str:

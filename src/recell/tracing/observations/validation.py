@@ -1,5 +1,6 @@
 """Checks recorded observations against the present state of one view."""
 
+import errno
 import os
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -48,11 +49,14 @@ from recell.tracing.locations.paths import (
     PathMapper,
     format_subject,
     split_listing_subject,
+    strip_selector,
 )
 from recell.tracing.observations.assumptions import Assumptions
 from recell.tracing.observations.identity import hash_location, observe_identity
 from recell.tracing.observations.urls import VersionUnavailableError, fetch_version, get_url
-from recell.tracing.scope import suspend_tracing
+from recell.tracing.outputs.accounts import AccountError, find_denied_input, is_foreign
+from recell.tracing.recording.access_log import NoteKind
+from recell.tracing.scope import add_note, suspend_tracing
 
 _CONTENT_KINDS = (ObservationKind.FILE, ObservationKind.PROGRAM)
 _STAMPED_KINDS = frozenset({*_CONTENT_KINDS, ObservationKind.PROBE})
@@ -82,6 +86,8 @@ class Validator:
     def find_changes(self, observations: Iterable[Observation]) -> list[Observation]:
         """Return the distinct `observations` that no longer hold or cannot be checked."""
         observations = list(observations)
+        if is_foreign(self._view.account):
+            self._require_access(observations)
         self._files.digests.add_observations(observations)
         states = self._find_changed_states(observations)
         return [item for item, state in states.items() if not self._apply_assumption(item, state)]
@@ -157,6 +163,20 @@ class Validator:
         paths = list_shared_libraries(find_binaries(subject, self._view), self._view.environ)
         digests = [version.digest for version in self._files.get_versions(paths) if version]
         return hash_parts(*digests) if digests else ABSENT
+
+    def _require_access(self, observations: list[Observation]) -> None:
+        """In a task under another account, raise AccountError if its user may not read an input."""
+        with suspend_tracing():
+            inputs = [
+                Observation(item.kind, alias, item.state)
+                for item in observations
+                if (path := self._mapper.to_path(strip_selector(item.subject)))
+                for alias in {path, os.path.realpath(path)}
+            ]
+            denied_path = find_denied_input(inputs, self._view.account)
+        if denied_path:
+            add_note(NoteKind.OWN_ACCOUNT, denied_path)
+            raise AccountError(errno.EACCES, os.strerror(errno.EACCES), denied_path)
 
     def _count_shared_files(self, frames: list[Buffer]) -> int:
         """Estimate from a sample, because decoding a large record would delay the check of local files."""

@@ -181,6 +181,7 @@ def _observe_matplotlib(matplotlib: Any) -> None:
 
 _OBSERVERS: dict[str, Callable[[Any], None]] = {
     "dask": lambda config: _replace_dictionary(config, "config"),
+    "fsspec": lambda config: _replace_dictionary(config, "conf"),
     "matplotlib": _observe_matplotlib,
     "numpy": _observe_numpy,
     "pandas": _observe_pandas,

@@ -12,7 +12,7 @@ from typing import NamedTuple
 import msgspec
 
 from recell.formats.errors import SerializationError
-from recell.formats.trace import ObservationKind, PackedOptions
+from recell.formats.trace import ObservationKind, PackedOptions, View
 from recell.libraries.import_hooks import call_after_import
 from recell.libraries.option_stores import (
     OPTION_STORES,
@@ -24,12 +24,19 @@ from recell.libraries.option_stores import (
 )
 from recell.tracing.library_state.owners import is_unaudited_code
 from recell.tracing.options import monitor
+from recell.tracing.options.configuration import (
+    capture_configuration,
+    latest_configuration,
+    list_configuration_subjects,
+    list_defaults,
+)
+from recell.tracing.scope import suspend_tracing
 
 # Importing dask.dataframe sets this, so it would depend on what the client and the worker have loaded.
 _FIXED_OPTIONS: dict[str, Options] = {"pandas": {"compute.use_numexpr": False}}
 
-# For each store, a copy of its storage and the result of packing that.
-_captured: dict[OptionStore, tuple[Options, dict[str, PackedOptions]]] = {}
+# For each package and configuration, a copy of its storage and the result of packing that.
+_captured: dict[tuple[str, str], tuple[Options, dict[str, PackedOptions]]] = {}
 # In a task process, the error of a task that uses each group with an UnavailableOption.
 _errors_by_group: dict[str, str] = {}
 
@@ -40,13 +47,22 @@ class UnavailableOption(NamedTuple):
     reason: str
 
 
-def capture_options() -> dict[str, PackedOptions]:
-    """Return the changed options of the loaded libraries, by group. The caller suspends tracing."""
+def capture_options(task_view: View | None = None) -> dict[str, PackedOptions]:
+    """Return the changed options of the loaded libraries, by group. The caller suspends tracing.
+
+    In a task, which runs under `task_view`, the options that it has not adopted are passed on as they are.
+    """
     options: dict[str, PackedOptions] = {}
-    for store in OPTION_STORES.values():
+    configuration = task_view.configuration if task_view else latest_configuration
+    for package, store in OPTION_STORES.items():
         if (storage := store.find_storage()) is not None:
-            is_packed = store in _captured and is_equal(storage, _captured[store][0])
-            options |= _captured[store][1] if is_packed else _pack_changes(store, storage)
+            text = configuration.get(package, "{}")
+            previous = _captured.get((package, text))
+            is_packed = previous and is_equal(storage, previous[0])
+            options |= previous[1] if previous and is_packed else _pack_changes(package, text, storage)
+    for group, packed in task_view.options.items() if task_view else ():
+        if group in _errors_by_group or OPTION_STORES[group.partition(" ")[0]].find_storage() is None:
+            options[group] = packed
     return options
 
 
@@ -55,14 +71,17 @@ class TaskOptions:
 
     def __init__(self) -> None:
         self._options: Mapping[str, PackedOptions] = {}
+        self._configuration: Mapping[str, str] = latest_configuration
         self._replaced: dict[str, Options] = {}
+        capture_configuration()
         monitor.install_option_hooks()
         for package in OPTION_STORES:
             call_after_import(package, lambda module: self._apply_options(module.__name__))
 
-    def adopt_options(self, options: Mapping[str, PackedOptions]) -> None:
-        if options != self._options:
-            self._options = options
+    def adopt_options(self, view: View) -> None:
+        is_changed = (view.options, view.configuration) != (self._options, self._configuration)
+        self._options, self._configuration = view.options, view.configuration
+        if is_changed:
             _errors_by_group.clear()
             for package in OPTION_STORES:
                 self._apply_options(package)
@@ -71,6 +90,10 @@ class TaskOptions:
         store, values = OPTION_STORES[package], dict(_FIXED_OPTIONS.get(package, {}))
         if (storage := store.find_storage()) is None:
             return
+        if self._configuration.get(package) != latest_configuration.get(package):
+            with suspend_tracing(), monitor.ignore_accesses():
+                own, adopted = list_defaults(package), list_defaults(package, self._configuration)
+            values = subtract_options(dict.fromkeys(own) | adopted, own) | values
         for group, packed in self._options.items():
             for key, value in _unpack_options(packed).items() if group.startswith(f"{package} ") else ():
                 if type(value) is UnavailableOption:
@@ -97,17 +120,21 @@ def list_option_subjects(packages: frozenset[str]) -> frozenset[tuple[Observatio
     groups = monitor.list_groups(options, packages)
     if unavailable_groups := groups & _errors_by_group.keys():
         raise SerializationError(_errors_by_group[min(unavailable_groups)])
-    return frozenset((ObservationKind.OPTIONS, group) for group in groups)
+    return frozenset((ObservationKind.OPTIONS, group) for group in groups).union(
+        list_configuration_subjects(groups)
+    )
 
 
-def _pack_changes(store: OptionStore, storage: Options) -> dict[str, PackedOptions]:
+def _pack_changes(package: str, configuration: str, storage: Options) -> dict[str, PackedOptions]:
+    store = OPTION_STORES[package]
     options = store.list_options(storage)
-    changes = subtract_options(options, _list_defaults(store, frozenset(options)))
+    defaults = _list_defaults(package, configuration, frozenset(options))
+    changes = subtract_options(dict.fromkeys(defaults) | options, defaults)
     keys = sorted(itertools.filterfalse(re.compile(store.client_pattern).match, changes))
     # A run that restores every cell has no changed option, and no other use for the serializer's modules.
     packed = _pack_options(store, {key: changes[key] for key in keys}) if keys else {}
     if not _has_user_code(changes):  # Its globals may change.
-        _captured[store] = (copy_containers(storage), packed)
+        _captured[package, configuration] = (copy_containers(storage), packed)
     return packed
 
 
@@ -138,6 +165,6 @@ def _unpack_options(packed: PackedOptions) -> Options:
 
 
 @functools.cache
-def _list_defaults(store: OptionStore, keys: frozenset[str]) -> Options:
+def _list_defaults(package: str, configuration: str, keys: frozenset[str]) -> Options:
     """`keys` only key the cache. An import can add options with their defaults."""
-    return store.list_defaults()
+    return list_defaults(package, {package: configuration})

@@ -197,7 +197,9 @@ class InputSet:
         for note in self._log.notes:
             if note.kind == NoteKind.METADATA:
                 fields_by_file.setdefault(note.subject, set()).add(note.detail)
-        common_fields = {"st_mtime_ns"} if uses_file_times(self._log.commands) else set()
+        common_fields = (
+            {"st_mtime_ns"} if uses_file_times(self._log.commands, self._first_statuses) else set()
+        )
         if not fields_by_file and not common_fields:
             return []
         observations = [

@@ -54,7 +54,8 @@ _APPLICATION_DIRECTORIES = {
     "XDG_DATA_HOME": ".local/share",
 }
 _APPLICATION_NAME = re.compile(
-    r"(fontconfig|fonts|jupyter|ipython|conda|pip|uv|git|gcloud|mesa_\w+|proj|pulse|dconf|python-entrypoints)$"
+    r"(fontconfig|fonts|jupyter|ipython|conda|pip|uv|git|gcloud|mesa_\w+|proj|pulse|dconf|python-entrypoints"
+    r"|black|bokeh|cupy|dask|distributed|fsspec|jedi|matplotlib|numba|parso|pint|pyopencl|pytools|triton)$"
 )
 _CREDENTIAL_NAME = re.compile(r"credential|token|secret|cookie|rclone", re.IGNORECASE)
 _DATA_SUFFIX = re.compile(r"\.(nc4?|h5|hdf5?|zarr|gri?b2?|csv|parquet|np[yz]|tiff?|geojson|shp)/")
@@ -67,7 +68,8 @@ class PathPolicy(msgspec.Struct, frozen=True):
     """The longest matching prefix decides whether a path is tracked. Unmatched paths are tracked.
 
     `search_path` is PATH, and `program_directories` are its entries that are outside the roots. Below
-    `application_prefixes`, such as ~/.cache, the files of installed libraries are ignored, except data.
+    `application_prefixes`, such as ~/.config, the files of installed libraries are ignored, except data.
+    Below `cache_prefixes`, which are among them, only those of listed applications are.
     `file_cache_prefixes` hold the copies of received Files, to which work must add no entry.
     `account` and `staging_directory` are those of the view.
     """
@@ -86,6 +88,7 @@ class PathPolicy(msgspec.Struct, frozen=True):
     staging_directory: str = ""
     has_sandbox: bool = False
     file_cache_prefixes: tuple[str, ...] = ()
+    cache_prefixes: tuple[str, ...] = ()
 
     def is_tracked(self, path: str) -> bool:
         path += "/"
@@ -118,7 +121,9 @@ class PathPolicy(msgspec.Struct, frozen=True):
         name = path[_match_longest(path, self.application_prefixes) :].partition("/")[0]
         if _CREDENTIAL_NAME.search(path, _match_longest(path, self.application_prefixes)):
             return True
-        return not _DATA_SUFFIX.search(path) and _is_application(name, self.library_prefixes)
+        # Outside the caches, a library may write credentials under any name, which must not be saved.
+        library_prefixes = () if name and path.startswith(self.cache_prefixes) else self.library_prefixes
+        return not _DATA_SUFFIX.search(path) and _is_application(name, library_prefixes)
 
 
 @functools.lru_cache(maxsize=1024)
@@ -139,6 +144,10 @@ def create_policy(view: View, internal_directories: Sequence[str]) -> PathPolicy
     application_directories = [
         *(os.path.join(home, name) for home in homes for name in _APPLICATION_DIRECTORIES.values()),
         *(environ.get(name) for name in _APPLICATION_DIRECTORIES for environ in (view.environ, os.environ)),
+    ]
+    user_caches = [
+        *(os.path.join(home, ".cache") for home in homes),
+        *(environ.get("XDG_CACHE_HOME") for environ in (view.environ, os.environ)),
     ]
     roots = _make_prefixes([view.directory, *view.roots.values()])
     default_prefixes = _make_prefixes(
@@ -173,6 +182,7 @@ def create_policy(view: View, internal_directories: Sequence[str]) -> PathPolicy
         staging_directory=view.staging_directory,
         has_sandbox=view.sandbox is not None,
         file_cache_prefixes=tuple(_make_prefixes([os.path.join(recell_home, "files")])),
+        cache_prefixes=tuple(_make_prefixes(list(filter(None, user_caches)))),
     )
 
 

@@ -4,14 +4,15 @@ import ctypes
 import itertools
 import os
 import socket
+from collections.abc import Iterator
 
 from recell.formats.system_calls import MACHINE, invoke_syscall
 from recell.tracing.seccomp.kernel import ProcessMemory, read_process_fields
 from recell.tracing.seccomp.syscalls import AT_FDCWD, AUDIT_ARCHITECTURES, SYSCALLS, Syscall
 
-MAX_ARGUMENT_COUNT = 256
 WORKING_DIRECTORY_PREFIX = "/proc/self/cwd/"
 
+_ARGUMENT_BLOCK_SIZE = 1024
 _ARCHITECTURE = AUDIT_ARCHITECTURES.get(MACHINE)
 _FOREIGN_SYSCALL = Syscall("foreign")
 
@@ -47,9 +48,24 @@ class Call:
         )
 
     def read_program_arguments(self) -> list[str]:
-        pointers = memory.read_bytes(self.thread_id, self.options[0], 8 * MAX_ARGUMENT_COUNT)
-        addresses = itertools.takewhile(bool, memoryview(pointers).cast("Q"))
-        return [memory.read_string(self.thread_id, address) for address in addresses]
+        blocks = (memoryview(block).cast("Q") for block in self._iterate_blocks(self.options[0]))
+        return list(
+            map(self._read_argument, itertools.takewhile(bool, itertools.chain.from_iterable(blocks)))
+        )
+
+    def _read_argument(self, address: int) -> str:
+        data = b""
+        for block in self._iterate_blocks(address):
+            data += block.partition(b"\0")[0]
+            if 0 in block:
+                break
+        return data.decode("utf-8", "surrogateescape")
+
+    def _iterate_blocks(self, address: int) -> Iterator[bytes]:
+        """Yield the caller's memory from `address` on."""
+        while block := memory.read_bytes(self.thread_id, address, _ARGUMENT_BLOCK_SIZE):
+            yield block
+            address += len(block)
 
     def read_socket_address(self) -> tuple[str, int]:
         """Return an IP address and port, a Unix socket path and 0, or "" and 0 for other addresses.

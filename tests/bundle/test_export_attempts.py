@@ -40,3 +40,13 @@ def test_refused_export_does_not_pin_its_checkpoint(author, partner, bundle_path
     author.run_command(*command)
     partner.run_command("import", bundle_path, "-o", partner.directory)
     assert partner.run().texts == ["35\n"]
+
+
+def test_cell_with_invalidated_tasks_is_not_mixed_with_their_new_results(author, partner, bundle_path):
+    definition = f"import os, recell\n@recell.task\ndef draw():\n    return {author.name!r}, os.urandom(8)"
+    cells = [definition, "first = draw.submit().result()", "second = draw.submit().result()"]
+    author.run(cells)
+    author.run_command("invalidate", author.name, "--cell", 3)
+    assert "2 cell(s)" in author.run_command("export", author.name, bundle_path).stderr
+    partner.run_command("import", bundle_path, "-o", partner.directory)
+    assert partner.run([*cells, "print(first == second == draw.submit().result())"]).texts[-1] == "True\n"

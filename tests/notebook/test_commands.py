@@ -59,6 +59,16 @@ def test_plan_executes_nothing_and_follows_the_edit(project):
     assert not (project.directory / "out.txt").exists()
 
 
+@pytest.mark.parametrize("edit", ["options['limit'] = 2", "alias.update(limit=2)", "set_limit(scale)"])
+def test_plan_expects_a_new_cell_to_mutate_what_it_reads(project, edit):
+    setup = "alias = options = {'limit': 1}\nscale = 2\ndef set_limit(limit): options['limit'] = limit"
+    readers = ["print(options['limit'])", "print(scale)"]
+    project.run([setup, *readers])
+    project.write_notebook([setup, edit, *readers])
+    plan = run_json(project, "plan", project.notebook_path, "--name", project.name)["cells"]
+    assert [cell["status"] for cell in plan] == ["restore", "execute", "uncertain", "restore"]
+
+
 def test_history_commands_and_load_checkpoint(project):
     first = project.run(["limit = 1", "def scale(x): return x * limit"]).report["checkpoint"]
     second = project.run(["limit = 2", "def scale(x): return x * limit", "extra = []"]).report["checkpoint"]

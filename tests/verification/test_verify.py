@@ -81,6 +81,7 @@ STALE_CELLS = {
     "variable y": f"import time\nprint(time.time())\ny = {READ_FACTOR}",
     "variable z": f"import random\nnoise = random.random()\nz = {READ_FACTOR}",
     "output stdout": f"import time\nprint(time.time())\nprint({READ_FACTOR})",
+    "output text/plain": f"import time\n{{'seconds': time.time(), 'model': 'ab'[{READ_FACTOR} - 2]}}",
     "figure image/png": f"import matplotlib.pyplot as plt\nplt.plot([0, {READ_FACTOR}]);",
     "file out.txt": f"from pathlib import Path\nPath('out.txt').write_text(str({READ_FACTOR}))",
     "task scale": f"import recell\n@recell.task\ndef scale(i):\n    COUNT('task')\n"
@@ -208,3 +209,15 @@ def test_date_is_explained_although_both_fresh_executions_happen_on_one_day(tmp_
     project.run(["import datetime, time, recell", *cells, task])
     (project.log_directory / "factor").write_text("3")
     assert list_differing_cells(verify_project(project)) == [2, 3, 4, 5]
+
+
+@pytest.mark.parametrize("write", ["save('cache')", "os.mkdir('cache'); save('cache/a')"])
+def test_intermediate_that_an_earlier_run_wrote_is_computed_again(tmp_path, write):
+    project = Project(tmp_path)
+    definition = "import os\ndef save(path):\n    with open(path, 'w') as file: file.write(str(limit))"
+    guard = f"if not os.path.exists('cache'):\n    print(label := 'computing')\n    {write}"
+    project.run([definition, "limit = 1", guard])
+    project.run([definition, "limit = 1", guard + "\nis_ready = True"])
+    assert list_differing_cells(verify_project(project)) == []
+    project.run([definition, "limit = 2", guard + "\nis_ready = True"])
+    assert verify_project(project, exit_code=1)["first_difference"]["name"].startswith("cache")

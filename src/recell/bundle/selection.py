@@ -12,6 +12,7 @@ from recell.bundle.exclusions import Exclusions
 from recell.bundle.inputs import find_earlier_outputs, find_summarized_tasks, list_unread_chunks
 from recell.bundle.records import CheckpointRecords, load_checkpoint_records, load_records
 from recell.bundle.staging import StagingStore, estimate_root_size, list_required_contents
+from recell.client.dask.summaries.records import SUMMARY_TABLE_NAME
 from recell.cluster.catalog_messages import Run
 from recell.cluster.imports import wait_for_task_entries
 from recell.cluster.reachability import find_missing_contents, load_task_tables, load_unlinked_contents
@@ -19,7 +20,7 @@ from recell.cluster.store_client import StoreClient
 from recell.cluster.variants import lookup_variants
 from recell.fingerprint.environment import PYTHON, PYTHON_VERSION
 from recell.formats.assumptions import FileLayout
-from recell.formats.checkpoint import IndexedEntry
+from recell.formats.checkpoint import IndexedEntry, encode_checkpoint
 from recell.formats.content import Content, get_digest, is_stored
 from recell.formats.digest import Digest
 from recell.formats.entry import DIGEST_ONLY, SHARED_NAMESPACE, Entry, EntryKind, make_key
@@ -77,6 +78,7 @@ class Selection:
         self._excluded_digests: set[Digest] = set()
         self._observations: list[Observation] = []
         self._lost_result_count = 0
+        self._invalidated_cell_count = 0
         self._visible_names: list[str] = []
 
     async def load_checkpoint(self, pinned_checkpoints: Sequence[Content] = ()) -> None:
@@ -125,12 +127,22 @@ class Selection:
             await self._select_editable_inputs(self._options.first_editable_cell)
 
     async def iterate_entries(self) -> AsyncGenerator[list[IndexedEntry]]:
-        """Yield the entries of the checkpoint's tasks. Volatile and invalidated tasks have none."""
+        """Yield the entries of the checkpoint's tasks. Volatile and invalidated tasks have none.
+
+        Afterwards `checkpoint` does not index the cells that used an invalidated task. The partner would
+        otherwise combine such a cell with another result of the same task.
+        """
+        incomplete_trees = set()
         for tree in filter(None, dict.fromkeys(entry.tasks for entry in self.records.checkpoint.cells)):
             tables = await load_task_tables(self.staging.contents, [tree])
             tasks = (task for table in tables for task in table.iterate_rows())
+            summaries = {
+                task for table in tables if table.name == SUMMARY_TABLE_NAME for task in table.iterate_rows()
+            }
             while task_batch := list(itertools.islice(tasks, ENTRY_BATCH_SIZE)):
                 found = await self._find_entries(task_batch)
+                if set(task_batch).difference(found, summaries):
+                    incomplete_trees.add(tree)
                 entries = await self._select_contents(
                     await self._exclusions.rewrite_effects(list(found.values()))
                 )
@@ -139,6 +151,18 @@ class Selection:
                     self.task_count += len(batch)
                     self.omitted_result_count += sum(bool(item.entry.flags & DIGEST_ONLY) for item in batch)
                     yield batch
+        await self._remove_cell_entries(incomplete_trees)
+
+    async def _remove_cell_entries(self, trees: set[Content]) -> None:
+        """Remove the index entries of the cells whose task tree is in `trees`."""
+        checkpoint = self.records.checkpoint
+        entries = [item for item in checkpoint.index_entries if item.entry.tasks not in trees]
+        if entries != checkpoint.index_entries:
+            self._invalidated_cell_count = sum(cell.tasks in trees for cell in checkpoint.cells)
+            self.blob_sizes.pop(get_digest(self.checkpoint), None)
+            payload = encode_checkpoint(replace(checkpoint, index_entries=entries))
+            (self.checkpoint,) = await self.staging.contents.put([payload])
+            self.blob_sizes |= (await self.staging.walk_contents([self.checkpoint], self.blob_sizes))[0]
 
     def list_excluded_variables(self) -> list[str]:
         return sorted({name for name, _ in self._exclusions.variables})
@@ -242,6 +266,11 @@ class Selection:
         if self._lost_result_count:
             warnings.append(
                 f"The store lacks the results of {self._lost_result_count} task(s), which are left out"
+            )
+        if self._invalidated_cell_count:
+            warnings.append(
+                f"{self._invalidated_cell_count} cell(s) used task results that have been invalidated or "
+                "replaced, and will execute again at the partner"
             )
         return warnings
 

@@ -11,9 +11,23 @@ from recell.notebook.cell_index import Miss, SavedCell, create_unindexed_cell
 from recell.notebook.cell_source import CellSource, parse_sources
 from recell.notebook.dependencies import describe_changes, join_phrases
 from recell.notebook.engine import Engine
-from recell.notebook.records import CellRecord
+from recell.notebook.records import CellRecord, Dependency, ReadKind, split_part_name
+from recell.notebook.state import State
 from recell.tracing.files.states import ABSENT
 from recell.tracing.locations.paths import format_subject
+
+_CONSTANT_TYPE_NAMES = {
+    "NoneType",
+    "bool",
+    "int",
+    "float",
+    "complex",
+    "str",
+    "bytes",
+    "range",
+    "module",
+    "function",
+}
 
 
 class PlannedCell(msgspec.Struct):
@@ -34,7 +48,8 @@ def plan_cells(engine: Engine, texts: list[str]) -> list[PlannedCell]:
     """Return the plan for the code cells `texts`.
 
     A cell that will execute is assumed to bind what it bound in the last checkpoint, and what its
-    source assigns. The cells that read any of that are uncertain.
+    source assigns. A new or edited cell may also mutate what it reads. The cells that read any of that are
+    uncertain.
     """
     sources = parse_sources(texts)
     engine.index.prefetch_read_sets([source.digest for source in sources])
@@ -50,7 +65,9 @@ def plan_cells(engine: Engine, texts: list[str]) -> list[PlannedCell]:
         if isinstance(outcome, Miss):
             planned = _plan_miss(engine, index, source, outcome, writers)
             cell = _guess_previous_cell(previous_cells, sources, index) or cell
-            written_names = source.predict_names()[1]
+            read_names, written_names = source.predict_names()
+            if all(item.record.code != source.digest for item in previous_cells):
+                written_names |= _list_mutable_names(engine.state, read_names)
         else:
             cell = outcome
             reason = _describe_uncertainty(_list_inputs(engine, cell, bool(writers)), writers)
@@ -75,6 +92,16 @@ def plan_cells(engine: Engine, texts: list[str]) -> list[PlannedCell]:
     return plan
 
 
+def _list_mutable_names(state: State, read_names: set[str]) -> set[str]:
+    """Return the variables that a cell can change in place through `read_names`."""
+    return {
+        member
+        for name in state.find_global_closure(read_names)
+        if (variable := state.get_variable(name)) and variable.type_name not in _CONSTANT_TYPE_NAMES
+        for member in state.list_members(state.bindings[name])
+    }
+
+
 def _list_missing_inputs(engine: Engine, cell: SavedCell) -> list[str]:
     observations = load_record(engine.session.store, cell.entry.observations, list[Observation])
     validator = engine.session.create_validator()
@@ -95,8 +122,8 @@ def _plan_miss(
     engine: Engine, index: int, source: CellSource, miss: Miss, writers: dict[str, int]
 ) -> PlannedCell:
     for example in [] if miss.changed_inputs else miss.examples:
-        reason = _describe_uncertainty([item.read.name for item in example], writers)
-        certain_dependencies = [item for item in example if item.read.name not in writers]
+        reason = _describe_uncertainty(list(map(_get_input_name, example)), writers)
+        certain_dependencies = [item for item in example if _get_input_name(item) not in writers]
         if reason and not describe_changes(engine.state, certain_dependencies):
             return PlannedCell(index, "uncertain", reason)
     return PlannedCell(index, "execute", engine.explain_miss(source, miss))
@@ -112,8 +139,13 @@ def _guess_previous_cell(
     return next(iter(same_source + same_position), None)
 
 
+def _get_input_name(dependency: Dependency) -> str:
+    kind, name = dependency.read
+    return split_part_name(name)[0] if kind is ReadKind.PART else name
+
+
 def _list_inputs(engine: Engine, cell: SavedCell, includes_files: bool) -> list[str]:
-    names = [item.read.name for item in cell.record.dependencies]
+    names = list(map(_get_input_name, cell.record.dependencies))
     if includes_files:
         names += [
             item.subject

@@ -20,6 +20,9 @@ MAX_PREVIEW_LENGTH = 120
 _INCIDENTAL_TEXT = re.compile(r"(?<=at )0x[0-9a-f]{6,}|[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}")
 # IPython reads the true clock, and its rounded timings can repeat.
 _MAGIC_TIMING = re.compile(r"CPU times: |Wall time: |.* per loop \(mean ")
+_WORD = re.compile(r"[-+]?\w+(?:[-+.:/]\w+)*")
+# Libraries such as logging read the true clock, so the dates and times that they print can repeat.
+_DATE_OR_TIME = re.compile(r"\d[-:/]\d")
 
 
 class _Output(NamedTuple):
@@ -78,7 +81,25 @@ def compare_outputs(saved: Sequence[Message], fresh: Sequence[Message], is_order
         Difference(kind, name, _format_preview(kind, old), _format_preview(kind, new), _hash_text(new or ""))
         for (kind, name), sides in texts.items()
         for old, new in itertools.zip_longest(*sides)
+    ] + [
+        item
+        for (kind, name), sides in texts.items()
+        if kind == "output"
+        for item in _compare_words(name, *sides)
     ]
+
+
+def _compare_words(name: str, saved_lines: list[str], fresh_lines: list[str]) -> Iterator[Difference]:
+    """Yield the words that only `fresh_lines` have, so that a word that varies does not explain its line."""
+    saved_counts, fresh_counts = (
+        collections.Counter(_WORD.findall("\n".join(lines))) for lines in (saved_lines, fresh_lines)
+    )
+    new_counts = fresh_counts - saved_counts
+    for old, new in zip(saved_lines, fresh_lines, strict=False):
+        for word in _WORD.findall(new):
+            if (count := new_counts.pop(word, 0)) and not _DATE_OR_TIME.search(word):
+                previews = _format_preview("output", old), _format_preview("output", new)
+                yield Difference("output", name, *previews, _hash_text(f"{count} {word}"))
 
 
 def _split_outputs(messages: Sequence[Message]) -> Iterator[_Output]:

@@ -64,7 +64,7 @@ class FreshExecution:
             self._verify_cell(source, saved, result)
             for difference in result.differences:
                 difference.cell = index
-            if self._request.repeated_tasks is None:
+            if self._request.repeated_tasks is None and not self._request.hides_guarded_files:
                 tasks = f", {result.executed_task_count} of {result.task_count} tasks executed"
                 outcome = ("differs" if result.differences else "equal") + (
                     tasks if result.task_count else ""
@@ -77,7 +77,9 @@ class FreshExecution:
     def _verify_cell(self, source: CellSource, saved: SavedCell, result: CellVerification) -> None:
         executor = self._executor
         source_paths.add_source(source.text)
-        self._files.begin_cell(saved)
+        hides_files = self._request.hides_guarded_files
+        guarded_files = self._checkpoint.notebook.guarded_files if hides_files else []
+        self._files.begin_cell(saved, [item for item in guarded_files if item.code == saved.record.code])
         self._resolver.begin_cell(saved, result)
         cell, error = run_cell(self._shell, executor, self._sources, result.index)
         description = f"{type(error).__name__}: {error}" if error and not saved.record.has_failed() else ""
@@ -98,6 +100,8 @@ class FreshExecution:
         self._compare_variables(saved.record, capture.record, result)
         self._files.finish_cell(saved, result)
         result.differences += compare_outputs(saved_messages, capture.messages, not counts.submitted)
+        if hides_files:  # The cell took another branch than `saved`.
+            result.differences = list(filter(self._files.is_guarded, result.differences))
         executor.append_cell(result.index, source.text, capture, executor.save_values(capture))
 
     def _compare_variables(self, saved: CellRecord, fresh: CellRecord, result: CellVerification) -> None:

@@ -5,7 +5,7 @@ import os
 from collections.abc import Iterable, Sequence
 
 from recell.client.session import Session
-from recell.formats.content import NO_CONTENT, Content, get_digest
+from recell.formats.content import NO_CONTENT, Content, get_digest, make_stored_content
 from recell.formats.records import load_record
 from recell.formats.trace import (
     EffectKind,
@@ -17,8 +17,9 @@ from recell.formats.trace import (
     encode_effects,
 )
 from recell.notebook.cell_index import SavedCell
+from recell.notebook.records import GuardedFile
 from recell.notebook.verification.comparison import compare_files
-from recell.notebook.verification.report import CellVerification
+from recell.notebook.verification.report import CellVerification, Difference
 from recell.tracing.files.states import ABSENT
 from recell.tracing.locations.paths import (
     PathMapper,
@@ -60,9 +61,11 @@ class NotebookFiles:
     def __init__(self, session: Session) -> None:
         self._session = session
         self._uploads: dict[bytes, Content] = {}
+        self._guarded_effects: list[FileEffect] = []
+        self._guarded_names: set[str] = set()
 
-    def begin_cell(self, saved: SavedCell) -> None:
-        """Hide the outputs that `saved` found absent, so that the cell computes them."""
+    def begin_cell(self, saved: SavedCell, guarded_files: Sequence[GuardedFile]) -> None:
+        """Hide `guarded_files` and the outputs that `saved` found absent, so that the cell computes them."""
         mapper, store = PathMapper(self._session.get_view()), self._session.store
         written = {item.path for item in load_record(store, saved.entry.effects, Effects).files}
         paths = [
@@ -70,13 +73,39 @@ class NotebookFiles:
             for item in load_record(store, saved.entry.observations if written else b"", list[Observation])
             if item.kind is ObservationKind.PROBE and item.state == ABSENT and item.subject in written
         ]
-        install_files({}, paths, store, self._session.digests)
+        # A guarded file that has been replaced is an input.
+        changes = self._session.create_validator().find_changes(item.content for item in guarded_files)
+        subjects = [item.path for item in guarded_files if item.content not in changes]
+        guarded_paths = list(map(mapper.require_path, subjects))
+        self._guarded_names = set(map(format_subject, subjects))
+        self._guarded_effects = self._describe_existing_files(guarded_paths, mapper)
+        install_files({}, paths + guarded_paths, store, self._session.digests)
         send_command(Command.BEGIN)
+
+    def is_guarded(self, difference: Difference) -> bool:
+        """Return whether `difference` is in one of the `guarded_files` of the current cell."""
+        return difference.kind == "file" and is_covered(difference.name, self._guarded_names)
+
+    def _describe_existing_files(self, trees: list[str], mapper: PathMapper) -> list[FileEffect]:
+        """Return effects that write the files in `trees`. Their contents need not be in the store."""
+        paths = trees + [
+            os.path.join(directory, name)
+            for tree in trees
+            for directory, _, names in os.walk(tree)
+            for name in names
+        ]
+        return [
+            FileEffect(
+                EffectKind.WRITE, mapper.to_subject(path), make_stored_content(digest, os.path.getsize(path))
+            )
+            for path, digest in hash_files(paths, self._session.digests).items()
+            if digest
+        ]
 
     def finish_cell(self, saved: SavedCell, result: CellVerification) -> None:
         """Add the differences of the files to `result`, and continue with the files of `saved`."""
         session, mapper = self._session, PathMapper(self._session.get_view())
-        effects = load_record(session.store, saved.entry.effects, Effects).files
+        effects = self._guarded_effects + load_record(session.store, saved.entry.effects, Effects).files
         entries, deleted_trees = collapse_effects(effects, mapper)
         expected = describe_effects(effects, mapper)
         aliases = {os.path.realpath(path): path for path in expected}

@@ -56,7 +56,8 @@ class Request(msgspec.Struct):
     """Execute the code cells `sources` in `directory`, and compare them with the checkpoint `revision`.
 
     `sample_fraction` is the option `--sample`. A repetition instead executes the tasks `repeated_tasks`, by
-    hexadecimal fingerprint, and shifts the clock.
+    hexadecimal fingerprint, and shifts the clock. With `hides_guarded_files`, the cells do not find the files
+    that they kept because those existed, and only these files are compared.
     """
 
     directory: str
@@ -64,3 +65,4 @@ class Request(msgspec.Struct):
     sources: list[str]
     sample_fraction: float | None
     repeated_tasks: set[str] | None = None
+    hides_guarded_files: bool = False

@@ -18,7 +18,7 @@ import msgspec
 
 from recell.formats.errors import RecellError
 from recell.notebook.checkpoints import StoredCheckpoint
-from recell.notebook.verification.alignment import find_source_difference
+from recell.notebook.verification.alignment import find_source_difference, list_saved_cells
 from recell.notebook.verification.report import CellVerification, Request, Verification
 
 # A random item with few possible values can repeat by chance, so its cell gets this many repetitions.
@@ -33,6 +33,26 @@ def verify_checkpoint(
     name, digest = checkpoint.run.name, checkpoint.hex_digest
     if difference := find_source_difference(checkpoint, request.sources):
         return Verification(name, digest, False, difference, [])
+    cells = _verify_cells(request, on_notice)
+    codes = {item.code for item in checkpoint.notebook.guarded_files}
+    guarded_cells = [
+        cell
+        for cell, (_, saved) in zip(cells, list_saved_cells(checkpoint), strict=False)
+        if saved.record.code in codes and not cell.has_failed
+    ]
+    if guarded_cells:
+        index = guarded_cells[-1].index
+        on_notice(f"Executing up to cell {index} again, without the intermediate files that the cells kept")
+        request = msgspec.structs.replace(
+            request, sources=request.sources[:index], sample_fraction=0, hides_guarded_files=True
+        )
+        for cell, recomputed in zip(cells, _verify_cells(request, on_notice), strict=False):
+            cell.differences += recomputed.differences
+    difference = next((item for cell in cells for item in cell.list_unexplained()), None)
+    return Verification(name, digest, difference is None, difference, cells)
+
+
+def _verify_cells(request: Request, on_notice: Callable[[str], None]) -> list[CellVerification]:
     cells = _execute_notebook(request)
     pending = [cell for cell in cells if cell.differences and not cell.has_failed]
     if pending:
@@ -42,8 +62,7 @@ def verify_checkpoint(
             on_notice(f"Executing up to cell {pending[-1].index} again, to see which differences vary")
             _explain_differences(pending, request)
             pending = [cell for cell in pending if cell.has_unseeded_draws and cell.list_unexplained()]
-    difference = next((item for cell in cells for item in cell.list_unexplained()), None)
-    return Verification(name, digest, difference is None, difference, cells)
+    return cells
 
 
 def _explain_differences(cells: list[CellVerification], request: Request) -> None:

@@ -16,6 +16,7 @@ staged. An attempt that changed an input in place is not retried.
 
 **Attempts and alternatives.** Staging a copy of each updated file was rejected: it copies large files, and replacing a database under
 another connection corrupts it.
+The first version of the fix left a listing that was in progress to the kernel, which repeated its entries.
 
 **Test.** `tests/outputs/test_unstaged_changes.py`, and the scenarios with markers, appends and databases in
 `tests/outputs/test_repeated_runs.py`.

@@ -1,6 +1,6 @@
 # A cell that wrote a file is restored for a colleague who may not write it, so its fallback never runs
 
-**Found by** an independent test of the operator's tools and accounts. **Open.**
+**Found by** an independent test of the operator's tools and accounts.
 
 **Trigger.** A cell tries to write a marker in a shared directory, and chooses a local directory on PermissionError. Alice may write there, and Bob
 may not. With --task, a task does it under a service account.
@@ -10,6 +10,9 @@ may not. With --task, a task does it under a service account.
 **Cause.** tracing/outputs/effects.py skips a file whose content already matches, without a test of write permission. Only the inputs of saved work
 are checked for access.
 
-**Fix.** Not attempted.
+**Fix.** Reused work executes again if one of its files is in another user's directory and is not writable. A user's own write-protected
+outputs are still restored.
 
-**Test.** `tests/known_bugs/scripts/operator/restored_write_ignores_colleagues_permission.py`, an expected failure.
+**Cost.** One `stat` for each directory of reused outputs. Not measured.
+
+**Test.** `tests/known_bugs/scripts/operator/restored_write_ignores_colleagues_permission.py`.

@@ -26,6 +26,11 @@ def write_files(root, size):
     descriptor, path = tempfile.mkstemp(dir=root)
     os.close(descriptor)
     os.replace(path, f"{root}/renamed")
+    for umask in (0o077, 0o027, 0o000):
+        previous_umask = os.umask(umask)
+        os.mkdir(f"{root}/umask{umask}")
+        Path(root, f"umask{umask}", "plain").write_text("")
+        os.umask(previous_umask)
 
 os.umask(int(sys.argv[1]))
 write_files("expected", int(sys.argv[2]))
@@ -50,5 +55,5 @@ def test_permissions_equal_those_of_a_local_call(cluster, tmp_path, umask, has_a
             subprocess.run(["setfacl", "-d", "-m", "u:61002:rwx,o::-", existing.parent], check=True)
     project.run_python(project.write_file("script.py", SCRIPT), umask, size)
     expected, actual = (describe_permissions(project.directory / root) for root in ("expected", "actual"))
-    assert len(expected) == 10
+    assert len(expected) == 16
     assert actual == expected

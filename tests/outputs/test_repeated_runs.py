@@ -107,6 +107,25 @@ SCENARIOS = {
         "os.system('mkdir -p outPARAMETER; cp -a in outPARAMETER/; cp in/f in/z outPARAMETER')",
         ["mkdir in; echo 1 > in/f; ln -s f in/link; echo 2 > in/z", 1, 2],
     ),
+    "destination with a slash is absent": (
+        "os.system('mv a archive/; mv b archive/; rm c/')",
+        ["echo 1 > a; echo 2 > b; echo 3 > c", 1, "mkdir archive", 1],
+    ),
+    "new content is read through a link": (
+        "Path('in').write_text('PARAMETER'); Path('out').write_text(Path('link').read_text())",
+        ["echo 0 > in; echo 7 > other; ln -s in link", 1, 2, "ln -sf other link", 1],
+    ),
+    "input is reached from a new directory": (
+        "os.makedirs('new', exist_ok=True); directory = os.open('new', os.O_RDONLY)\n"
+        "text = open(os.open('../in', os.O_RDONLY, dir_fd=directory)).read()\n"
+        "os.makedirs('next', exist_ok=True); Path('out').write_text(text + Path('next/../in').read_text())",
+        ["echo 1 > in", 1, "rmdir next", 1],
+    ),
+    "listing continues after an append": (
+        "Path('d/new').write_text('')\nfor entry in os.scandir('d'):\n"
+        "    with open('index', 'a') as file: file.write('1')",
+        ["mkdir d; touch d/a d/b", 1],
+    ),
     "touch then write": ("Path('out').touch(); Path('out').write_text('PARAMETER')", [1, 2, 1, "rm out", 1]),
 }
 

@@ -66,6 +66,7 @@ CASES = {
     "workers' input": ("read_or_default('{root}/service/secret')", 0o755, False),
     "workers' input in an exception": ("int(Path('{root}/service/secret').read_text())", 0o755, False),
     "workers' input, uncached": ("read_or_default('{root}/service/secret')", 0o755, False),
+    "link to the workers' input": ("read_or_default('{root}/link')", 0o755, False),
     "workers' directory": ("Path('{root}/service/new').write_text('1')", 0o755, False),
     "access test": ("os.access('input.txt', os.W_OK), os.access('secret', os.R_OK)", 0o755, False),
 }
@@ -84,6 +85,8 @@ def site():
             pytest.skip("other accounts cannot read this Python environment")
         service.write_file(root / "public", "public", 0o644)
         service.write_file(service.create_directory(root / "service", 0o755) / "secret", "service", 0o600)
+        service.write_file(service.create_directory(root / "hidden", 0o700) / "data", "service", 0o644)
+        (root / "link").symlink_to("hidden/data")
         cluster, workers = LocalCluster(root / "cluster"), []
         try:
             cluster.start("--stores=1", "--workers=0")

@@ -21,6 +21,7 @@ from recell.tracing.scope import mark_volatile
 
 # `RefList.result` fetches each block of results while later tasks still run.
 FETCH_BLOCK_LENGTH = 1024
+TIMEOUT_REASON = "stopped waiting for a task after a timeout"
 
 
 class Ref:
@@ -111,7 +112,10 @@ class RefList(Sequence[Ref]):
 
     def wait(self, timeout: float | None = None) -> bool:
         """Block until every task is saved or has failed, fetching nothing. Return False on timeout."""
-        return wait_for_segments(self.segments, timeout)
+        is_done = wait_for_segments(self.segments, timeout)
+        if timeout and not is_done:
+            mark_volatile(TIMEOUT_REASON)
+        return is_done
 
     def done(self) -> bool:
         return self.wait(0)
@@ -217,6 +221,7 @@ def _restore_column(contents: list[Content]) -> ResultColumn:
 
 def _require_done(refs: RefList, timeout: float | None) -> None:
     if not refs.wait(timeout):
+        mark_volatile(TIMEOUT_REASON)
         raise TimeoutError(f"Tasks are still running after timeout={timeout} seconds")
 
 

@@ -125,7 +125,7 @@ class Engine:
             self.index.discard_cell(outcome)
             return Miss(reason=LOST_RESULTS)
         except OutputConflictError as error:
-            return Miss(reason=f"its output {error.args[0]} has another type")
+            return Miss(reason=f"its output {error.args[0]} has another type or is not writable")
         self.files.restore_logs(outcome)
         return step
 

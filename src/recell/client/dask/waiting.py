@@ -10,7 +10,8 @@ from dask.base import is_dask_collection
 
 from recell.client.dask.futures import Future, parse_timeout
 from recell.client.dask.graph.translation import list_constants
-from recell.client.refs import RefList
+from recell.client.refs import TIMEOUT_REASON, RefList
+from recell.tracing.scope import mark_volatile
 
 
 class DoneAndNotDoneFutures(NamedTuple):
@@ -108,6 +109,7 @@ class AsCompleted:
         try:
             future = self._finished.get(timeout=timeout)
         except queue.Empty:
+            mark_volatile(TIMEOUT_REASON)
             raise TimeoutError(f"{self._count} futures are unfinished after the timeout") from None
         self._count -= 1
         if not self._with_results:

@@ -134,6 +134,8 @@ def _import_by_name(original: Function, name: str, package: str | None = None) -
 def _find_module(original: Function, name: str, package: str | None = None) -> Any:
     if (top_level_name := get_package(name)) not in VERSIONLESS_PACKAGES:
         _add_input(ObservationKind.MODULE, top_level_name)
+    if top_level_name and top_level_name not in sys.modules and not find_caller()[1]:
+        check_shadowed_library(top_level_name)
     return original(name, package)
 
 

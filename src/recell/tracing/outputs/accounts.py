@@ -77,7 +77,7 @@ def find_denied_input(inputs: Iterable[Observation], account: Account | None) ->
         path = strip_selector(item.subject)
         parents = [parent for parent in iterate_ancestors(path) if parent not in searched_directories]
         searched_directories.update(parents)
-        if _is_denied(account, path, mode) or any(_is_denied(account, parent, os.X_OK) for parent in parents):
+        if is_denied(account, path, mode) or any(is_denied(account, parent, os.X_OK) for parent in parents):
             return path
     return ""
 
@@ -94,12 +94,13 @@ def find_account_mismatch(changes: Iterable[Observation], view: View, is_persist
             may_be_assumed = (
                 item.kind is ObservationKind.PROBE and not item.state and item.subject[:2] == "./"
             )
-            if (may_be_assumed and is_persistent) or _is_denied(None, path, _ACCESS_MODES[item.kind]):
+            if (may_be_assumed and is_persistent) or is_denied(None, path, _ACCESS_MODES[item.kind]):
                 return path
     return ""
 
 
-def _is_denied(account: Account | None, path: str, mode: int) -> bool:
+def is_denied(account: Account | None, path: str, mode: int) -> bool:
+    """Return whether this process or `account` is refused `mode`. X_OK applies only to directories."""
     try:
         if not stat.S_ISDIR(os.stat(path).st_mode) and mode == os.X_OK:
             return False

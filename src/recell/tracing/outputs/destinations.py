@@ -4,6 +4,7 @@ An unconditional write or unlink has no input. Yet it fails at a directory, and 
 """
 
 import os
+import posix
 import stat
 from collections.abc import Collection, Iterable, Mapping, Sequence
 
@@ -76,6 +77,26 @@ def resolve_destinations(
         elif file_type == stat.S_IFLNK:
             links.add(path)
     return resolved, links
+
+
+def check_permissions(entries: Mapping[str, FileEffect]) -> None:
+    """Raise OutputConflictError if this user could not write one of `entries` in another user's directory.
+
+    The work would get a PermissionError, and may catch it. Users may protect their own outputs.
+    """
+    paths = [path for path, effect in entries.items() if effect.kind is EffectKind.WRITE]
+    directories = list({os.path.dirname(path) for path in paths})
+    foreign_directories = {
+        directory
+        for directory, status in zip(directories, map_requests(get_status, directories), strict=True)
+        if status and posix.geteuid() not in (0, status.st_uid)
+    }
+    for path in paths if foreign_directories else ():
+        if (directory := os.path.dirname(path)) in foreign_directories:
+            status = None if entries[path].mode & REPLACES_ENTRY else get_status(path)
+            is_own_file = status is not None and status.st_uid == posix.geteuid()
+            if not (is_own_file or posix.access(path if status else directory, os.W_OK)):
+                raise OutputConflictError(path)
 
 
 def find_type_changes(entries: Mapping[str, FileEffect], types: Mapping[str, int]) -> set[str]:

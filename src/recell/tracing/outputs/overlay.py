@@ -10,13 +10,14 @@ from recell.formats.trace import Account
 from recell.tracing.files.states import TEMPORARY_PREFIX, get_signature, get_status, list_directory
 from recell.tracing.locations.paths import is_covered, iterate_ancestors
 from recell.tracing.outputs.accounts import has_permission, is_foreign
-from recell.tracing.outputs.handoff import remove_entries
+from recell.tracing.outputs.handoff import find_existing_parent, remove_entries
 from recell.tracing.outputs.hidden_entries import remove_directory
 from recell.tracing.outputs.permissions import (
     EXACT_MODE,
     adjust_mode,
     apply_permissions,
     create_file,
+    has_default_acl,
     must_overwrite_in_place,
     read_permissions,
 )
@@ -32,12 +33,14 @@ class Overlay:
 
     While `is_writing` is set, the present call is answered from the area alone. It then takes a staged
     directory that was absent to have no real entries, which saves a round trip for each question about one.
+    `umask` is that of the process which creates an entry.
     """
 
     def __init__(
         self, area: StagingArea, account: Account | None, before_real_change: Callable[[str], None]
     ) -> None:
         self.is_writing = False
+        self.umask = account.umask if account else None
         self._new_directories: set[str] = set()
         self._area = area
         self._account = account
@@ -147,7 +150,7 @@ class Overlay:
         location = self._allocate_location(path, is_directory=False)
         descriptor = os.open(location, flags | os.O_CREAT, initial_mode | stat.S_IRUSR)
         self._add_entry(path, location, is_leaf=True)
-        self._add_creation_mode(os.fstat(descriptor), mode)
+        self._add_creation_mode(os.fstat(descriptor), mode if status else self._apply_umask(path, mode))
         return descriptor
 
     def make_directory(self, path: str, mode: int, was_absent: bool = False) -> None:
@@ -158,7 +161,7 @@ class Overlay:
         location = self._allocate_location(path, is_directory=True)
         os.makedirs(location, mode, exist_ok=is_concurrent)
         self._add_entry(path, location, is_leaf=False)
-        self._add_creation_mode(os.stat(location), mode)
+        self._add_creation_mode(os.stat(location), self._apply_umask(path, mode, is_directory=True))
         if not is_concurrent:
             self._new_directories.add(path)
 
@@ -186,7 +189,10 @@ class Overlay:
         if source in self._locations:
             os.link(self._locations[source], location)
         else:
-            self._creation_modes[os.stat(shutil.copy(source, location)).st_ino] = (0, 0)  # It keeps its mode.
+            self._creation_modes[os.stat(shutil.copy2(source, location)).st_ino] = (
+                0,
+                0,
+            )  # It keeps its mode.
         self._add_entry(destination, location, is_leaf=True)
 
     def rename_entry(self, source: str, destination: str, may_replace: bool) -> None:
@@ -295,8 +301,8 @@ class Overlay:
         )
 
     def _allocate_location(self, path: str, is_directory: bool) -> str:
-        if self._account:
-            os.umask(self._account.umask)  # One supervisor serves the tasks of several users.
+        if self.umask is not None:
+            os.umask(self.umask)  # One supervisor serves the tasks of several users.
         self._area.open(path)
         if os.path.dirname(path) in self._locations:
             return self.directory + path
@@ -309,6 +315,17 @@ class Overlay:
         self._new_directories.discard(path)
         (self._leaf_paths.add if is_leaf else self._leaf_paths.discard)(path)
         self._changed_names.setdefault(parent, set()).add(name)
+
+    def _apply_umask(self, path: str, mode: int, is_directory: bool = False) -> int:
+        """The client applies the user's umask, so the mode of `path` must include the work's change of it."""
+        if self._account is None or self.umask is None or self.umask == self._account.umask:
+            return mode
+        if has_default_acl(parent := find_existing_parent(path)):
+            return mode
+        mode &= ~self.umask
+        if mode & self._account.umask:
+            mode |= EXACT_MODE | (os.stat(parent).st_mode & stat.S_ISGID) * is_directory
+        return mode
 
     def _add_creation_mode(self, status: os.stat_result, mode: int) -> None:
         self._creation_modes[status.st_ino] = mode or 0o666, status.st_mode

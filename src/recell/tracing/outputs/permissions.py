@@ -81,6 +81,11 @@ def adjust_mode(path: str, mode: int, status: os.stat_result | None) -> None:
         os.chmod(path, final_mode)
 
 
+def has_default_acl(directory: str) -> bool:
+    """Return whether the kernel ignores the umask for the new entries of `directory`."""
+    return "system.posix_acl_default" in _read_attributes(directory)
+
+
 def must_overwrite_in_place(path: str, status: os.stat_result) -> bool:
     """Return whether a rename would fail, or take the file at `path` away from its owner."""
     can_replace = posix.geteuid() in (0, status.st_uid) and posix.access(os.path.dirname(path), os.W_OK)

@@ -31,7 +31,7 @@ from recell.tracing.files.threads import map_file_operation
 from recell.tracing.locations.paths import is_covered
 from recell.tracing.outputs.accounts import describe_user
 from recell.tracing.outputs.backups import Backups
-from recell.tracing.outputs.destinations import find_type_changes, resolve_destinations
+from recell.tracing.outputs.destinations import check_permissions, find_type_changes, resolve_destinations
 from recell.tracing.outputs.handoff import (
     MAX_ATTEMPT_COUNT,
     Handoffs,
@@ -79,6 +79,8 @@ class Publisher:
         """Make each path of `entries` what its effect describes, and remove all else in `deleted_trees`."""
         resolved_entries, replaced_links = resolve_destinations(entries, deleted_trees)
         link_targets, entries = resolved_entries.keys() - entries.keys(), resolved_entries
+        if not self._is_fresh:
+            check_permissions(entries)
         removals = list_removals(deleted_trees, ())
         if removals and (obstacles := find_type_changes(entries, removals)):
             # These cannot wait until the files are written, so even fresh work keeps backups.

@@ -30,6 +30,7 @@ from recell.tracing.outputs.overlay import Overlay
 from recell.tracing.outputs.staging_area import StagingArea
 from recell.tracing.outputs.update_gate import UpdateGate, UpdateRequest, is_write_only_update
 from recell.tracing.outputs.updates import add_cell_outputs, hash_before_update
+from recell.tracing.recording.access_checks import AccessChecks
 from recell.tracing.recording.access_log import AccessLog, Note, NoteKind
 from recell.tracing.recording.input_set import InputSet
 from recell.tracing.recording.path_normalizer import PathNormalizer
@@ -89,6 +90,7 @@ class Recorder:
         self._materialized_directories: list[str] = []
         self._own_sockets: set[str] = set()
         self._space = DestinationSpace()
+        self._access_checks = AccessChecks(self._account)
 
     @property
     def keeps_changes_staged(self) -> bool:
@@ -121,6 +123,7 @@ class Recorder:
             elif note.kind == NoteKind.LINK:
                 self.record_link_read(path)
             elif note.kind == NoteKind.GLOB:
+                self.check_access(path, os.R_OK)
                 self.record_listing(path, "*" if note.detail == MODULE_SEARCH_PATTERN else note.detail)
             elif note.kind == NoteKind.TREE_REMOVAL and self._close_watch:
                 self.outputs.change_times[path + "/"] = time.monotonic()
@@ -331,6 +334,22 @@ class Recorder:
             self.log.mark_volatile(f"changed the mode of {path}")
         elif status:
             self.inputs.add_input(ObservationKind.METADATA, path, get_metadata_state(status, "st_mode"))
+
+    def check_access(self, path: str, mode: int) -> bool:
+        """Make the work volatile if it is denied `mode` for `path`, because it may catch the error.
+
+        Under a service account, return False if either account is. The call must then fail, and the user's
+        own account runs the task.
+        """
+        if self.inputs.ignore_depth or self.outputs.is_determined(path) or UNREACHABLE_ROOT_NAME in path:
+            return True
+        is_hashed = mode == os.R_OK and self.inputs.has_read(path)  # Hashing the file reveals a denial.
+        if (is_hashed and not is_foreign(self._account)) or not self._access_checks.is_denied(path, mode):
+            return True
+        self.log.mark_volatile(f"was denied access to {path}")
+        if is_foreign(self._account):
+            self.log.denied_path = self.log.denied_path or path
+        return not is_foreign(self._account)
 
     def record_irreversible_change(self, path: str) -> None:
         """Record that a task is about to replace or remove the real file `path`, on which it depends."""

@@ -8,7 +8,13 @@ from collections.abc import Iterator
 
 from recell.formats.system_calls import MACHINE, invoke_syscall
 from recell.tracing.seccomp.kernel import ProcessMemory, read_process_fields
-from recell.tracing.seccomp.syscalls import AT_FDCWD, AUDIT_ARCHITECTURES, SYSCALLS, Syscall
+from recell.tracing.seccomp.syscalls import (
+    AT_FDCWD,
+    AT_SYMLINK_NOFOLLOW,
+    AUDIT_ARCHITECTURES,
+    SYSCALLS,
+    Syscall,
+)
 
 WORKING_DIRECTORY_PREFIX = "/proc/self/cwd/"
 
@@ -22,7 +28,7 @@ memory = ProcessMemory()
 class Call:
     """A blocked system call. `options` are the arguments after the first path."""
 
-    __slots__ = ("arguments", "mode", "notification_id", "number", "options", "syscall", "thread_id")
+    __slots__ = ("arguments", "mode", "notification_id", "number", "options", "paths", "syscall", "thread_id")
 
     def __init__(self, notification: tuple[int, ...], mode: int) -> None:
         self.notification_id, self.thread_id, self.number, architecture = notification[:4]
@@ -30,9 +36,32 @@ class Call:
         self.syscall = SYSCALLS[self.number] if architecture == _ARCHITECTURE else _FOREIGN_SYSCALL
         self.arguments = notification[4:]
         self.options = notification[5 + self.syscall.is_at :]
+        self.paths: dict[int, tuple[str, str]] = {}
 
     def read_path(self, index: int) -> tuple[str, str]:
         """Return the path whose arguments start at `index`, and its base directory if it is relative."""
+        if index not in self.paths:
+            self.paths[index] = self._decode_path(index)
+        return self.paths[index]
+
+    def list_path_indices(self) -> tuple[int, ...]:
+        """Return the `index` of each path that the call looks up."""
+        if self.syscall.operation in ("link", "rename"):
+            return 0, 1 + self.syscall.is_at
+        return (1,) if self.syscall.operation == "symlink" else (0,) * self.syscall.has_path
+
+    def follows_link(self) -> bool:
+        """Return whether the call uses the target of a symbolic link at its first path."""
+        syscall, flags = self.syscall, self.options[0]
+        if syscall.operation == "open":
+            return not (flags & os.O_NOFOLLOW or (flags & os.O_CREAT and flags & os.O_EXCL))
+        index = syscall.nofollow_index
+        return syscall.follows_link and (index is None or not self.options[index] & AT_SYMLINK_NOFOLLOW)
+
+    def read_umask(self) -> int:
+        return int(read_process_fields(self.thread_id, "status")["Umask"], 8)
+
+    def _decode_path(self, index: int) -> tuple[str, str]:
         address = self.arguments[index + self.syscall.is_at]
         path = memory.read_string(self.thread_id, address) if address else ""
         if path.startswith(WORKING_DIRECTORY_PREFIX):

@@ -19,6 +19,8 @@ class DirectoryStreams:
     def __init__(self, overlay: Overlay, transport: Transport) -> None:
         self._transport = transport
         self._overlay = overlay
+        # The kernel cannot continue an emulated listing, also after the staged entries were applied.
+        self.emulated_directories: set[str] = set()
         self._records: dict[tuple[int, int, str], collections.deque[bytes]] = {}
 
     def read_entries(self, call: Call, directory: str) -> int | None:
@@ -28,6 +30,7 @@ class DirectoryStreams:
         offset = int(read_process_fields(call.thread_id, f"fdinfo/{descriptor}")["pos"])
         if offset == 0:
             entries = {".": True, "..": True, **self._overlay.list_directory(directory)}
+            self.emulated_directories.add(directory)
             self._records[key] = collections.deque(map(_pack_entry, entries, entries.values()))
             self._transport.seek_directory(call.notification_id, call.thread_id, descriptor, 1)
         elif offset != 1 or key not in self._records:

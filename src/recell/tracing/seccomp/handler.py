@@ -9,6 +9,7 @@ import msgspec
 from recell.tracing.environment.programs import POOL_PROCESS
 from recell.tracing.locations.paths import MODULE_SEARCH_PATTERN
 from recell.tracing.outputs.accounts import AccountError
+from recell.tracing.recording.access_checks import has_exhausted_descriptors
 from recell.tracing.recording.access_log import Note, NoteKind
 from recell.tracing.recording.module_searches import ModuleSearches
 from recell.tracing.recording.recorder import Recorder
@@ -22,6 +23,12 @@ from recell.tracing.recording.tolerance import (
 from recell.tracing.scope import PROGRAM_MODE_INDEX, Mode, ThreadModes
 from recell.tracing.seccomp.call import Call
 from recell.tracing.seccomp.directory_streams import DirectoryStreams
+from recell.tracing.seccomp.lookups import (
+    DIRECTORY_SUFFIXES,
+    find_suffix_error,
+    follow_links_to_staged,
+    materialize_traversed,
+)
 from recell.tracing.seccomp.protocol import NOTE_PREFIX
 from recell.tracing.seccomp.staging_boundary import StagingBoundary
 from recell.tracing.seccomp.syscalls import AT_FDCWD, AT_REMOVEDIR, RENAME_NOREPLACE
@@ -75,6 +82,8 @@ class SyscallHandler:
                 self._module_searches.add_call(call.thread_id, call.syscall.operation, path)
             if self._creates_cached_copy_entry(call):
                 return -errno.EROFS
+            if error_number := self._prepare_lookups(call):
+                return -error_number
             result: int | None = getattr(self, "_handle_" + call.syscall.operation)(call)
         except AccountError:
             return -errno.EACCES
@@ -83,6 +92,31 @@ class SyscallHandler:
                 return self._release_unobserved(f"made a system call that could not be observed ({error!a})")
             return None
         return result
+
+    def _prepare_lookups(self, call: Call) -> int:
+        """Return the errno with which `call` fails although it would not with normalized paths, or 0."""
+        for index in call.list_path_indices():
+            raw_path, directory = call.read_path(index)
+            if self.has_staged_entries() and raw_path:
+                if self._is_in_staging_area(directory):
+                    path = self._read_any_path(call, index)
+                    if not self._is_staged(path) and os.path.lexists(path):
+                        self._stop_staging(f"reached {path} through a descriptor of a new directory")
+                elif ".." in raw_path and not self._is_staged(self._read_any_path(call, index)):
+                    materialize_traversed(self.recorder, raw_path, directory)
+            if raw_path.endswith(DIRECTORY_SUFFIXES) and (
+                path := self._normalize_path(raw_path, directory) or ""
+            ):
+                is_destination = index and call.syscall.operation == "rename"
+                source = self._normalize_path(*call.read_path(0)) if is_destination else None
+                if error_number := find_suffix_error(self.recorder, call, raw_path, path, source):
+                    for examined_path in filter(None, (path, source)):
+                        self.recorder.record_probe(examined_path)
+                    return error_number
+        return 0
+
+    def _is_in_staging_area(self, directory: str) -> bool:
+        return directory.startswith(self._overlay.directory + "/")
 
     def _creates_cached_copy_entry(self, call: Call) -> bool:
         """Return whether `call` would add to the copy of a `recell.File`, which other work shares."""
@@ -121,12 +155,12 @@ class SyscallHandler:
         return self._release_unobserved("ran a program of another architecture, which cannot be observed")
 
     def _handle_probe(self, call: Call) -> int | None:
-        raw_path, directory = call.read_path(0)
+        raw_path = call.read_path(0)[0]
         if raw_path.startswith(NOTE_PREFIX):
             encoded_note = bytes.fromhex(raw_path.removeprefix(NOTE_PREFIX))
             self._handle_note(msgspec.msgpack.decode(encoded_note, type=Note))
             return 0
-        path = self._normalize_path(raw_path, directory)
+        path = self._read_path(call)
         if path and call.mode == Mode.RECORD:
             self._tentative_opens.add_probe(path)
             self._boundary.add_probe(path)
@@ -204,6 +238,8 @@ class SyscallHandler:
 
     def _handle_getcwd(self, call: Call) -> None:
         self.recorder.log.knows_location = True
+        if self.has_staged_entries() and self._is_in_staging_area(call.get_descriptor_path(AT_FDCWD)):
+            self._stop_staging("entered a new directory through its descriptor")
 
     def _handle_chdir(self, call: Call) -> None:
         raw_path, directory = call.read_path(0)
@@ -215,8 +251,10 @@ class SyscallHandler:
     def _handle_execute(self, call: Call) -> None:
         if self._thread_modes[PROGRAM_MODE_INDEX] == Mode.RECORD:
             path = self._read_any_path(call, 0)
-            if self._is_staged(path):
+            if self.has_staged_entries() and self._is_staged(self._read_path(call) or path):
                 self._stop_staging(f"executed {path}, which it had written")
+            if self.recorder.policy.is_tracked(path):
+                self._require_access(path, os.X_OK)
             arguments = call.read_program_arguments()
             self.recorder.record_execution(path, arguments)
             self._command_callers[call.thread_id] = create_command_caller(path, arguments)
@@ -236,6 +274,7 @@ class SyscallHandler:
         if is_new:
             self._boundary.prepare_change()
         self.recorder.record_directory_creation(path)
+        self._adopt_umask(call)
         mode = call.options[0] & 0o7777
         if is_new and Tolerance.DIRECTORY not in self.recorder.inputs.caller.tolerance:
             self._boundary.add_exclusive_creation(path, is_owner_only=mode == 0o700)
@@ -308,6 +347,8 @@ class SyscallHandler:
     _handle_message = _handle_connect
 
     def _open_file(self, call: Call, flags: int, mode: int) -> int | None:
+        if has_exhausted_descriptors(call.thread_id):
+            self.recorder.log.mark_volatile("could not open a file, because too many were open")
         if self._command_callers and (raw_path := call.read_path(0)[0]).endswith(".pyc"):
             self.recorder.inputs.add_bytecode_read(raw_path)
         if not (path := self._read_path(call)):
@@ -330,6 +371,8 @@ class SyscallHandler:
             replaced_path = self.recorder.record_open(path, flags)
             if replaced_path and flags & os.O_EXCL:
                 self._boundary.add_exclusive_creation(path, mode == 0o600 and bool(flags & os.O_RDWR))
+        if not (replaced_path or flags & os.O_PATH or flags & os.O_ACCMODE == os.O_WRONLY):
+            self._require_access(path, os.R_OK)
         if not replaced_path and not self.recorder.inputs.has_read(path):
             self._add_logical_directory(path)
         if self._boundary.is_staging and (replaced_path or self._is_staged(path)):
@@ -337,6 +380,10 @@ class SyscallHandler:
         if flags & os.O_CREAT:
             self._materialize_parent(path)
         return None
+
+    def _require_access(self, path: str, mode: int) -> None:
+        if not self.recorder.check_access(path, mode):
+            raise AccountError(errno.EACCES, os.strerror(errno.EACCES), path)
 
     def _lacks_parent(self, path: str) -> bool:
         """The caller must fail the call: another task may create the parent before the kernel runs it."""
@@ -353,6 +400,8 @@ class SyscallHandler:
             flags &= os.O_DIRECTORY | os.O_CLOEXEC
 
         def open_file() -> int:
+            if flags & os.O_CREAT:
+                self._adopt_umask(call)
             descriptor = self._overlay.open_file(
                 self._resolve_parents(path), flags & 0x7FFFFFFF, mode & 0o7777
             )
@@ -360,10 +409,16 @@ class SyscallHandler:
 
         return self._stage_change(open_file)
 
+    def _adopt_umask(self, call: Call) -> None:
+        if self._boundary.is_staging:
+            self._overlay.umask = call.read_umask()
+
     def _list_staged(self, call: Call, path: str | None) -> int | None:
         if path:
             directory = self.recorder.outputs.resolve_directory(path)
-            if self._overlay.has_changed_entries(directory):
+            if directory in self._streams.emulated_directories or self._overlay.has_changed_entries(
+                directory
+            ):
                 return self._streams.read_entries(call, directory)
         return None
 
@@ -403,8 +458,14 @@ class SyscallHandler:
         return self._normalize_path(".", call.get_descriptor_path(call.arguments[0]))
 
     def _read_path(self, call: Call, index: int = 0) -> str | None:
-        """Return a normalized path argument, or None if it is not tracked."""
-        return self._normalize_path(*call.read_path(index))
+        """Return a normalized path argument, or None if it is not tracked.
+
+        If the call would follow a real link to a staged file, return the path of that file.
+        """
+        path = self._normalize_path(*call.read_path(index))
+        if path and self.has_staged_entries() and call.follows_link():
+            return follow_links_to_staged(self.recorder, path, should_record=call.mode != Mode.SUSPENDED)
+        return path
 
     def _read_any_path(self, call: Call, index: int) -> str:
         path, directory = call.read_path(index)

@@ -1,4 +1,4 @@
-"""Finds the files that the processes of one observation have open, mapped or locked."""
+"""Finds the files that the processes of one observation have open, mapped, entered or locked."""
 
 import contextlib
 import os
@@ -17,6 +17,7 @@ class OpenFiles:
         paths = {path for _, _, path in self._list_descriptors()}
         for process_id in self._process_ids:
             with contextlib.suppress(OSError), open(f"/proc/{process_id}/maps", "rb") as mappings:
+                paths.add(os.readlink(f"/proc/{process_id}/cwd"))
                 paths.update(os.fsdecode(line[line.find(b"/") : -1]) for line in mappings)
         return paths
 

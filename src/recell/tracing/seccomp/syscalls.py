@@ -5,6 +5,7 @@ from typing import NamedTuple
 from recell.formats.system_calls import select_by_machine as _select
 
 AT_FDCWD = -100
+AT_SYMLINK_NOFOLLOW = 0x100
 AT_REMOVEDIR = 0x200
 AT_EMPTY_PATH = 0x1000
 RENAME_NOREPLACE = 1
@@ -25,7 +26,8 @@ class Syscall(NamedTuple):
 
     Indexes count from the argument after the first path. `flags_index` is that of the AT_ flags. The
     call reads or, if it is a probe, fills the `buffer_size` bytes at `buffer_index`. For a socket
-    call, that buffer is the address.
+    call, that buffer is the address. If it `follows_link`, it does so unless the flags at `nofollow_index`
+    have AT_SYMLINK_NOFOLLOW.
     """
 
     operation: str
@@ -33,6 +35,12 @@ class Syscall(NamedTuple):
     flags_index: int | None = None
     buffer_index: int = 0
     buffer_size: int = 0
+    follows_link: bool = False
+    nofollow_index: int | None = None
+
+    @property
+    def has_path(self) -> bool:
+        return self.operation not in ("list", "getcwd", "connect", "message", "bind", "foreign")
 
 
 _SYSCALLS_BY_NAME = {
@@ -91,4 +99,17 @@ _SYSCALLS_BY_NAME = {
     "bind": (_select(49, 200), Syscall("bind")),
 }
 
-SYSCALLS = {number: syscall for number, syscall in _SYSCALLS_BY_NAME.values() if number >= 0}
+# The `nofollow_index` of each call that follows a link, other than `open`.
+_NOFOLLOW_INDICES = {
+    **dict.fromkeys(("creat", "truncate", "stat", "statfs", "access", "faccessat", "execve", "chdir")),
+    **dict.fromkeys(("chmod", "fchmodat", "chown", "utime", "utimes", "setxattr", "getxattr", "listxattr")),
+    **{"statx": 0, "newfstatat": 1, "faccessat2": 1, "fchmodat2": 1, "utimensat": 1, "fchownat": 2},
+}
+
+SYSCALLS = {
+    number: syscall._replace(
+        follows_link=name in _NOFOLLOW_INDICES, nofollow_index=_NOFOLLOW_INDICES.get(name)
+    )
+    for name, (number, syscall) in _SYSCALLS_BY_NAME.items()
+    if number >= 0
+}

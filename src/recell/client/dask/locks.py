@@ -67,6 +67,7 @@ class Semaphore:
     def acquire(self, timeout: float | str | None = None) -> bool:
         store, seconds = get_session().store, parse_timeout(timeout)
         deadline = math.inf if seconds is None else time.monotonic() + seconds
+        share_staged_writes()  # An attempt that has done so avoids a restart, which would abandon the lease.
         if lease := store.run(self._take_lease(store.client, self._make_key(), deadline)):
             renewal = asyncio.run_coroutine_threadsafe(lease.renew_until_released(), store.loop)
             self._leases.append((lease, renewal))

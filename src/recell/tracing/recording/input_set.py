@@ -26,6 +26,7 @@ from recell.tracing.files.states import (
     get_metadata_state,
     get_probe_state,
     get_signature,
+    get_status,
     guard_racy_read,
     hash_file_content,
     hash_listing,
@@ -143,6 +144,11 @@ class InputSet:
 
     def has_read(self, path: str) -> bool:
         return (ObservationKind.FILE, path) in self._inputs
+
+    def is_outdated(self, path: str) -> bool:
+        """Return whether the real file at `path`, which the work has read, has changed since."""
+        status = get_status(path)
+        return status is None or get_signature(status) != self._inputs[ObservationKind.FILE, path].signature
 
     def has_probed(self, path: str) -> bool:
         return (ObservationKind.PROBE, path) in self._inputs

@@ -48,9 +48,7 @@ class StagingBoundary:
             prefixes = self._get_prefixes()
             is_open = any(path.startswith(prefixes) for path in self.open_files.list_open_paths())
             is_inexact = bool(self._linked_paths) or self._holds_staged_lock()
-            if (can_repeat and (is_open or self._find_consumed_path())) or (
-                is_inexact and not has_changed_files
-            ):
+            if (can_repeat and is_open) or (not has_changed_files and (is_inexact or self._has_lost_race())):
                 self._recorder.request_permission(UpdateRequest.RESTART)
             if is_open and can_postpone:
                 return
@@ -162,6 +160,12 @@ class StagingBoundary:
         self._overlay.materialize_all(recorder.list_consumed_paths(), recorder.outputs.list_created_paths())
         self.is_staging, self._log.is_unstaged = False, True
         recorder.outputs.discard_tree_removals()
+
+    def _has_lost_race(self) -> bool:
+        """Return whether another process has changed a file that the attempt read, and would replace."""
+        inputs = self._recorder.inputs
+        paths = filter(inputs.has_read, self._recorder.outputs.change_times)
+        return any(inputs.is_outdated(path) for path in paths if path not in self._updates)
 
     def _find_consumed_path(self) -> str:
         """Return a real file that the attempt has read, and whose replacement or removal is staged."""

@@ -8,10 +8,9 @@ unchanged.
 **Cause.** Operands were watched by three class names, and formulas recognized only `out=`.
 
 **Fix.** Every operand with a numpy array protocol is watched, and a call that may pass `out` by position is no
-formula. That did not fix `xarray.map_blocks`, whose mutation is still lost (`persisted_block_mutation_is_lost.py`
-among the known bugs). The likely cause is that `_find_view_path` stops at the call that builds the Dataset around the
-block.
+formula. A tuple that holds an array is watched too, which is how `xarray.map_blocks` passes a block.
 
-**Test.** `test_mutation_reaches_a_persisted_masked_block` in `tests/dask_integration/test_process_local_state.py`.
+**Test.** `test_mutation_reaches_a_persisted_masked_block` in `tests/dask_integration/test_process_local_state.py`,
+and `dask/persisted_block_mutation_is_lost.py` in `tests/known_bugs/fixed.txt`.
 
 **Cost.** More operands are hashed before and after a call. Not measured.

@@ -97,3 +97,16 @@ except ValueError as error:
 def test_delayed_entropy_function_draws_in_each_graph(project, call):
     cell = f"print(len({{dask.{call}.compute() for _ in range(3)}}))"
     assert project.run(["import dask, secrets, uuid", cell]).texts[1] == "3\n"
+
+
+def test_library_that_accepts_only_known_schedulers_sees_threads(project):
+    """The module stands in for that of iris, which refuses any other scheduler when it saves a lazy cube."""
+    source = """import dask.base
+def get_dask_array_scheduler_type():
+    return dask.base.get_scheduler().__module__
+"""
+    project.write_file("iris/fileformats/netcdf/_dask_locks.py", source)
+    cell = (
+        "from iris.fileformats.netcdf import _dask_locks\nprint(_dask_locks.get_dask_array_scheduler_type())"
+    )
+    assert project.run([IMPORTS, cell]).texts[1] == "dask.threaded\n"

@@ -25,3 +25,14 @@ def test_group_loads_before_the_globals_of_its_functions(project):
     ]
     for reduction, expected in (("sum", "22.0\n"), ("max", "7.0\n")):
         assert project.run([*cells, f"print(selected.value.{reduction}().compute())"]).texts[-1] == expected
+
+
+def test_collections_keep_assigned_attributes(project):
+    cells = [
+        "import dask.array as da, dask.bag as db, dask.dataframe as dd, pandas as pd",
+        "array, bag, series = da.ones(2), db.range(2, 1), dd.from_pandas(pd.Series(['a']))",
+        "array.units = bag.units = series.units = 'K'",
+    ]
+    project.run(cells)
+    result = project.run([*cells, "print(array.units, bag.units, series.units, bag.sum().compute())"])
+    assert (result.texts[3], result.executed) == ("K K K 1\n", [4])

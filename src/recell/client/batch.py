@@ -113,7 +113,7 @@ class Batch(ResultColumn):
         columns = [_resolve_column(column, indices, is_for_identity=True) for column in self.arguments]
         rows = map(msgspec.msgpack.Encoder().encode, _iterate_rows(columns, len(indices)))
         fingerprints = list(map(blake3.digest, map(blake3, map(self._prefix.__add__, rows))))
-        if self.samples and self.samples.random_indices:
+        if self.samples and self.samples.has_samples:
             fingerprints = list(map(self.samples.add_rank, indices, fingerprints))
         for index, fingerprint in zip(indices, fingerprints, strict=True):
             self.fingerprints[index] = fingerprint

@@ -263,10 +263,11 @@ class Resolver:
                 batch.subtrees.add(match.tasks)
                 batch.executed_count += candidate.is_executed
                 batch.observations.update(candidate.observations)
-                if match.flags & NONDETERMINISTIC:
-                    if batch.samples and not batch.samples.accept_sample(index):
-                        shared_samples.setdefault(batch, []).append(index)
-                        continue
+                is_random = bool(match.flags & NONDETERMINISTIC)
+                if batch.samples and not batch.samples.accept_result(index, is_random, candidate.effects):
+                    shared_samples.setdefault(batch, []).append(index)
+                    continue
+                if is_random:
                     self._session.add_random_task(batch, index)
                 if candidate.effects:
                     batch.effects[index] = candidate.effects

@@ -8,6 +8,8 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
+from recell.client.dask.dataframe_caches import clear_dataframe_caches
+from recell.client.dask.held_leases import held_leases
 from recell.fingerprint.files import get_file_states
 from recell.formats.module_names import get_package
 from recell.formats.trace import FileEffect, Observation, ObservationKind, View, compute_variant
@@ -90,6 +92,8 @@ class CellExecution:
         runtime.libraries.internal_writes.begin_cell()
         runtime.libraries.has_written_descriptor = False
         runtime.lazy_arrays.begin_cell()
+        clear_dataframe_caches()
+        held_leases.take_volatile_reasons()
         self.tracker.read_variables(runtime.background_work.exposed_names)
         take_imports()
         take_unseeded_draws()
@@ -237,7 +241,7 @@ class CellExecution:
         return reasons
 
     def _find_volatile_reasons(self) -> list[str]:
-        reasons = []
+        reasons = held_leases.take_volatile_reasons()
         if reloaded_names := self._runtime.modules.reloaded_names:
             reasons.append(f"reloaded module {', '.join(reloaded_names)}")
             variables = self._state.get_variables()

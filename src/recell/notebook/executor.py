@@ -99,6 +99,7 @@ class Executor:
             self._isolate_files,
             self._isolate_imports,
         )
+        self.runtime.libraries.has_absent_inputs = lambda: bool(engine.index.used_assumptions)
         start_unfiltered_thread()
         self._tracer = start_tracer(supervisor)
 

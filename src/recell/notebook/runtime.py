@@ -324,7 +324,9 @@ class Runtime:
             namespace.listener.resume_observing()
 
         def handle_unpickling(module_name: str, name: str) -> None:
-            if type(namespace.listener) is AccessTracker:
+            # Dask loads a pickle that it has just made, and only to compare its token.
+            is_tokenizing = dict.get(sys._getframe(2).f_globals, "__name__") == "dask.tokenize"
+            if type(namespace.listener) is AccessTracker and not is_tokenizing:
                 self.modules.record_dynamic_import(module_name)
 
         def handle_assignment(name: bytes, value: bytes = b"") -> None:

@@ -21,9 +21,7 @@ from recell.client.refs import Ref, RefList
 from recell.client.task import Task, put, put_many
 
 # Options of `submit` and `map` that only affect where or when a task runs.
-_SCHEDULING_HINTS = frozenset(
-    {"allow_other_workers", "fifo_timeout", "key", "priority", "resources", "workers"}
-)
+_SCHEDULING_HINTS = frozenset({"allow_other_workers", "fifo_timeout", "priority", "resources", "workers"})
 
 # Closing a Client that was opened beside another leaves that other one as the default.
 _inner_clients: "weakref.WeakSet[AttachedClient]" = weakref.WeakSet()
@@ -58,10 +56,12 @@ class AttachedClient(ClusterHandle):
         batch_size: int | None = None,
         **kwargs: Any,
     ) -> list[Future]:
+        if isinstance(keys := kwargs.get("key"), list):
+            rows = zip(keys, *iterables, strict=False)
+            return [self.submit(func, *arguments, **kwargs | {"key": key}) for key, *arguments in rows]
         task, keywords = _create_task(func, **kwargs)
         refs = task.map(*[replace_futures(list(iterable)) for iterable in iterables], **keywords)
-        keys = kwargs["key"] if isinstance(kwargs.get("key"), list) else [None] * len(refs)
-        return list(map(Future, refs, keys))
+        return list(map(Future, refs))
 
     def gather(self, futures: Any, errors: str = "raise", **hints: Any) -> Any:
         if isinstance(futures, set | frozenset):
@@ -177,13 +177,23 @@ def open_client() -> AttachedClient:
 
 
 def _create_task(
-    function: Callable[..., Any], /, pure: bool = True, retries: int | None = None, **keywords: Any
+    function: Callable[..., Any],
+    /,
+    pure: bool = True,
+    retries: int | None = None,
+    key: Any = None,
+    **keywords: Any,
 ) -> tuple[Task[..., Any], dict[str, Any]]:
-    """Split the keywords of `submit` into a Task's options and the keyword arguments of `function`."""
+    """Split the keywords of `submit` into a Task's options and the keyword arguments of `function`.
+
+    As in Dask, calls with different values of `key` are different tasks.
+    """
     if keywords.pop("actor", False) | keywords.pop("actors", False):
         raise NotImplementedError("A Client attached to recell does not support actor=True")
     arguments = {name: value for name, value in keywords.items() if name not in _SCHEDULING_HINTS}
-    return Task(function, retries=retries or 0, cache=pure), replace_futures(arguments)
+    return Task(
+        function, retries=retries or 0, version="" if key is None else repr(key), cache=pure
+    ), replace_futures(arguments)
 
 
 def _start_futures(dask_graph: Any, keys: list[Any]) -> list[Future]:

@@ -5,12 +5,20 @@ import re
 import sys
 from typing import Any
 
+from recell.client.dask.dataset_names import install_name_hook
 from recell.formats.cyclic_gc import pause_cyclic_gc
+from recell.formats.trace import ObservationKind
 from recell.libraries.import_hooks import call_after_import
 from recell.libraries.patching import patch_function, replace_function
+from recell.tracing.hooks.callers import is_user_call
+from recell.tracing.recording.access_log import NoteKind
+from recell.tracing.scope import add_note
 
 # With older releases a task's changes to its arguments would be lost, so Dask's own schedulers stay in use.
 MIN_DASK_VERSION = (2025, 5)
+_TOKENIZING_MODULES = frozenset(
+    {__name__, patch_function.__module__, "dask.hashing", "dask.tokenize", "dask.utils"}
+)
 
 
 @functools.cache
@@ -24,6 +32,14 @@ def install() -> None:
     call_after_import("xarray.backends.api", _guard_zarr_writes)  # Older releases define `to_zarr` here.
     call_after_import("xarray.core.datatree_io", _guard_zarr_writes)  # And `_datatree_to_zarr` here.
     call_after_import("xarray", _hook_xarray)
+    install_name_hook()
+    patch_function("dask.hashing", "hash_buffer", _hash_buffer)
+    patch_function(
+        "iris.fileformats.netcdf._dask_locks",
+        "get_dask_array_scheduler_type",
+        _get_scheduler_type,
+        is_optional=True,
+    )
 
 
 def _get_version(dask: Any) -> tuple[int, ...]:
@@ -48,6 +64,24 @@ def _verify_values(original: Any, node: Any, values: Any) -> None:
     """Dask copies the keys of all results for each node, so unpacking many results takes quadratic time."""
     if not all(key in values for key in node.dependencies):
         original(node, values)
+
+
+def _hash_buffer(original: Any, /, *arguments: Any, **options: Any) -> Any:
+    """The installed hash functions matter if user code asks for a token. They otherwise only name tasks."""
+    if is_user_call(_TOKENIZING_MODULES):
+        for name in ("cityhash", "mmh3", "xxhash"):
+            add_note(NoteKind.LIBRARY_INPUT, name, ObservationKind.MODULE.name)
+    return original(*arguments, **options)
+
+
+def _get_scheduler_type(original: Any) -> Any:
+    """iris refuses a scheduler that it does not know. Its writes run in this process, as with threads."""
+    import dask.config
+
+    from recell.client.dask.scheduler import dask_get
+
+    with dask.config.set({"scheduler": "threads"} if dask.config.get("scheduler", None) is dask_get else {}):
+        return original()
 
 
 def _hook_xarray(xarray: Any) -> None:

@@ -14,6 +14,7 @@ from dataclasses import dataclass
 from typing import Any, Self
 
 from recell.client.dask.futures import parse_timeout
+from recell.client.dask.held_leases import held_leases
 from recell.client.session import get_session
 from recell.cluster.store_client import StoreClient
 from recell.execution.task_context import get_task_context
@@ -71,12 +72,14 @@ class Semaphore:
         if lease := store.run(self._take_lease(store.client, self._make_key(), deadline)):
             renewal = asyncio.run_coroutine_threadsafe(lease.renew_until_released(), store.loop)
             self._leases.append((lease, renewal))
+            held_leases.add_lease(lease, repr(self))
         return lease is not None
 
     def release(self) -> bool:
         if not self._leases:
             raise RuntimeError(f"{self!r} is released more often than it was acquired")
         lease, renewal = self._leases.pop(0)
+        held_leases.remove_lease(lease)
         if context := get_task_context():  # The next holder must find what this task wrote.
             share_staged_writes()
             if _omit_applied_writes not in context.finalizers:

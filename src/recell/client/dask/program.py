@@ -14,6 +14,7 @@ from typing import Any, TypeAlias
 import msgspec
 
 from recell.client.dask.block_cache import cache_block, take_block
+from recell.client.dask.dataset_names import install_name_hook
 from recell.client.dask.graph.costs import get_defining_package
 from recell.client.dask.graph.expressions import Evaluator, compile_code
 from recell.client.dask.local.compilations import report_compilations
@@ -118,6 +119,7 @@ class ProgramRunner:
 
 
 register_dask_reducers()  # A worker packs the arrays that a task returns, so the client need not.
+install_name_hook()  # The tasks of `open_mfdataset(parallel=True)` name layers.
 _decode_program = msgspec.msgpack.Decoder(Program).decode
 
 

@@ -1,5 +1,6 @@
 """Serializes Dask's graph objects without their caches, so that computing a collection does not change it."""
 
+import inspect
 from typing import Any
 
 from recell.client.dask.graph.portable_paths import is_local_file_system
@@ -10,6 +11,7 @@ from recell.fingerprint.registry import (
     Reference,
     Shared,
     Sharing,
+    reduce_by_protocol,
     reduce_with_state,
     register_reducer,
 )
@@ -17,6 +19,8 @@ from recell.fingerprint.registry import (
 
 def register_dask_reducers() -> None:
     register_reducer("dask.array.core.Array")(_reduce_array)
+    register_reducer("dask.bag.core.Bag", "dask.bag.core.Item")(_reduce_bag)
+    register_reducer("dask.dataframe.dask_expr._collection.FrameBase", subclasses=True)(_reduce_frame)
     register_reducer("dask._expr.Expr", subclasses=True)(_reduce_expression)
     register_reducer(*(f"dask._task_spec.{name}" for name in ("List", "Task", "Tuple")))(_reduce_task)
     register_reducer("dask.highlevelgraph.HighLevelGraph")(_reduce_graph)
@@ -62,7 +66,31 @@ def restore_graph(cls: type, layers: dict[Any, Any], dependencies: tuple[tuple[i
 def _reduce_array(array: Any, encoder: Encoder) -> Reduction | Reference:
     from recell.client.dask.layers.arrays import reduce_array
 
-    return reduce_array(array, encoder)
+    return _add_attributes(reduce_array(array, encoder), array)
+
+
+def _reduce_bag(bag: Any, encoder: Encoder) -> Reduction:
+    return reduce_with_state(bag, dict(vars(bag)))._replace(state_setter=set_attributes)
+
+
+def _reduce_frame(frame: Any, encoder: Encoder) -> Reduction | Reference:
+    return _add_attributes(reduce_by_protocol(frame), frame)
+
+
+def _add_attributes(reduction: Reduction | Reference, collection: Any) -> Reduction | Reference:
+    """Add what user code assigned to `collection`, which Dask's pickles omit. A descriptor marks a cache."""
+    attributes = {
+        name: item
+        for name, item in vars(collection).items()
+        if name != "_expr" and not hasattr(inspect.getattr_static(type(collection), name, None), "__get__")
+    }
+    if attributes and isinstance(reduction, Reduction) and reduction.state is None:
+        return reduction._replace(state=attributes, state_setter=set_attributes)
+    return reduction
+
+
+def set_attributes(collection: Any, attributes: dict[str, Any]) -> None:
+    vars(collection).update(attributes)
 
 
 def _reduce_layer(layer: Any, encoder: Encoder) -> Reduction:

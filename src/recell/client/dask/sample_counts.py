@@ -7,22 +7,30 @@ The draws of a subprocess cannot be observed. A call that ran one is therefore c
 that an equal call of a later graph executes again, as it would in Dask, and no other call does. One setting
 for each function lists the digests of such calls.
 
+Graphs that overlap in time can have one count. The ranks of a SampleSequence then keep their calls apart.
+
 A Jupyter cell can end before its calls show whether they draw. It then marks the counts as undecided, so that
 no later cell is restored with a sample that these calls may take. If they do draw, the cell is volatile,
 because restoring it would not count them.
 """
 
+import contextlib
 import functools
+import threading
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import TYPE_CHECKING, Protocol, cast
 
 from recell.client.dask.settings import SavedSettings
+from recell.client.samples import SampleSequence
 from recell.formats.digest import Digest
 
 if TYPE_CHECKING:
     from recell.client.batch import Batch
     from recell.client.refs import Ref
+
+# The digest and the Ref of each call of a function in one graph.
+_Calls = list[tuple[Digest, "Ref"]]
 
 _SETTING_PREFIX = "sample count of Dask function "
 _CALLS_SUFFIX = " by call"
@@ -41,18 +49,37 @@ class SampleCounts(SavedSettings):
 
     def __init__(self) -> None:
         self.generators: Sequence[GlobalGenerator] = ()
-        self._pending: dict[Digest, list[tuple[Digest, Ref]]] = {}
+        # The graphs that have not drawn so far, and have unfinished calls.
+        self._pending: dict[Digest, list[_Calls]] = {}
+        self._awaited_refs: dict[Digest, Ref] = {}
+        self._sequences: dict[Digest, SampleSequence] = {}
+        self._lock = threading.RLock()
         super().__init__()
+
+    def apply_settings(self, settings: dict[str, bytes]) -> None:
+        super().apply_settings(settings)
+        self._sequences = {key: item for key, item in self._sequences.items() if key in self._pending}
+
+    @contextlib.contextmanager
+    def use_settings(self, settings: dict[str, bytes]) -> Iterator[None]:
+        sequences, self._sequences = self._sequences, {}
+        try:
+            with super().use_settings(settings):
+                yield
+        finally:
+            self._sequences = sequences
+
+    def get_sequence(self, function: Digest) -> SampleSequence:
+        return self._sequences.setdefault(function, SampleSequence())
 
     def has_seeded_generator(self) -> bool:
         return any(generator.is_seeded() for generator in self.generators)
 
     def get_count(self, function: Digest, call: Digest = b"") -> int:
         """Return the count of `function` plus that of its `call`. This waits for one earlier call."""
-        if function in self._pending:
-            ref = self._pending[function][0][1]
+        if (ref := self._awaited_refs.pop(function, None)) is not None:
             ref.column.wait(range(ref.index, ref.index + 1))
-            self._count_calls(function)
+            self._count_finished_calls()
         name = _get_setting_name(function)
         call_counts = _decode_call_counts(self._get_setting(name + _CALLS_SUFFIX))
         return int(self._get_setting(name) or b"0") + call_counts[call[:_CALL_DIGEST_SIZE]]
@@ -60,29 +87,34 @@ class SampleCounts(SavedSettings):
     def _get_setting(self, name: str) -> bytes:
         return super()._get_setting(name).removesuffix(_UNDECIDED_TAG)
 
-    def add_calls(self, function: Digest, calls: list[tuple[Digest, "Ref"]]) -> None:
-        """Count the `calls` of one graph, each a digest and a Ref, once the first shows what they do."""
-        self._pending[function] = calls
+    def add_calls(self, function: Digest, calls: _Calls) -> None:
+        """Count the `calls` of one graph once one of them draws, or all have finished."""
+        with self._lock:
+            self._pending.setdefault(function, []).append(calls)
+        self._awaited_refs[function] = calls[0][1]
         self._count_finished_calls()
 
     def _count_finished_calls(self) -> None:
-        for function, ((_, ref), *_) in list(self._pending.items()):
-            if ref.column.results[ref.index] is not None:
-                self._count_calls(function)
+        with self._lock:
+            for function in list(self._pending):
+                for calls in self._pending.pop(function):
+                    if _is_decided(calls):
+                        self._count_calls(function, calls)
+                    else:
+                        self._pending.setdefault(function, []).append(calls)
 
-    def _count_calls(self, function: Digest) -> None:
-        calls = self._pending.pop(function)
+    def _count_calls(self, function: Digest, calls: _Calls) -> None:
         name, batches = _get_setting_name(function), _list_batches(calls)
         if any(batch.samples and batch.samples.random_indices for batch in batches):
-            self._changes[name] = b"%d" % (self.get_count(function) + 1)
+            self._changes[name] = b"%d" % (int(self._get_setting(name) or b"0") + 1)
         elif any(batch.has_run_program() for batch in batches):
             name += _CALLS_SUFFIX
             if digests := b"".join(sorted({digest[:_CALL_DIGEST_SIZE] for digest, _ in calls})):
                 self._changes[name] = self._get_setting(name) + digests.hex().encode()
 
     def _mark_undecided_counts(self) -> None:
-        for function, calls in self._pending.items():
-            for batch in _list_batches(calls):
+        for function, graphs in list(self._pending.items()):
+            for batch in _list_batches([call for calls in graphs for call in calls]):
                 if batch.samples and not batch.samples.is_uncounted:
                     batch.samples.is_uncounted = True
                     for name in (_get_setting_name(function) + suffix for suffix in ("", _CALLS_SUFFIX)):
@@ -96,7 +128,13 @@ class SampleCounts(SavedSettings):
         return dict(self._changes), {*self._changes, *generator_settings}
 
 
-def _list_batches(calls: list[tuple[Digest, "Ref"]]) -> "set[Batch]":
+def _is_decided(calls: _Calls) -> bool:
+    return all(ref.column.results[ref.index] is not None for _, ref in reversed(calls)) or any(
+        batch.samples and batch.samples.random_indices for batch in _list_batches(calls)
+    )
+
+
+def _list_batches(calls: _Calls) -> "set[Batch]":
     return {cast("Batch", ref.column) for _, ref in calls}
 
 

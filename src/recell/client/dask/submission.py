@@ -16,7 +16,7 @@ from recell.client.dask.graph.source import GraphSource
 from recell.client.dask.hooks.progress import report_progress
 from recell.client.dask.internals import is_finalize_key
 from recell.client.dask.local.fallback import report_local_fallback, withdraw_tasks
-from recell.client.dask.local.process_use import SharedProcess, has_run_subprocess
+from recell.client.dask.local.process_use import SharedProcess
 from recell.client.dask.local.steps import load_finished_results
 from recell.client.dask.planning.affinity import assign_affinities
 from recell.client.dask.planning.constants import CapturedConstant, ConstantTable
@@ -40,6 +40,7 @@ from recell.client.dask.summaries.index import retain_summaries
 from recell.client.dask.summaries.reuse import SavedBlocks
 from recell.client.dask.writes import distribute_writes, find_independent_writes
 from recell.client.refs import Ref, RefList
+from recell.client.samples import SampleSequence, has_run_subprocess
 from recell.client.session import get_session
 from recell.formats.cyclic_gc import pause_cyclic_gc
 from recell.formats.digest import Digest
@@ -190,6 +191,7 @@ class Submission:
                 [list(map(self._get_argument, stage.inputs)) for stage in stages],
                 [self._collect_options(stage) for stage in stages],
                 assign_affinities(stages),
+                sample_counts.get_sequence(identify_functions(functions)) if functions else SampleSequence(),
             )
             for stage, ref in zip(stages, refs, strict=True):
                 self._refs[stage] = ref

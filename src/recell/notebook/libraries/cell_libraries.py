@@ -181,7 +181,9 @@ class CellLibraries:
             and not (opaque_packages or libraries.has_written_descriptor)
             and _has_watched_models(record, used_modules | self._tracker.plugin_packages)
         )
-        reachable_packages = libraries.find_reachable_packages(packages) | {"sys"}
+        reachable_packages = libraries.find_reachable_packages(packages, self._tracker.uncalled_plugins) | {
+            "sys"
+        }
         return LibraryUsage(
             set(map(get_library, reachable_packages)),
             seen_changes,

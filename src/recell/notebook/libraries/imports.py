@@ -16,6 +16,7 @@ from recell.notebook.process.settings import ProcessSettings, encode_variables
 from recell.notebook.records import Import
 from recell.notebook.replay.lineage import INTERPRETER, get_setting_library, is_state_setting
 from recell.notebook.state import Origin, State
+from recell.tracing.library_state.plugins import PluginCalls
 
 
 class CellImports:
@@ -26,6 +27,7 @@ class CellImports:
         self.replaced_variables: dict[ReplacedVariable, None] = {}
         self._state, self._libraries, self._changes = state, libraries, changes
         self._module_names = {"__main__"}
+        self._plugin_calls = PluginCalls()
 
     def record_imports(self, module_names: Iterable[str]) -> None:
         """Add those of `module_names` that are imported by now, after the imports that changed a library."""
@@ -54,7 +56,10 @@ class CellImports:
             if not origin.record.is_setup
             for setting in filter(is_state_setting, origin.record.library_changes)
         ) - {INTERPRETER}
-        return bool(changed_libraries and changed_libraries & self._libraries.find_libraries([module_name]))
+        if not changed_libraries:
+            return False
+        plugins = self._plugin_calls.find_uncalled_plugins()
+        return bool(changed_libraries & self._libraries.find_libraries([module_name], plugins))
 
 
 def list_repeated_imports(origin: Origin) -> list[Import]:

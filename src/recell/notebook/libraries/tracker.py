@@ -33,6 +33,7 @@ from recell.tracing.library_state.nodes import Node
 from recell.tracing.library_state.plugins import (
     ANY_HOST,
     Plugin,
+    PluginCalls,
     plugins_by_host,
     record_import_patch,
     record_plugins,
@@ -95,6 +96,7 @@ class LibraryTracker:
         self.objects = LibraryObjects(self.watch)
         self.internal_writes = InternalWrites(self.watch)
         self.has_written_descriptor = False
+        self.has_absent_inputs: Callable[[], bool] = lambda: False
         self.patching_modules: set[str] = set()
         self._listener: ChangeListener | None = None
         self._module_count = 0
@@ -149,9 +151,16 @@ class LibraryTracker:
             pending -= reached | ENGINE_PACKAGES
         return reached - ENGINE_PACKAGES
 
-    def find_libraries(self, module_names: Iterable[str]) -> set[str]:
+    def find_libraries(
+        self, module_names: Iterable[str], uncalled_plugins: Collection[Plugin] = ()
+    ) -> set[str]:
         """Return the libraries whose state code of `module_names` can reach, also through local modules."""
-        return set(map(get_library, self.find_reachable_packages(expand_local_imports(module_names))))
+        return set(
+            map(
+                get_library,
+                self.find_reachable_packages(expand_local_imports(module_names), uncalled_plugins),
+            )
+        )
 
     def list_untrusted_libraries(
         self, module_names: Iterable[str], uncalled_plugins: Collection[Plugin] = ()
@@ -167,11 +176,16 @@ class LibraryTracker:
         return list(dict.fromkeys(map(get_library, installed)))
 
     def list_lineages(self, module_names: Collection[str]) -> list[str]:
-        """Return the settings whose lineages have to be replayed before code of `module_names` runs."""
+        """Return the settings whose lineages have to be replayed before code of `module_names` runs.
+
+        A replay can fail if inputs are absent. A patch whose calls are counted is then assumed not to be
+        called, and `find_missed_origins` rejects an execution that calls it.
+        """
         with suspend_tracing():
+            plugins = PluginCalls().find_uncalled_plugins() if self.has_absent_inputs() else ()
             return [
-                *map(get_state_setting, self.find_libraries(module_names)),
-                *map(get_use_setting, self.list_untrusted_libraries(module_names)),
+                *map(get_state_setting, self.find_libraries(module_names, plugins)),
+                *map(get_use_setting, self.list_untrusted_libraries(module_names, plugins)),
             ]
 
     def find_packages_outside(

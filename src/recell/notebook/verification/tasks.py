@@ -117,14 +117,18 @@ class SamplingResolver(Resolver):
         }
         found = await look_up_tasks(self._store.client, list(names.values()), batch.namespace)
         entries = dict(zip(names, found, strict=True))
+        contents = list({entry.effects for entry in found if entry and batch.samples} - {NO_CONTENT})
+        records = await asyncio.to_thread(load_records, self._store, contents, Effects) if contents else []
+        effects = dict(zip(contents, records, strict=True))
         tasks, shared_indices = [], []
         for index in indices:
             entry = entries.get(index)
             if (
                 entry
-                and entry.flags & NONDETERMINISTIC
                 and batch.samples
-                and not batch.samples.accept_sample(index)
+                and not batch.samples.accept_result(
+                    index, bool(entry.flags & NONDETERMINISTIC), effects.get(entry.effects)
+                )
             ):
                 shared_indices.append(index)
             else:

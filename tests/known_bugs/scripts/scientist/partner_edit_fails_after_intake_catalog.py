@@ -6,6 +6,7 @@ Trigger: cell 2 searches a catalog, and cell 4 computes an array in memory. The 
 Cause: once intake_esm is imported, notebook/libraries/tracker.py `find_reachable_packages` reaches
     intake-esm and polars from xarray, so loading any xarray value replays the catalog cell.
     bundle/selection.py `_select_editable_inputs` does not include the inputs of replayed cells.
+    With --chunked, a further cell uses Dask, which reaches intake through its patch of PyYAML.
 Control: the same catalog is read with pandas.
 Extra packages: intake-esm, xarray, dask, netCDF4.
 """
@@ -27,6 +28,7 @@ def create_cells(threshold, is_control):
         'anomaly = (tas - tas.mean("time")).compute()',
         f"threshold = {threshold}",
         'print("RESULT", int((anomaly > threshold).sum()))',
+        *['print("RESULT", int((anomaly.chunk(time=99) > threshold).sum()))'] * ("--chunked" in sys.argv),
     ]
 
 

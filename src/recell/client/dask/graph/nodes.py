@@ -54,6 +54,7 @@ class Node(msgspec.Struct, eq=False):
     `is_exact` says that doing so twice gives equal bytes, and `is_saved` that the value is in the store,
     at the price of `task_cost`. Tasks whose roots have one `level` (grouping.py) are independent.
     `is_always_saved` says that the choice did not depend on how many steps of this graph use the node.
+    A node that is saved only for its several uses `is_recomputable` if it was exact before.
     `tile` has most of the saved bytes that a consumer loads. A saved partial result with a `pack_tile` shares
     a task with the others of that tile that its consumer needs. Its `pack_depth` exceeds that of each such
     result that it is computed from.
@@ -77,6 +78,7 @@ class Node(msgspec.Struct, eq=False):
     tile: Tile | None = None
     pack_tile: Tile | None = None
     pack_depth: int = 0
+    is_recomputable: bool = False
 
     def __repr__(self) -> str:
         return f"<Node {self.key!r}>"

@@ -48,7 +48,7 @@ from recell.client.dask.layers.writer import get_key_name
 Definition: TypeAlias = tuple[Operation | None, Sequence[DaskKey]]
 
 try:
-    from dask._expr import HLGExpr, _HLGExprSequence
+    from dask._expr import HLGExpr, ProhibitReuse, _HLGExprSequence
 except ImportError:  # Before 2025.4, a scheduler receives the optimized graph. Nothing is an instance of ().
     HLGExpr = _HLGExprSequence = ()  # type: ignore[assignment, misc]
 
@@ -320,6 +320,13 @@ class GraphSource:
         return len(set(items)) == len(items)
 
     def _define_task(self, key: DaskKey, task: Any) -> Definition:
+        # Dask wraps each task of a collection that is passed to a delayed function.
+        while (
+            type(task) is Task
+            and task.func is ProhibitReuse._identity
+            and isinstance(task.args[0], GraphNode)
+        ):
+            task = task.args[0]
         if isinstance(task, Alias):
             if task.target != key:
                 return None, [task.target]

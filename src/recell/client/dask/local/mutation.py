@@ -80,6 +80,9 @@ def call_watched(call: Callable[[], Any], watch: Watch, table: list[Any], operan
 
 
 def _is_array_like(value: object) -> bool:
+    """`xarray.map_blocks` passes each block in a tuple, with its dimensions and attributes."""
+    if type(value) is tuple:
+        return any(map(_is_array_like, value))
     return any(hasattr(type(value), name) for name in ("__array__", "__array_ufunc__", "__array_priority__"))
 
 

@@ -62,11 +62,6 @@ def read_changed_parts(stderr: str) -> int:
     return next((int(parts) for (parts,) in list_records("process", stderr)), 0)
 
 
-def has_run_subprocess(stderr: str) -> bool:
-    """Return whether the task with this `stderr` waited for a child process."""
-    return bool(list_records("subprocess", stderr))
-
-
 @contextlib.contextmanager
 def observe_process(shared: SharedProcess | None) -> Iterator[None]:
     """Record which parts the body changes. Raise MutationError if one is `shared`, even if it raises."""

@@ -8,7 +8,7 @@ from recell.client.capture import Capture, CapturedArgument, PendingComposite, U
 from recell.client.dask.program import CallOptions
 from recell.client.definitions import capture_definition
 from recell.client.refs import Ref, RefList
-from recell.client.samples import SampleRanks
+from recell.client.samples import SampleSequence
 from recell.client.session import get_session
 from recell.client.task import Task
 
@@ -22,6 +22,7 @@ class ProgramTask(Task[..., Any]):
         inputs: Sequence[list[Any]],
         options: Sequence[CallOptions | None],
         affinities: Sequence[tuple[int, int] | None],
+        samples: SampleSequence,
     ) -> RefList:
         """As `map`, with the same fingerprints. The blocks of a layer mostly share one code."""
         session = get_session()
@@ -57,7 +58,7 @@ class ProgramTask(Task[..., Any]):
         ]
         trees = definition.trees + capture.trees
         batch = Batch(definition.definition, len(codes), columns, {}, trees, session.namespace)
-        batch.samples, batch.affinities = SampleRanks(batch.fingerprints, batch.results), affinities
+        batch.samples, batch.affinities = samples.add_batch(batch.fingerprints, batch.results), affinities
         session.add_batch(batch)
         return RefList.from_column(batch)
 

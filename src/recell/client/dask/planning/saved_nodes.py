@@ -84,6 +84,7 @@ def plan_graph(graph: Graph, combined_nodes: Iterable[Node] = ()) -> dict[Node, 
         if gain_per_use > (save_cost := estimate_save_cost(node.size)):
             mark_always_saved(node, graph)
         elif gain_per_use * use_counts.get(node, 1) > save_cost:
+            node.is_recomputable = node.is_exact
             mark_saved(node)
     return slices
 

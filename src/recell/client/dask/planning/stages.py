@@ -157,7 +157,9 @@ class StageBuilder:
         return stage
 
     def _get_operand_source(self, operand: Node) -> Source:
-        if not operand.is_saved and operand.is_exact and operand.size >= costs.MIN_DIGEST_ONLY_SIZE:
+        # The identity of a call must not depend on whether other steps use its block too.
+        is_recomputed = operand.is_recomputable if operand.is_saved else operand.is_exact
+        if is_recomputed and operand.size >= costs.MIN_DIGEST_ONLY_SIZE:
             return self._build_pure_stage([operand], ResultMode.DIGEST)
         return self.get_source(operand)
 

@@ -1,0 +1,12 @@
+# A collection passed to `delayed` ran as one step in the kernel
+
+**Found by** the independent test of a scientist's workflow.
+
+**Trigger.** `to_netcdf(compute=False).compute()` saved no task of the user function above it.
+
+**Cause.** Dask wraps each task of such a collection in `ProhibitReuse._identity`, which hid the fused steps from the
+translation.
+
+**Fix.** The translation removes the wrapper.
+
+**Test.** `scientist/deferred_write_saves_no_tasks.py` in `tests/known_bugs/fixed.txt`.

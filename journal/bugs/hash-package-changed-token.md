@@ -1,0 +1,11 @@
+# Installing xxhash changed `tokenize` and reran nothing
+
+**Found by** the review of known limits.
+
+**Trigger.** A cell derived a seed from the token of an array.
+
+**Cause.** Dask's optional hash packages counted as affecting only the names of tasks.
+
+**Fix.** They are inputs of work whose own code tokenizes a buffer.
+
+**Test.** `known/known_incidental_package_changes_dask_token.py` in `tests/known_bugs/fixed.txt`.

@@ -1,0 +1,12 @@
+# Graphs that overlapped in time shared samples
+
+**Found by** the independent test of Dask.
+
+**Trigger.** Two ensembles under a `Client` whose first member draws nothing, or `compute()` in several threads.
+
+**Cause.** A graph was counted by its first call alone, and only after its submission had returned.
+
+**Fix.** A graph stays pending until a call draws or all have finished. Graphs with one count share a `SampleSequence`.
+
+**Test.** `tests/dask_integration/test_distinct_samples.py`. Also `dask/overlapping_graphs_share_samples.py` in
+`tests/known_bugs/fixed.txt`.

@@ -1,0 +1,16 @@
+# A restored dataset was merged with the store that it was first opened from
+
+**Found by** the independent test of Dask.
+
+**Trigger.** Two directories had equal notebooks and Zarr metadata. The second restored the opening cell, opened the
+first one's store too, and got a difference of 0. A repeated opening cell collided with its own persisted blocks in the
+same way.
+
+**Cause.** xarray names layers by absolute path and time. A restored layer keeps its name, but reads the store of its
+new directory.
+
+**Fix.** The notebook's directory is part of xarray's token, in the kernel and in tasks. A repeated cell has a key of
+its own.
+
+**Test.** `dask/restored_array_collides_with_other_store.py` and `dask/reopened_store_equals_persisted_old_data.py` in
+`tests/known_bugs/fixed.txt`.

@@ -1,0 +1,55 @@
+"""Calls that Dask executes separately get separate samples, and keep them after an edit."""
+
+IMPORTS = "import dask, numpy as np, subprocess, time"
+
+
+def test_equal_calls_at_different_depths_draw_separately(project):
+    definition = "def draw(state):\n    COUNT('draw')\n    return state[0], np.random.rand()"
+    cell = """
+steps = [dask.delayed(draw)((0,))]
+for _ in range(5):
+    steps.append(dask.delayed(draw)(steps[-1][:1]))
+samples = dask.compute(*steps)
+print(len(set(samples)), samples)
+"""
+    first = project.run([IMPORTS, definition, cell])
+    assert first.texts[2].startswith("6 ")
+    edited = project.run([IMPORTS, definition, cell + "unused = 1"])
+    assert (edited.texts, edited.counts) == (first.texts, {})
+
+
+def test_equal_subprocess_calls_draw_separately_and_verify(project):
+    cell = """
+draw = dask.delayed(lambda size: subprocess.check_output(["head", f"-c{size}", "/dev/urandom"]))
+print(len(set(dask.compute(*(draw(dask.delayed(max)(8, index)) for index in range(4))))))
+"""
+    assert project.run([IMPORTS, cell]).texts[1] == "4\n"
+    project.run_command("verify", project.notebook_path, "--name", project.name, "--sample", "0")
+
+
+def test_graph_whose_first_call_does_not_draw_is_counted(project):
+    definition = """
+from distributed import Client
+client = Client()
+def simulate(member):
+    time.sleep(member)
+    return member and np.random.rand()
+"""
+    cell = (
+        "{} = client.compute([dask.delayed(simulate)(member) for member in range(2)])\nclient.gather({}[0]);"
+    )
+    cells = [cell.format(name, name) for name in ("first", "second")]
+    result = project.run([IMPORTS, definition, *cells, "print(first[1].result() == second[1].result())"])
+    assert result.texts[-1] == "False\n"
+
+
+def test_keys_of_map_separate_equal_calls(project):
+    cell = """
+from distributed import Client
+client = Client()
+draw = lambda _: np.random.rand()
+futures = client.map(draw, [0, 0], key=["a", "b"])
+futures += [client.map(draw, [0], key=prefix)[0] for prefix in "cd"] + [client.submit(draw, 0, key="a")]
+print(len(set(client.gather(futures))))
+"""
+    assert project.run([IMPORTS, cell]).texts[1] == "4\n"

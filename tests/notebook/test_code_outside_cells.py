@@ -195,3 +195,16 @@ def test_interrupted_reader_of_pending_refs_stops_counting(project):
         assert "[3]" not in kernel.execute_cell("%recell status").text
         gate.touch()
         assert kernel.execute_cell("refs.result()").text == "[1]"
+
+
+def test_late_output_of_tasks_belongs_to_the_cell_that_submitted_them(project):
+    gate = project.log_directory / "gate"
+    definition = GATED_TASK.format(gate=str(gate)).replace("return index", "print('task', index)")
+    cells = [definition, "refs = wait_for_gate.map([1, 2])", "print(len(refs.result()))"]
+    with open_kernel(project) as kernel:
+        run_cells(kernel, project, cells[:2])
+        gate.touch()
+        assert kernel.execute_cell(project.instrument_cell(cells[2]), "id2").text == "2\n"
+        wait_until(lambda: "has 3 cell" in kernel.execute_cell("%recell status").text)
+    result = project.run(cells)
+    assert (result.executed, result.texts[1:]) == ([], ["task 1\ntask 2\n", "2\n"])

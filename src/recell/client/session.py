@@ -18,7 +18,7 @@ from recell.client.library_notices import LibraryNotices
 from recell.client.lost_results import was_result_discarded
 from recell.client.registration import Registration
 from recell.client.task_log import TaskLog
-from recell.client.task_records import replay_stderr
+from recell.client.task_output import TaskOutput
 from recell.cluster.blocking_store import BlockingStore
 from recell.cluster.catalog_client import CatalogClient
 from recell.cluster.catalog_messages import Run
@@ -78,7 +78,7 @@ class Session:
         self.definitions: dict[str, CapturedDefinition] = {}
         self.library_notices = LibraryNotices(self.notify)
         self._random_fingerprints: collections.Counter[Digest | str] = collections.Counter()
-        self._task_outputs: list[tuple[int, int, Batch]] = []
+        self.task_output = TaskOutput()
         self._install_file_resolver()
         set_process_binding(None)
         self.resume()
@@ -240,23 +240,14 @@ class Session:
             )
 
     def add_task_output(self, batch: "Batch", index: int) -> None:
-        effects = batch.effects[index]
-        if effects.stdout or effects.stderr:
-            self._task_outputs.append((batch.sequence_number, index, batch))
+        self.task_output.add_output(batch, index)
 
     def print_task_output(self, can_raise: bool = False) -> None:
         """Print, in submission order, what finished tasks wrote to their standard streams.
 
         If `can_raise`, a warning of a Dask task that a filter turns into an exception is raised.
         """
-        outputs = []
-        with contextlib.suppress(IndexError):
-            while self._task_outputs:
-                outputs.append(self._task_outputs.pop())
-        for _, index, batch in sorted(outputs):
-            if index not in batch.withdrawn_indices:
-                sys.stdout.write(batch.effects[index].stdout)
-                replay_stderr(batch.effects[index].stderr, can_raise)
+        self.task_output.print_output(can_raise)
 
     def close(self, should_wait: bool = False) -> None:
         """Disconnect. Unless `should_wait` is set, unfinished tasks are cancelled."""

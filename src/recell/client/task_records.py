@@ -56,6 +56,18 @@ def replay_stderr(text: str, can_raise: bool = False) -> None:
             sys.stderr.write(warnings.formatwarning(message, category, filename, line_number))
 
 
+def has_records(text: str) -> bool:
+    return any(kind in ("log", "warning") for kind, _ in _RECORD.findall(text))
+
+
+def format_stderr(text: str) -> str:
+    """Return a task's standard error with its log records and warnings as plain lines."""
+    lines = [f"{fields['msg']}\n" for (fields,) in list_records("log", text)]
+    for message, category_names, filename, line_number, _ in list_records("warning", text):
+        lines.append(f"{filename}:{line_number}: {category_names[0][1]}: {message}\n")
+    return _RECORD.sub("", text) + "".join(lines)
+
+
 def _write_warning(
     message: Any, category: type[Warning], filename: str, lineno: int, *_: Any, **__: Any
 ) -> None:

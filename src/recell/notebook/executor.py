@@ -27,6 +27,7 @@ from recell.notebook.cell_execution import CellCapture, CellExecution
 from recell.notebook.cell_index import Miss, SavedCell, build_reads_tree, create_unindexed_cell
 from recell.notebook.cell_source import CellSource
 from recell.notebook.engine import Engine, Step
+from recell.notebook.ipython.directory_history import DirectoryHistory
 from recell.notebook.ipython.output_history import find_history_holders, provide_output_history
 from recell.notebook.ipython.tracked_shell import TrackedShell
 from recell.notebook.libraries.early_imports import EarlyImports
@@ -100,6 +101,7 @@ class Executor:
             self._isolate_imports,
         )
         self.runtime.libraries.has_absent_inputs = lambda: bool(engine.index.used_assumptions)
+        self.runtime.accumulated_states.append(DirectoryHistory(shell, session.directory))
         start_unfiltered_thread()
         self._tracer = start_tracer(supervisor)
 
@@ -113,6 +115,12 @@ class Executor:
                 self.runtime.synchronize_process(state)
                 EarlyImports(self.runtime, predicted_state, sources).import_between_cells(is_finished)
 
+    def prepare_process(self) -> None:
+        """Bring files, libraries and the shell to the engine's state."""
+        self._engine.files.apply_deletions()
+        self.runtime.synchronize_process(self._engine.state)
+        self.runtime.variables.load_variables(self._list_transformer_globals())
+
     def begin_cell(
         self, index: int, source: CellSource, later_sources: Sequence[CellSource] = ()
     ) -> RunningCell:
@@ -120,8 +128,7 @@ class Executor:
 
         Its waits for tasks are used for the deferred imports that the cells `later_sources` may need.
         """
-        self._engine.files.apply_deletions()
-        self.runtime.synchronize_process(self._engine.state)
+        self.prepare_process()
         history_names = provide_output_history(self.runtime, self._engine.steps, source)
         earlier_jobs = self.runtime.background_work.list_writers()
         execution = CellExecution(self.runtime, self._engine.state, source)
@@ -129,6 +136,7 @@ class Executor:
         with contextlib.ExitStack() as scopes:
             scopes.callback(execution.stop_observing)
             execution.tracker.read_variables(find_history_holders(self.runtime, history_names))
+            execution.tracker.read_variables(self._list_transformer_globals())
             tasks = scopes.enter_context(self._session.record_tasks())
             self._running_tasks.append(tasks)
             scopes.callback(self._running_tasks.remove, tasks)
@@ -344,6 +352,13 @@ class Executor:
         except (ContentMissingError, SerializationError):
             return miss
         return step
+
+    def _list_transformer_globals(self) -> set[str]:
+        """Return the variables that may be used to transform a cell, which precedes its observation."""
+        state, shell = self._engine.state, self._shell
+        if not (shell.ast_transformers or shell.input_transformers_post):
+            return set()
+        return state.find_global_closure(filter(str.isidentifier, state.callback_names))
 
     def _keep_live_values(self, step: Step, capture: CellCapture) -> None:
         changes, record = capture.variables, step.cell.record

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Sequence
 
+from recell.formats.errors import RecellError
 from recell.notebook.cell_execution import CellExecution
 from recell.notebook.cell_source import CellSource
 from recell.notebook.executor import Executor, RunningCell
@@ -23,15 +24,24 @@ def run_cell(
     """
     source, cell = sources[index - 1], None
 
+    preparation_error: RecellError | None = None
+
     def begin_cell() -> CellExecution:
         nonlocal cell
+        if preparation_error is not None:
+            raise preparation_error
         cell = executor.begin_cell(index, source, sources[index:])
         on_start(cell)
         return cell.execution
 
     shell.set_input_history([item.text for item in sources[: index - 1]])
-    shell.output_recorder, shell.begin_cell = OutputRecorder(), begin_cell
+    shell.output_recorder = OutputRecorder()
     with shell.capture_streams():
+        try:  # The shell uses its settings and transformers before it calls `begin_cell`.
+            executor.prepare_process()
+        except RecellError as error:
+            preparation_error = error
+        shell.begin_cell = begin_cell
         try:
             result = shell.run_cell(source.text, store_history=True)  # type: ignore[no-untyped-call]
         finally:

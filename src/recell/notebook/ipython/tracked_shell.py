@@ -20,13 +20,15 @@ from recell.tracing.recording.access_log import NoteKind
 from recell.tracing.scope import add_note, mark_volatile, suspend_tracing
 
 _SINGLE_LINE = re.compile(r"\s*(\w+).*\s*")
-# Magics that act on the front end, the installation or the shell's history.
+# Magics that act on the front end, the installation, the shell's history or its database.
 _SESSION_MAGICS = {
     *("connect_info", "debug", "edit", "load", "pdb", "pycat", "tb"),
     *("pdef", "pdoc", "pfile", "pinfo", "pinfo2", "psearch", "psource"),
     *("conda", "mamba", "micromamba", "pip", "uv"),
     *("hist", "history", "recall", "rerun"),
+    *("bookmark", "dhist", "dirs", "store"),
 }
+_LOCATION_MAGICS = {"cd", "popd", "pushd", "pwd"}
 
 
 class StatementObserver(Protocol):
@@ -164,8 +166,10 @@ class TrackedShell(InteractiveShell):
     def run_line_magic(self, magic_name: str, line: str, _stack_depth: int = 1) -> Any:
         if magic_name in _SESSION_MAGICS:
             mark_volatile(f"used %{magic_name}")
-        elif magic_name == "pwd":
+        elif magic_name in _LOCATION_MAGICS:
             add_note(NoteKind.LOCATION)
+        if magic_name == "cd" and self.db.get("bookmarks"):
+            mark_volatile("used %cd, which may have followed a bookmark")
         return super().run_line_magic(magic_name, line, _stack_depth + 1)
 
     def get_local_scope(self, stack_depth: int) -> Any:

@@ -10,6 +10,7 @@ from recell.client.dask.persisted_blocks import persisted_blocks
 from recell.client.results import forbid_waiting
 from recell.client.session import Session
 from recell.client.task_log import TaskLog
+from recell.client.task_records import format_stderr, has_records
 from recell.formats.errors import ContentMissingError, RecellError
 from recell.notebook.cell_execution import CellCapture, CellExecution
 from recell.notebook.cell_index import Miss
@@ -34,7 +35,7 @@ from recell.notebook.jupyter.stale_modules import StaleModules
 from recell.notebook.jupyter.startup_code import StartupCode
 from recell.notebook.jupyter.status_line import StatusLine
 from recell.notebook.libraries.imports import has_pending_local_imports
-from recell.notebook.outputs import has_timings
+from recell.notebook.outputs import OutputRecorder, has_timings
 from recell.notebook.records import Group, Message, ReadKind
 from recell.notebook.replay.errors import RepeatedImportError
 from recell.notebook.report import CellReport
@@ -46,6 +47,9 @@ from recell.tracing.seccomp.launcher import Supervisor
 
 # A cell waits this many seconds for its tasks, which is enough for saved ones, before it returns.
 TASK_GRACE_PERIOD = 0.2
+
+# `recell run` passes them through the cell's filters and handlers, which later cells may have changed.
+_UNFILTERED_RECORDS = "received warnings or log records of its tasks after it had returned"
 
 
 @dataclass
@@ -331,6 +335,7 @@ class InteractiveEngine:
         except (RecellError, KeyboardInterrupt) as error:
             return self._append_unsaved_cell(cell.index, cell.source.text, capture, error)
         step = self.executor.append_cell(cell.index, cell.source.text, capture, provisional_cell)
+        self.engine.session.task_output.withhold_output(cell.tasks.batches)
         is_saved, lookup = threading.Event(), self.engine.index.lookups[cell.source.digest]
 
         def wait_until_saved(group: Group) -> None:
@@ -353,6 +358,8 @@ class InteractiveEngine:
         def save_when_finished() -> None:
             suspend_thread()
             try:
+                cell.tasks.wait()
+                request.status_line.publish_outputs(self._collect_task_output(cell, capture))
                 early_reads.complete_dependencies(capture.record)
                 self._races.save_step(step, self.executor.complete_cell(capture, cell), lookup)
             except RecellError as error:
@@ -374,6 +381,18 @@ class InteractiveEngine:
             request.status_line.show_progress(cell.tasks, time.monotonic() - cell.start_time)
         threading.Thread(target=save_when_finished, name="recell-save", daemon=True).start()
         return step
+
+    def _collect_task_output(self, cell: RunningCell, capture: CellCapture) -> list[Message]:
+        """Add to `capture`, and return, what the tasks of `cell` printed after it had returned."""
+        recorder = OutputRecorder()
+        for effects in self.engine.session.task_output.take_withheld_output(cell.tasks.batches):
+            for name, text in (("stdout", effects.stdout), ("stderr", format_stderr(effects.stderr))):
+                if text:
+                    recorder.add_message("stream", {"name": name, "text": text})
+            if has_records(effects.stderr) and _UNFILTERED_RECORDS not in capture.record.volatile_reasons:
+                capture.record.volatile_reasons.append(_UNFILTERED_RECORDS)
+        capture.messages += (messages := recorder.get_messages())
+        return messages
 
     def _show_status(self, request: CellRequest) -> None:
         report, step = request.report, request.step

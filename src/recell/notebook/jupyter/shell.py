@@ -25,7 +25,7 @@ class KernelShell(TrackedShell, ZMQInteractiveShell):
         super().__init__(**options)
         self.recorded_request_id: str | None = None
         self.executed_scripts: list[str] = []
-        self._hides_outputs = False
+        self.hides_outputs = False
         self._send_message = self.kernel.session.send
         self.kernel.session.send = self._intercept_message
         # The history's thread prints errors, such as a locked database, which the running cell would save.
@@ -37,11 +37,11 @@ class KernelShell(TrackedShell, ZMQInteractiveShell):
         history: Any = self.history_manager
         # The display hook looks for a trailing semicolon in the last input.
         history.input_hist_parsed.append(source)
-        self._hides_outputs = True
+        self.hides_outputs = True
         try:
             yield
         finally:
-            self._hides_outputs = False
+            self.hides_outputs = False
             history.input_hist_parsed.pop()
 
     def publish_message(self, message: Message, parent: dict[str, Any]) -> None:
@@ -50,7 +50,7 @@ class KernelShell(TrackedShell, ZMQInteractiveShell):
 
     def replay_messages(self, messages: Iterable[Message], execution_count: int) -> None:
         """Send saved outputs. A saved widget has no model in this kernel, so it is shown as its text."""
-        for message in () if self._hides_outputs else messages:
+        for message in () if self.hides_outputs else messages:
             content = dict(message.content)
             if "data" in content:
                 content["data"] = {
@@ -97,6 +97,6 @@ class KernelShell(TrackedShell, ZMQInteractiveShell):
             and request.get("header", request).get("msg_id", "") == self.recorded_request_id
         ):
             self.record_message(message_type, convert_to_json(message_content))
-            if self.muted_recorder or (self._hides_outputs and message_type != "error"):
+            if self.muted_recorder or (self.hides_outputs and message_type != "error"):
                 return None
         return self._send_message(stream, msg_or_type, content, parent, *arguments, **options)

@@ -11,7 +11,7 @@ import html
 import os
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 import msgspec
@@ -49,7 +49,7 @@ class StatusLine:
         self.tasks: TaskLog | None = None
         self._shell = shell
         self._is_enabled = is_enabled
-        self._request = shell.parent_header
+        self._request, self._hides_outputs = shell.parent_header, shell.hides_outputs
         self._display_id = ""
         self._first_failure = ""
         self._list_pending_notices: Callable[[], list[str]] = list
@@ -96,6 +96,11 @@ class StatusLine:
             self._is_finished.set()
             text = text if self._is_enabled else ""
             self._display_line(text, html.escape(text), self.notices, msgspec.to_builtins(report) or {})
+
+    def publish_outputs(self, messages: Iterable[Message]) -> None:
+        """Add `messages` to the outputs of the request, also after it has ended."""
+        for message in () if self._hides_outputs else messages:
+            self._shell.publish_message(message, self._request)
 
     async def _refresh_progress(self) -> None:
         start_time = time.monotonic()

@@ -110,3 +110,30 @@ def get_dask_array_scheduler_type():
         "from iris.fileformats.netcdf import _dask_locks\nprint(_dask_locks.get_dask_array_scheduler_type())"
     )
     assert project.run([IMPORTS, cell]).texts[1] == "dask.threaded\n"
+
+
+def test_reading_a_zarr_array_is_no_mutation(project):
+    cell = """
+array = zarr.array(np.arange(4.0), store="input.zarr")
+print(dask.delayed(lambda source: source[:].sum())(zarr.open_array("input.zarr", mode="r")).compute())
+"""
+    result = project.run([IMPORTS, cell])
+    assert result.texts[1] == "6.0\n" and "runs in this process" not in result.process.stderr
+
+
+@pytest.mark.parametrize(
+    ("content", "exit_code", "expected"), [("path.read_text() + 'b'", 1, "ab"), ("'b'", 0, "b")]
+)
+def test_call_that_moves_to_the_kernel_changes_a_file_once(project, content, exit_code, expected):
+    path = project.write_file("total.txt", "a")
+    cell = f"""
+def update_total(block):
+    block *= 2
+    path = pathlib.Path("total.txt")
+    path.write_text({content})
+persisted = da.arange(4.0).persist()
+dask.delayed(update_total)(persisted.to_delayed()[0]).compute()
+"""
+    result = project.run([IMPORTS, cell], exit_code=exit_code)
+    assert path.read_text() == expected
+    assert ("already changed total.txt" in result.process.stderr) == bool(exit_code)

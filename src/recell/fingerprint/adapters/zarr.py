@@ -5,10 +5,12 @@ that is not the one that its checkpoint recorded (input_binding.py).
 """
 
 import asyncio
+import functools
 import os
 from pathlib import Path
 from typing import Any, Self
 
+from zarr.abc.codec import BaseCodec
 from zarr.abc.store import Store
 from zarr.core.buffer import default_buffer_prototype
 from zarr.storage import FsspecStore, LocalStore
@@ -17,8 +19,16 @@ from zarr.storage._utils import _normalize_byte_range_index
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.files import reduce_path
 from recell.fingerprint.input_binding import RecordedDirectory, get_binding
-from recell.fingerprint.registry import Reduction, Reference, Sharing, reduce_by_protocol, register_reducer
+from recell.fingerprint.registry import (
+    Reduction,
+    Reference,
+    Sharing,
+    reduce_by_protocol,
+    reduce_unchecked,
+    register_reducer,
+)
 from recell.formats.errors import InputChangedError
+from recell.formats.module_names import get_package
 
 
 class _CheckedStore(Store):
@@ -73,6 +83,22 @@ def _select_range(data: bytes, prototype: Any, byte_range: Any) -> Any:
         return None
     buffer = (prototype or default_buffer_prototype()).buffer.from_bytes(data)
     return buffer[slice(*_normalize_byte_range_index(buffer, byte_range))]
+
+
+@register_reducer(BaseCodec, subclasses=True)
+def _reduce_codec(codec: Any, encoder: Encoder) -> Reduction | Reference:
+    """The first read caches a numcodecs object in the codec, which must not count as a mutation."""
+    if get_package(type(codec).__module__) != "zarr":
+        return reduce_unchecked(codec, encoder)
+    reduction = reduce_by_protocol(codec, Sharing.IGNORED)
+    if isinstance(reduction, Reduction) and type(reduction.state) is dict:
+        state = {
+            name: item
+            for name, item in reduction.state.items()
+            if not isinstance(getattr(type(codec), name, None), functools.cached_property)
+        }
+        return reduction._replace(state=state)
+    return reduction
 
 
 def _list_fields(store: Any, encoder: Encoder) -> tuple[tuple[str, Any], ...]:

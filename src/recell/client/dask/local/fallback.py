@@ -1,6 +1,7 @@
 """Moves to the client the calls that, once they have run as tasks, turn out to need its process."""
 
 import contextlib
+from collections.abc import Iterable
 
 from recell.client.batch import Batch
 from recell.client.dask.futures import wait_for_failure
@@ -19,7 +20,10 @@ from recell.client.refs import Ref
 from recell.client.session import get_session
 from recell.client.task_logging import get_log_levels, has_lost_log_records
 from recell.fingerprint.values import deserialize
+from recell.formats.content import get_digest
 from recell.formats.errors import RecellError, SerializationError
+from recell.formats.trace import EffectKind, ObservationKind
+from recell.tracing.locations.paths import format_subject, is_covered
 
 _TASK_ONLY_FAILURE_REASON = "a function fails in a task, which has only the imports that its code names"
 _LOGGING_REASON = "a function logs records that its saved result lacks, because their level was disabled"
@@ -93,6 +97,7 @@ def withdraw_tasks(
             fallback_errors.add(error)
         if error or node.kind is Kind.LOCAL:
             withdrawn[node] = ref
+    _check_published_files(withdrawn.values(), reason)
     for ref in withdrawn.values():
         _withdraw_task(ref, reason)
     if withdrawn:
@@ -135,6 +140,30 @@ def _retry_locally(graph: Graph, refs: dict[Node, Ref], node: Node) -> None:
     other_refs = {other: ref for other, ref in refs.items() if other is not node}
     # The operands are kept too, because the call may mutate them.
     graph.local_values = evaluate_nodes(graph, other_refs, [*node.operands, node])
+
+
+def _check_published_files(refs: Iterable[Ref], reason: str) -> None:
+    """Raise TaskError if the finished tasks of `refs` have replaced or deleted a file that they read."""
+    tasks = [(ref.column, ref.index) for ref in refs if isinstance(ref.column, Batch)]
+    files = [file for batch, index in tasks if index in batch.effects for file in batch.effects[index].files]
+    states = {file.path: get_digest(file.content) for file in files if file.kind is EffectKind.WRITE}
+    deleted_paths = {file.path for file in files if file.kind is EffectKind.DELETE}
+    for batch in {batch for batch, _ in tasks} if files else ():
+        for item in batch.observations.copy():
+            if (
+                item.kind is ObservationKind.FILE
+                and item.state
+                and (
+                    states[item.subject] != item.state
+                    if item.subject in states
+                    else is_covered(item.subject, deleted_paths)
+                )
+            ):
+                raise TaskError(
+                    f"{batch.name} must run again in this process, because {reason}. It has already changed "
+                    f"{format_subject(item.subject)}, which it reads. "
+                    'Compute the graph with scheduler="threads"'
+                )
 
 
 def _withdraw_task(ref: Ref, reason: str) -> None:

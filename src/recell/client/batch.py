@@ -3,7 +3,7 @@
 import asyncio
 import collections
 import itertools
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
 from typing import cast
 
 import msgspec
@@ -19,7 +19,10 @@ from recell.formats.arguments import Argument
 from recell.formats.content import Content
 from recell.formats.digest import Digest, hash_parts
 from recell.formats.merkle import ContentTree
-from recell.formats.trace import Effects, Observation, ObservationKind
+from recell.formats.trace import Effects, Observation, ObservationKind, View
+
+# Is awaited with the fingerprints of calls and their view, before they are looked up.
+ResultDiscarder = Callable[[list[Digest], View], Awaitable[None]]
 
 
 class TaskDefinition(msgspec.Struct, frozen=True):
@@ -62,6 +65,7 @@ class Batch(ResultColumn):
         self.affinities: Sequence[tuple[int, int] | None] = ()
         self.is_logged = False
         self.written_files: WrittenFiles | None = None
+        self.discard_results: ResultDiscarder | None = None
         self.executed_count = 0
         self.first_missed_fingerprint = b""
         self.observations: set[Observation] = set()

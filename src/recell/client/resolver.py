@@ -85,6 +85,8 @@ class Resolver:
         for batch, indices in parts:
             fingerprints = batch.compute_fingerprints(indices)
             if batch.definition.group.cache:
+                if batch.discard_results:
+                    await batch.discard_results(fingerprints, batch.definition.group.view)
                 keys += [_TASK_PREFIX + fingerprint for fingerprint in fingerprints]
                 if batch.namespace:
                     await wait_for_task_entries(self._store.client, batch.namespace)

@@ -222,7 +222,12 @@ class Session:
             share_staged_writes()
             self._log.batches.append(batch)
             batch.is_logged, batch.written_files = True, self._log.written_files
+            batch.discard_results = self._log.discard_results
         self.evaluator.add_batch(batch)
+
+    def is_forced(self) -> bool:
+        """Return whether the running cell must reuse no task."""
+        return bool(self._log and self._log.discard_results)
 
     def add_task_table(self, table: TaskTable) -> None:
         """Make the running cell reference the index entries in `table`, without counting them as tasks."""

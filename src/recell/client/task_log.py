@@ -15,7 +15,7 @@ from recell.formats.task_tree import TaskTable, encode_task_tree
 from recell.formats.trace import FileEffect, Observation, observe_versions
 
 if TYPE_CHECKING:
-    from recell.client.batch import Batch
+    from recell.client.batch import Batch, ResultDiscarder
     from recell.client.session import Session
 
 
@@ -53,6 +53,8 @@ class TaskLog:
         # Index entries that the work used, other than those of its tasks.
         self.tables: list[TaskTable] = []
         self.written_files = WrittenFiles()
+        # Is set for a forced cell, whose tasks must not be reused.
+        self.discard_results: ResultDiscarder | None = None
         self._session = session
 
     def get_counts(self) -> TaskCounts:

@@ -103,8 +103,9 @@ class Engine:
         cell = outcome.rebase_candidate if isinstance(outcome, Miss) else outcome
         if completed := self.completed_work.find_cell(index, source.digest, self.state):
             outcome, cell = completed, None  # If it was forced or required to execute, it has done so.
-        if cell is not None and source.is_forced:
-            invalidate_cell(self.session, cell)
+        if source.is_forced and not completed:
+            if cell := cell or self._find_volatile_execution(source):
+                invalidate_cell(self.session, cell)
             return Miss(reason="forced")
         if cell is not None and (reason := self.required_executions.get(source.digest)):
             return Miss(reason=reason)
@@ -128,6 +129,17 @@ class Engine:
             return Miss(reason=f"its output {error.args[0]} has another type or is not writable")
         self.files.restore_logs(outcome)
         return step
+
+    def _find_volatile_execution(self, source: CellSource) -> SavedCell | None:
+        """Return the last execution of `source` if it was volatile and read the present state.
+
+        It may have used saved tasks inside volatile ones, which have no entries that would lead to them.
+        """
+        cells = [*self.list_previous_cells(), *(step.cell for step in self.list_steps(source))]
+        for cell in (item for item in reversed(cells) if item.record.code == source.digest):
+            is_current = not describe_changes(self.state, cell.record.dependencies)
+            return cell if is_current and cell.record.volatile_reasons else None
+        return None
 
     def adopt_cell(self, index: int, source: str, cell: SavedCell) -> Step:
         """Append `cell`, which executed elsewhere, and put back the files that it wrote."""

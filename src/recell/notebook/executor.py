@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from recell.client.dask import integration
+from recell.client.forced_tasks import ForcedTasks
 from recell.client.task_log import TaskLog
 from recell.formats.content import NO_CONTENT, Content, Payload
 from recell.formats.cyclic_gc import pause_cyclic_gc
@@ -138,6 +139,8 @@ class Executor:
             execution.tracker.read_variables(find_history_holders(self.runtime, history_names))
             execution.tracker.read_variables(self._list_transformer_globals())
             tasks = scopes.enter_context(self._session.record_tasks())
+            if source.is_forced and not view.sandbox:
+                tasks.discard_results = ForcedTasks(self._session).discard_results
             self._running_tasks.append(tasks)
             scopes.callback(self._running_tasks.remove, tasks)
             scopes.enter_context(self._tracer.observe(view))

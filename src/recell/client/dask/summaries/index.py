@@ -69,6 +69,8 @@ def load_summaries(segments: Sequence[Segment], emulates_threads: bool) -> list[
             versions = _list_checkpoint_summaries(session, binding).get(summary.identity, [])
         if versions:
             summary.fingerprint, summary.variant, content = versions[-1]
+            if session.is_forced():  # The new summary will supersede this one.
+                continue
             try:
                 tables = load_record(session.store, content, SummaryRecord).tables
                 summary.content, summary.tables = (

@@ -1,9 +1,11 @@
 """A value that pickles itself is restored whole, or is refused."""
 
+import io
 import sys
 import types
 
 import pytest
+from PIL import Image
 
 from recell.fingerprint.values import serialize
 from recell.fingerprint.variables import deserialize_variables, serialize_variables
@@ -56,6 +58,14 @@ class Native:
         self.hasher = hashlib.md5()
     def __reduce__(self):
         return Native, ()
+
+class Deferred:
+    def __init__(self):
+        self.hasher, self.is_pending = hashlib.md5(), False
+    def __getstate__(self):
+        return "state"
+    def __setstate__(self, state):
+        self.hasher, self.is_pending = hashlib.md5(), True
 
 class Reader:
     def __init__(self):
@@ -214,3 +224,47 @@ def test_native_code_cannot_write_while_a_copy_loads(cluster, tmp_path):
     path = project.write_file("archive", "content")
     assert run_script(project, source) == "archive\n"
     assert path.read_text() == "content"
+
+
+def test_repair_does_not_replace_an_attribute_beside_native_state(library):
+    with pytest.raises(SerializationError, match=r"does not preserve Deferred\.is_pending"):
+        serialize(library.Deferred())
+
+
+@pytest.mark.parametrize("image_format", [None, "png", "bmp"])
+def test_task_value_keeps_the_palette_of_an_image(image_format):
+    image = Image.new("P", (2, 2), 1)
+    image.putpalette([0, 0, 0, 20, 130, 240])
+    if image_format:
+        image.save(file := io.BytesIO(), image_format)
+        image = Image.open(file)
+    assert copy_value(image).convert("RGB").getpixel((1, 1)) == (20, 130, 240)
+
+
+@pytest.mark.parametrize("copy", [copy_value, lambda value: copy_variables(value=value)["value"]])
+@pytest.mark.parametrize("slots", ["", "__slots__ = ('label',)"])
+@pytest.mark.parametrize(
+    ("base", "arguments"),
+    [
+        ("pathlib.PurePosixPath", "'a/b'"),
+        ("numpy.float32", "1.5"),
+        ("numpy.str_", "'a'"),
+        ("cftime.DatetimeNoLeap", "2000, 1, 2"),
+        ("pandas.offsets.MonthEnd", "2"),
+    ],
+)
+def test_subclass_of_an_immutable_type_keeps_its_attributes(copy, slots, base, arguments):
+    source = f"import cftime, numpy, pandas, pathlib\nclass Labelled({base}): {slots or 'pass'}\n"
+    namespace = execute_cell(f"{source}first, second = Labelled({arguments}), Labelled({arguments})")
+    first, second = namespace["first"], namespace["second"]
+    object.__setattr__(first, "label", "K")
+    object.__setattr__(second, "label", "degC")
+    restored = copy(first)
+    assert (type(restored).__name__, restored.label, str(restored)) == ("Labelled", "K", str(first))
+    assert compute_digest(first) != compute_digest(second)
+
+
+def test_subclass_that_would_load_as_its_base_is_refused():
+    namespace = execute_cell("import pandas\nclass Lead(pandas.Timedelta): pass\nvalue = Lead('1D')")
+    with pytest.raises(SerializationError, match="Lead would load as Timedelta"):
+        serialize(namespace["value"])

@@ -38,12 +38,16 @@ _MISSING = object()
 
 
 class Mismatch(NamedTuple):
-    """The part of `owner` at `path`, whose value is `part`, differs in the copy or cannot be compared."""
+    """The part of `owner` at `path`, whose value is `part`, differs in the copy or cannot be compared.
+
+    If `is_dropped`, the copy lacks that part altogether.
+    """
 
     owner: object
     path: str
     part: object
     is_certain: bool
+    is_dropped: bool = False
 
     @property
     def attribute_name(self) -> str:
@@ -76,7 +80,7 @@ class Comparison:
                 live, copy, path = pending.pop()
                 outcome = self._compare_objects(live, copy, is_root=not path)
                 if outcome is None or outcome is False:
-                    yield Mismatch(owner, path, live, outcome is False)
+                    yield Mismatch(owner, path, live, outcome is False, copy is _MISSING)
                 elif outcome is not True:
                     live_parts, copied_parts = outcome
                     pending += [

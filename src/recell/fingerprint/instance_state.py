@@ -9,7 +9,7 @@ from collections.abc import Callable
 from typing import Any
 
 from recell.fingerprint.modules import is_user_module
-from recell.fingerprint.registry import Reduction, reduce_by_protocol
+from recell.fingerprint.registry import Reduction, Reference
 from recell.libraries.exact_types import is_exact_type, is_native_leaf_type
 
 _POINTER_SIZE = struct.calcsize("P")
@@ -118,9 +118,11 @@ def reduce_by_attributes(value: object) -> Reduction:
     return Reduction(create_instance, arguments, state, state_setter=fill_instance)
 
 
-def reduce_with_attributes(value: object, names: frozenset[str]) -> Reduction:
-    """Reduce `value` as pickle would, and then restore its attributes `names`. Raises TypeError."""
-    reduction, attributes = reduce_by_protocol(value), read_attributes(value)
+def reduce_with_attributes(
+    value: object, reduction: Reduction | Reference, names: frozenset[str]
+) -> Reduction:
+    """Make the `reduction` of `value` restore its attributes `names` too. Raises TypeError."""
+    attributes = read_attributes(value)
     if not isinstance(reduction, Reduction):
         raise TypeError("it is pickled by name")
     present = tuple((name, attributes[name]) for name in sorted(names & attributes.keys()))

@@ -1,6 +1,7 @@
 """Reduction of arbitrary objects, and the entry point of encoding."""
 
 import copyreg
+import functools
 import os
 import sys
 import types
@@ -29,8 +30,11 @@ from recell.fingerprint.registry import (
     Reference,
     Sharing,
     find_reducer,
+    has_inherited_reducer,
     reduce_by_protocol,
+    reduce_unchecked,
 )
+from recell.fingerprint.subclass_state import is_unknown_subclass, reduce_subclass_instance
 from recell.formats.content import serialized_links
 from recell.formats.context_variables import use_value
 from recell.formats.errors import RecellError, SerializationError
@@ -121,11 +125,9 @@ def reduce_object(value: Any, encoder: Encoder) -> Reduction | Reference:
     reducers: dict[type, Reducer] = encoder.context.reducers
     try:
         if cls in encoder.context.repairs:
-            encoder.findings.unchecked_objects.append(value)
-            names = encoder.context.repairs[cls]
-            return reduce_by_attributes(value) if names is None else reduce_with_attributes(value, names)
+            return _reduce_with_repair(value, encoder)
         if cls not in reducers:
-            reducers[cls] = find_reducer(cls) or _create_instance_reducer(cls, encoder.context)
+            reducers[cls] = _select_reducer(cls, encoder.context)
         return reducers[cls](value, encoder)
     except (RecellError, MemoryError):
         raise
@@ -137,6 +139,21 @@ def reduce_object(value: Any, encoder: Encoder) -> Reduction | Reference:
         raise SerializationError(
             f"Cannot serialize an object of type {cls.__module__}.{cls.__qualname__}: {error}"
         ) from error
+
+
+def _select_reducer(cls: type, context: EncodingContext) -> Reducer:
+    if (reducer := find_reducer(cls)) is None:
+        return _create_instance_reducer(cls, context)
+    is_extended = has_inherited_reducer(cls) and is_unknown_subclass(cls)
+    return functools.partial(reduce_subclass_instance, reducer) if is_extended else reducer
+
+
+def _reduce_with_repair(value: Any, encoder: Encoder) -> Reduction:
+    if (names := encoder.context.repairs[type(value)]) is None:
+        encoder.findings.unchecked_objects.append(value)
+        return reduce_by_attributes(value)
+    reduce = find_reducer(type(value)) or reduce_unchecked
+    return reduce_with_attributes(value, reduce(value, encoder), names)
 
 
 def _count_frames(traceback: types.TracebackType | None) -> int:

@@ -70,6 +70,7 @@ _IGNORED = Sharing.IGNORED
 
 # Top-level module of a class -> the module under adapters/ that registers its reducers.
 _ADAPTED_PACKAGES = {
+    "PIL",
     "cartopy",
     "cftime",
     "geopandas",
@@ -147,6 +148,16 @@ def set_overrides(reducers: dict[str, Reducer]) -> None:
     _overrides.clear()
     _overrides.update({name: (reducer, True) for name, reducer in reducers.items()})
     _resolved_reducers.clear()
+
+
+def is_adapted_package(package: str) -> bool:
+    return package in _ADAPTED_PACKAGES
+
+
+def has_inherited_reducer(cls: type) -> bool:
+    """Return whether the result of `find_reducer` is neither for `cls` itself nor a custom serializer."""
+    names = [f"{base.__module__}.{base.__qualname__}" for base in cls.__mro__]
+    return cls not in _reducers and names[0] not in _reducers and _overrides.keys().isdisjoint(names)
 
 
 def find_reducer(cls: type) -> Reducer | None:

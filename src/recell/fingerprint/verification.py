@@ -4,7 +4,8 @@ That a pickle loads does not show that it is complete. An image's pickle may hol
 catalog's may leave out its registry, and a store's may open its file for writing. So wherever a class outside
 the exact types decides what its pickle holds, the payload is loaded with writes denied, and each such object
 is compared with its copy. If they differ, the instances of that class are saved by their attributes instead
-or, if one of those is native, by their pickle and the attributes that it loses.
+or, if one of those is native, by their pickle and the attributes that it loses. Beside native state that
+cannot be read, that may only add attributes, and not replace those that loading has set.
 
 Two gaps remain: native state cannot be read, and an attribute that the pickle drops may be unserializable.
 Such a variable is not saved, so its cells are replayed. A task has no such alternative, so its value is
@@ -70,7 +71,9 @@ def _repair_payload(
 
     Each round can reach objects that the pickles of the round before left out.
     """
+    overwritten_types = set[type]()
     while True:
+        overwritten_types.update(type(item.owner) for item in mismatches if _is_rebuilt_differently(item))
         repairs = dict(context.repairs)
         for item in filter(lambda item: item.is_certain, mismatches):
             names = repairs.get(type(item.owner)) or frozenset()
@@ -85,7 +88,16 @@ def _repair_payload(
         if encoder.findings.has_finalizers:  # The pickle left out the owner of a resource, such as a pointer.
             return None
         if not any(item.is_certain for item in mismatches):
-            return encoder, mismatches
+            # What `__setstate__` assigned may describe native state, as a flag for a pending update does.
+            is_doubtful = keeps_pickle and any(type(item.owner) in overwritten_types for item in mismatches)
+            return None if is_doubtful else (encoder, mismatches)
+
+
+def _is_rebuilt_differently(mismatch: Mismatch) -> bool:
+    """Return whether the copy has the attribute that leads to `mismatch`, with another value."""
+    return mismatch.is_certain and not (
+        mismatch.is_dropped and mismatch.path == f".{mismatch.attribute_name}"
+    )
 
 
 def _find_mismatches(encoder: Encoder) -> list[Mismatch]:

@@ -22,6 +22,7 @@ from recell.fingerprint.adapters.standard_library import register_singletons
 from recell.fingerprint.context import copies_arrays
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.files import reduce_file
+from recell.fingerprint.instance_state import create_instance
 from recell.fingerprint.registry import (
     Reduction,
     Reference,
@@ -61,7 +62,9 @@ def _reduce_dtype(dtype: Any, encoder: Encoder) -> Reduction | Reference:
 def _reduce_scalar(scalar: Any, encoder: Encoder) -> Reduction | Reference:
     if scalar.dtype.names:  # A row is a view of its structured array.
         return make_call(operator.getitem, numpy.asarray(scalar), ())
-    if scalar.dtype.kind not in "biufcMm" or type(scalar) is not scalar.dtype.type:
+    if type(scalar) is not (base := scalar.dtype.type):  # Its pickle loads as `base`.
+        return make_call(create_instance, type(scalar), base, numpy.asarray(scalar)[()])
+    if scalar.dtype.kind not in "biufcMm":
         return reduce_immutable(scalar, encoder)
     return make_call(restore_scalar, scalar.dtype.str, _clear_padding(numpy.asarray(scalar)).tobytes())
 

@@ -9,8 +9,9 @@ import traceback
 import pytest
 
 from recell.fingerprint.snapshot import load_function, snapshot_function
+from recell.fingerprint.values import deserialize, serialize, set_shared_scopes
 from recell.formats.errors import SerializationError
-from tests.support.serialization import execute_cell
+from tests.support.serialization import copy_frames, execute_cell
 
 
 @pytest.fixture
@@ -36,12 +37,16 @@ def snapshot_cell(source):
     return snapshot_function(execute_cell(source)["run"])
 
 
-def call_snapshot(snapshot, call_count=1):
+def call_snapshot(snapshot, call_count=1, arguments=()):
+    payloads = list(map(serialize, arguments))
     loaded = load_function(snapshot.payload.frames)
     try:
-        return [loaded.prepare_call()() for _ in range(call_count)]
+        return [
+            loaded.prepare_call()(*map(deserialize, map(copy_frames, payloads))) for _ in range(call_count)
+        ]
     finally:
         load_function(snapshot_function(len).payload.frames).prepare_call()
+        set_shared_scopes(None)
 
 
 def test_layout_and_comments_are_not_identity():
@@ -178,3 +183,105 @@ def test_docstring_that_only_a_library_reads_is_part_of_the_identity():
     source = "import inspect\ndef anomaly(): {!r}\ndef describe(): return inspect.getdoc(anomaly)"
     functions = [execute_cell(source.format(units))["describe"] for units in ("In K.", "In degC.")]
     assert len({snapshot_function(function).identity for function in functions}) == 2
+
+
+# A module whose `run` is called with `arguments`, and the result.
+SHARED_SCOPE_CASES = {
+    "task_assigns_global": (
+        """
+        rate = 1
+        def grow(): return 10 * rate
+        def run(function):
+            global rate
+            rate += 1
+            return function()
+        arguments = [grow]
+        """,
+        20,
+    ),
+    "argument_assigns_global_of_stateless_task": (
+        """
+        count = 0
+        def advance():
+            global count
+            count += 1
+        def run(function): return function(), count
+        arguments = [advance]
+        """,
+        (None, 1),
+    ),
+    "two_arguments_share_global": (
+        """
+        rows = []
+        def add_row(): rows.append(1)
+        class Reader:
+            def count_rows(self): return len(rows)
+        def run(function, reader): return function(), reader.count_rows()
+        arguments = [add_row, Reader()]
+        """,
+        (None, 1),
+    ),
+    "decorated_arguments_are_keys": (
+        """
+        import functools
+        def wrap(function): return functools.wraps(function)(lambda: function())
+        @wrap
+        def first(): pass
+        @functools.cache
+        def second(): pass
+        UNITS = {first: "K", second: "m"}
+        def run(functions): return list(map(UNITS.get, functions))
+        arguments = [(first, second)]
+        """,
+        ["K", "m"],
+    ),
+    "equal_closures_stay_distinct": (
+        """
+        def make_counter(items): return lambda: items.append(1) or len(items)
+        counter = make_counter([])
+        def run(function): return counter(), function()
+        arguments = [make_counter([])]
+        """,
+        (1, 1),
+    ),
+    "globals_of_argument_stay_aliases": (
+        """
+        config = {"levels": []}
+        levels = config["levels"]
+        def extend(): return levels.append(1) or config["levels"]
+        def run(function): return len(config), function()
+        arguments = [extend]
+        """,
+        (1, [1]),
+    ),
+}
+
+
+@pytest.mark.parametrize("is_notebook", [False, True])
+@pytest.mark.parametrize("case", SHARED_SCOPE_CASES)
+def test_function_argument_shares_globals_with_the_task(write_modules, case, is_notebook):
+    source, expected = SHARED_SCOPE_CASES[case]
+    write_modules({"lab.py": source})
+    scope = execute_cell(source) if is_notebook else vars(importlib.import_module("lab"))
+    assert call_snapshot(snapshot_function(scope["run"]), 3, scope["arguments"]) == [expected] * 3
+
+
+def test_function_argument_shares_module_with_unserializable_global(write_modules):
+    source = """
+        import threading
+        lock, rows = threading.Lock(), []
+        def count_rows(): return lock.locked(), len(rows)
+        def run(function):
+            with lock:
+                rows.append(1)
+                return function()
+    """
+    write_modules({"lab.py": source})
+    lab = importlib.import_module("lab")
+    assert call_snapshot(snapshot_function(lab.run), 2, [lab.count_rows]) == [(True, 1)] * 2
+
+
+def test_function_argument_from_another_time_keeps_its_globals():
+    source = "slope = {}\ndef predict(): return slope\ndef run(function): return slope, function()"
+    fitted_function = execute_cell(source.format(2))["predict"]
+    assert call_snapshot(snapshot_cell(source.format(None)), 1, [fitted_function]) == [(None, 2)]

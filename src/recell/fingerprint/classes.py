@@ -85,6 +85,7 @@ def create_class(
             live = find_live_definition(header["__module__"], header["__qualname__"])
         if isinstance(live, type) and structure_key == _get_structure_key(live):
             context.reused_ids.add(id(live))
+            context.reused_classes.add((live.__module__, live.__qualname__))
             return live
 
     def create() -> type:

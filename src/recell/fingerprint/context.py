@@ -27,6 +27,8 @@ class EncodingContext(msgspec.Struct):
     variable_ids: frozenset[int] = frozenset()
     # The output is only hashed, so definitions need no tokens.
     is_digest_only: bool = False
+    # Functions leave out their globals, which are compared separately.
+    omits_globals: bool = False
     # The iteration order of sets is left out.
     sorts_sets: bool = False
     # File-backed values carry only their paths, because the reads of whoever loads them are observed.
@@ -111,6 +113,12 @@ class DecodingContext(msgspec.Struct):
     code_objects: dict[Digest, types.CodeType] = {}
     classes: dict[Digest, type] = {}
     modules: dict[str, types.ModuleType] = {}
+    # Every function in the order of the payload, and the module and name of each reused class.
+    functions: list[Any] = []
+    reused_classes: set[tuple[str, str]] = set()
+    # The existing modules by name, and functions by index in `functions`, that stand for the payload's.
+    shared_modules: dict[str, types.ModuleType] = {}
+    shared_functions: dict[int, Any] = {}
     # ids of live definitions that were reused and must keep their attributes.
     reused_ids: set[int] = set()
     resolved_tokens: set[Digest] = set()

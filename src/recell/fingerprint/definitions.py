@@ -10,7 +10,7 @@ import weakref
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from recell.fingerprint.context import get_decoding_context
+from recell.fingerprint.context import DecodingContext, get_decoding_context
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.local_references import hash_definition
 from recell.fingerprint.modules import MAIN_MODULE, find_attribute
@@ -106,6 +106,13 @@ def preserve_outdated_marks() -> Iterator[None]:
     finally:
         _outdated_definitions.clear()
         _outdated_definitions.update(definitions)
+
+
+def discard_definitions(context: DecodingContext) -> None:
+    """Let no later payload reuse the definitions that the payload of `context` created."""
+    for key in ((id(context.namespace), token) for token in context.resolved_tokens):
+        if id(_definitions.get(key)) not in context.reused_ids:
+            _definitions.pop(key, None)
 
 
 def clear_definitions() -> None:

@@ -79,7 +79,16 @@ def create_function(
     def create() -> types.FunctionType:
         return types.FunctionType(code, scope if isinstance(scope, dict) else vars(scope), closure=closure)
 
-    return create() if token is None else resolve_token(*token, create)
+    return _define_function(create) if token is None else resolve_token(*token, create)
+
+
+def _define_function(create: Callable[[], Any]) -> Any:
+    """Return the running task's function that stands for the payload's next one, or else `create()`."""
+    context = get_decoding_context()
+    if function := context.shared_functions.get(len(context.functions)):
+        context.reused_ids.add(id(function))
+    context.functions.append(function or create())
+    return context.functions[-1]
 
 
 def set_function_state(function: types.FunctionType, state: tuple[Any, ...]) -> None:
@@ -131,4 +140,4 @@ def _reduce_cached_function(wrapper: Any, encoder: Encoder) -> Reduction | Refer
 
 
 def create_cached_function(function: Callable[..., Any], max_size: int | None, is_typed: bool) -> Any:
-    return functools.lru_cache(max_size, is_typed)(function)
+    return _define_function(lambda: functools.lru_cache(max_size, is_typed)(function))

@@ -80,9 +80,13 @@ def bind_functions(text: str, functions: Iterable[tuple[str, str, object]]) -> s
     return text
 
 
-def unbind_functions() -> None:
-    """Is called in a task process before it loads the arguments of another task."""
-    while _bindings:
+def count_bindings() -> int:
+    return len(_bindings)
+
+
+def unbind_functions(retained_count: int = 0) -> None:
+    """Undo all but the first `retained_count` bindings, as before the arguments of another task load."""
+    while len(_bindings) > retained_count:
         scope, name = _bindings.pop()
         scope.pop(name, None)
 

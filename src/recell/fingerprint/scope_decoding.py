@@ -21,6 +21,8 @@ def get_namespace() -> dict[str, Any]:
 
 
 def create_scope(name: str, is_importable: bool, is_package: bool) -> types.ModuleType:
+    if is_importable and (shared := get_decoding_context().shared_modules.pop(name, None)):
+        return get_decoding_context().modules.setdefault(name, shared)
     module = ModuleSnapshot(name)
     vars(module).update(__builtins__=builtins, __recell_importable__=is_importable)
     if is_package:

@@ -67,6 +67,8 @@ def list_scopes(encoder: Encoder) -> list[dict[str, Any]]:
 def capture_references(function: types.FunctionType, encoder: Encoder) -> None:
     """Make the payload, or its findings, cover everything that the code of `function` names."""
     scope, findings = function.__globals__, encoder.findings
+    if encoder.context.omits_globals:
+        return
     module = _find_owner(scope)
     is_notebook_function = scope is encoder.context.namespace
     if module is not None and not is_notebook_function and not _is_encoded_by_value(module, encoder):

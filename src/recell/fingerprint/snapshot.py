@@ -26,8 +26,9 @@ from recell.fingerprint.modules import is_user_module, replace_modules
 from recell.fingerprint.quoted_functions import unbind_functions
 from recell.fingerprint.registry import Reduction
 from recell.fingerprint.scopes import list_scopes
+from recell.fingerprint.shared_scopes import SharedScopes
 from recell.fingerprint.task_patches import adopt_setting, revert_patches
-from recell.fingerprint.values import hash_value, set_constant_classes
+from recell.fingerprint.values import hash_value, set_constant_classes, set_shared_scopes
 from recell.fingerprint.verification import encode_verified
 from recell.formats.content import Payload
 from recell.formats.digest import Buffer, Digest, hash_parts
@@ -133,7 +134,7 @@ class LoadedFunction:
         self._code_objects = load_sidecar(self._trailer.sidecar)
         self._pickle = bytes(frames[0])
         self._buffer_factories = [_create_buffer_factory(frame) for frame in frames[1:-1]]
-        self._is_used = False
+        self._scopes: SharedScopes | None = None  # Those of the last call.
         for setting in pickle.loads(self._trailer.settings) if self._trailer.settings else ():
             adopt_setting(setting)
         self._load_function()
@@ -146,9 +147,13 @@ class LoadedFunction:
         """
         global _active_context, _displaced_modules
         unbind_functions()
-        if self._is_used and self._trailer.is_stateful and not (self._state and self._state.is_unchanged()):
+        if self._scopes and (
+            self._scopes.is_extended
+            or (self._trailer.is_stateful and not (self._state and self._state.is_unchanged()))
+        ):
             self._load_function()
-        self._is_used = True
+        self._scopes = SharedScopes(self._context)
+        set_shared_scopes(self._scopes)
         clear_definitions()
         if _active_context is not self._context:
             _active_context = self._context

@@ -20,6 +20,7 @@ from recell.fingerprint.classes import is_user_class
 from recell.fingerprint.context import DecodingContext, EncodingContext, decode_frames
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.objects import create_encoder, encode_value
+from recell.fingerprint.shared_scopes import SharedScopes
 from recell.fingerprint.verification import encode_verified
 from recell.formats.content import INLINE_TAG, MAX_INLINE_SIZE, Content, Payload
 from recell.formats.digest import Buffer, Digest
@@ -29,6 +30,13 @@ _MAX_INLINE_OPCODES_SIZE = MAX_INLINE_SIZE - len(HEADER + pickle.STOP)
 _STACK_GLOBAL = pickle.STACK_GLOBAL[0]
 
 _constant_class_encoders: dict[type, Encoder | None] = {}
+_shared_scopes: SharedScopes | None = None
+
+
+def set_shared_scopes(scopes: SharedScopes | None) -> None:
+    """Load the functions of later values into `scopes`."""
+    global _shared_scopes
+    _shared_scopes = scopes
 
 
 def set_constant_classes(classes: Iterable[type]) -> None:
@@ -75,7 +83,7 @@ def hash_value(value: object) -> Digest:
 
 def deserialize(frames: Sequence[Buffer]) -> Any:
     """Invert `serialize`. This runs code. Arrays adopt the frames after the first if they are writable."""
-    return decode_frames(frames, DecodingContext())
+    return _shared_scopes.decode_value(frames) if _shared_scopes else decode_frames(frames, DecodingContext())
 
 
 def deserialize_inline(contents: Iterable[Content]) -> list[Any]:

@@ -18,8 +18,8 @@ from recell.notebook.libraries.local_modules import forget_source, install_sourc
 from recell.notebook.records import get_owner_module
 from recell.notebook.state import State
 from recell.notebook.variables.external_variables import (
-    MAX_DEPTH,
     collect_external_values,
+    find_cached_functions,
     install_external_values,
 )
 from recell.notebook.variables.packed_values import pack_values, unpack_values
@@ -255,12 +255,9 @@ def _has_extension(package: str) -> bool:
 
 
 def _find_cached_functions(module_names: Iterable[str], values: Iterable[object]) -> set[Any]:
-    candidates = list(values)
-    for name in module_names:
-        candidates += getattr(sys.modules.get(name), "__dict__", {}).values()
-    candidates += [item for cls in candidates if issubclass(type(cls), type) for item in vars(cls).values()]
-    for _ in range(MAX_DEPTH):
-        wrappers = [item for item in candidates if type(item) in (staticmethod, classmethod, FunctionType)]
-        candidates = [item for item in candidates if type(item) is CACHED_FUNCTION_TYPE]
-        candidates += [getattr(item, "__wrapped__", None) for item in wrappers]
-    return {item for item in candidates if type(item) is CACHED_FUNCTION_TYPE}
+    scopes = {name: getattr(sys.modules.get(name), "__dict__", {}) for name in module_names}
+    functions = {item for name, scope in scopes.items() for item in find_cached_functions(scope, name)}
+    for value in values:
+        if type(value) in (FunctionType, CACHED_FUNCTION_TYPE) or issubclass(type(value), type):
+            functions.update(find_cached_functions({"": value}, value.__module__))
+    return functions

@@ -4,6 +4,7 @@ It covers the data of local modules and pyplot's open figures. Such a variable e
 when a cell changes it or a notebook variable shares objects with it.
 """
 
+import collections
 import contextlib
 import enum
 import functools
@@ -14,11 +15,10 @@ from types import FunctionType, ModuleType
 from typing import Any
 
 from recell.fingerprint.function_caches import CACHED_FUNCTION_TYPE, list_stateful_entries, set_cache_entries
+from recell.fingerprint.modules import is_local_module
 
 PYPLOT = "matplotlib.pyplot"
 OPEN_FIGURES = f"{PYPLOT}:figures"
-# Nested definitions that are searched for data: a class, its method, and what decorators wrap around that.
-MAX_DEPTH = 4
 
 _CACHE_KEY = "<cache>"
 
@@ -28,8 +28,14 @@ def collect_external_values(module_names: Iterable[str]) -> dict[str, Any]:
     return {
         f"{name}:{path}": value
         for name in module_names
-        for path, value in _iterate_data(getattr(sys.modules.get(name), "__dict__", {}), name, MAX_DEPTH)
+        for path, value in _iterate_data(getattr(sys.modules.get(name), "__dict__", {}), name)
     }
+
+
+def find_cached_functions(attributes: Mapping[str, Any], module_name: str) -> list[Any]:
+    """Return the `functools` caches among `attributes`, and in those that `module_name` defines."""
+    items = _iterate_attributes(attributes, module_name)
+    return [value for _, value in items if type(value) is CACHED_FUNCTION_TYPE]
 
 
 def get_open_figures() -> tuple[Any, ...]:
@@ -100,26 +106,46 @@ def install_external_values(values: dict[str, Any], may_mutate: bool = True) -> 
     return values
 
 
-def _iterate_data(attributes: Mapping[str, Any], module_name: str, depth: int) -> Iterator[tuple[str, Any]]:
+def _iterate_data(attributes: Mapping[str, Any], module_name: str) -> Iterator[tuple[str, Any]]:
     """Yield the dotted path and the value of each datum in `attributes` or in a definition among them."""
-    for name, value in list(attributes.items()):
-        if type(value) in (staticmethod, classmethod):
-            name, value = f"{name}.__func__", _get_child(value, "__func__")
+    for path, value in _iterate_attributes(attributes, module_name):
         cls = type(value)
-        if cls is FunctionType or issubclass(cls, type):
-            if depth and value.__module__ == module_name and not issubclass(cls, enum.EnumType):
-                for path, item in _iterate_data(_get_parts(value), module_name, depth - 1):
-                    yield f"{name}.{path}", item
-        elif cls is CACHED_FUNCTION_TYPE:
+        if cls is CACHED_FUNCTION_TYPE:
             if value.__module__ == module_name:
-                yield f"{name}.{_CACHE_KEY}", tuple(list_stateful_entries(value))
+                yield f"{path}.{_CACHE_KEY}", tuple(list_stateful_entries(value))
         elif not (
-            name.endswith("__")
-            or issubclass(cls, ModuleType)
+            path.endswith("__")
+            or issubclass(cls, type | ModuleType)
             or hasattr(cls, "__get__")
             or (callable(value) and hasattr(value, "__name__"))
         ):
-            yield name, value
+            yield path, value
+
+
+def _iterate_attributes(attributes: Mapping[str, Any], module_name: str) -> Iterator[tuple[str, Any]]:
+    """Yield the items of `attributes` and of the nested definitions, each by its shortest dotted path."""
+    pending, visited_ids = collections.deque(attributes.items()), set[int]()
+    while pending:
+        path, value = pending.popleft()
+        if type(value) in (staticmethod, classmethod):
+            path, value = f"{path}.__func__", value.__func__
+        if not _is_own_definition(value, module_name):
+            yield path, value
+        elif id(value) not in visited_ids:
+            visited_ids.add(id(value))
+            yield path, value
+            pending.extend((f"{path}.{name}", part) for name, part in _get_parts(value).items())
+
+
+def _is_own_definition(value: Any, module_name: str) -> bool:
+    """Return whether `value` is a class or function of `module_name`, or a decorator's wrapper of one."""
+    cls = type(value)
+    if cls is FunctionType and value.__closure__ and "<locals>" in value.__qualname__:
+        return value.__module__ == module_name or is_local_module(str(value.__module__))
+    if cls in (FunctionType, CACHED_FUNCTION_TYPE) or issubclass(cls, type):
+        return value.__module__ == module_name and not issubclass(cls, enum.EnumType)
+    is_wrapper = callable(value) and cls.__dictoffset__ and is_local_module(str(cls.__module__))
+    return bool(is_wrapper and "__name__" in vars(value))
 
 
 def _get_parts(definition: Any) -> dict[str, Any]:

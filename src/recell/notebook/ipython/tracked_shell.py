@@ -67,6 +67,15 @@ class TrackedShell(InteractiveShell):
         for name in ("update_user_ns", "check_for_underscore"):
             setattr(self.displayhook, name, self._hide_accesses()(getattr(self.displayhook, name)))
 
+    @property
+    def user_ns(self) -> dict[str, Any]:
+        return self.namespace.expose_globals(dict.get(sys._getframe(1).f_globals, "__name__"))
+
+    @user_ns.setter
+    def user_ns(self, value: dict[str, Any]) -> None:
+        if value is not self.namespace.globals:
+            raise AttributeError("user_ns cannot be replaced, because it holds the notebook's variables")
+
     def init_user_ns(self) -> None:
         super().init_user_ns()  # type: ignore[no-untyped-call]
         # IPython's wrapper of `open` would be a global of every notebook function that opens a file.
@@ -236,8 +245,7 @@ def _create_main_module(namespace: Namespace) -> types.ModuleType:
     class MainModule(types.ModuleType):
         @property
         def __dict__(self) -> dict[str, Any]:  # type: ignore[override]
-            namespace.listener.resume_observing()
-            return namespace.globals
+            return namespace.expose_globals(dict.get(sys._getframe(1).f_globals, "__name__"))
 
         def __getattr__(self, name: str) -> Any:
             try:

@@ -2,7 +2,8 @@
 
 Accesses are observed one by one until a statement exhausts its budget, as a hot loop does. The tracker
 then counts every global that the cell's code names as read, and lets the namespace run at native speed.
-Observation resumes when code inspects a frame or executes new code.
+Observation resumes when code inspects a frame, asks the shell for the namespace or executes new code. It does
+not stop while user code can reach the namespace in another way.
 """
 
 import enum
@@ -22,7 +23,7 @@ RESUMED_ACCESS_BUDGET = 200
 
 # Code that uses these can reach any variable without an event that would resume observation.
 _INTROSPECTION_NAMES = frozenset({"globals", "locals", "vars", "dir"})
-_INTROSPECTION_ATTRIBUTES = frozenset({"__globals__", "f_globals", "f_locals", "user_ns"})
+_INTROSPECTION_ATTRIBUTES = frozenset({"__globals__", "f_globals", "f_locals"})
 
 
 class PassiveListener:
@@ -42,7 +43,7 @@ class PassiveListener:
     def handle_listing(self) -> list[str]:
         return list(self.namespace.copy_values())
 
-    def resume_observing(self) -> None:
+    def resume_observing(self, budget: int = 0) -> None:
         pass
 
 
@@ -74,6 +75,7 @@ class AccessTracker:
         self._deferred_names = set(filter(str.isidentifier, variables.state.callback_names))
         self._has_set_traps = False
         self._needs_observation = False
+        self._searched_read_count = -1
         self._budget = STATEMENT_ACCESS_BUDGET
 
     def handle_read(self, name: str) -> None:
@@ -181,6 +183,12 @@ class AccessTracker:
 
     def _stop_observing(self) -> None:
         self.read_named_globals()
+        holders = self._namespace.holders
+        self._needs_observation |= holders.has_silent_reader
+        # Loading a variable may replay the cell that stored the namespace.
+        if not self._needs_observation and self._searched_read_count != len(self.reads):
+            self._searched_read_count = len(self.reads)
+            self._needs_observation = holders.has_user_holder()
         if self._needs_observation:
             self._budget = sys.maxsize
         else:

@@ -19,6 +19,9 @@ import sys
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, Protocol
 
+from recell.formats.module_names import get_package
+from recell.libraries.packages import ENGINE_PACKAGES
+from recell.notebook.variables.namespace_holders import NamespaceHolders
 from recell.notebook.variables.write_log import WriteLog
 
 _TYPE_POINTER_OFFSET = object.__basicsize__ - ctypes.sizeof(ctypes.c_void_p)
@@ -40,8 +43,8 @@ class NamespaceListener(Protocol):
     def handle_listing(self) -> list[str]:
         """Return every bound name, loaded or not."""
 
-    def resume_observing(self) -> None:
-        """Is called when code obtains the dictionary, and may then access any name."""
+    def resume_observing(self, budget: int = ...) -> None:
+        """Is called when code obtains the dictionary, and may then make `budget` accesses to any name."""
 
 
 class Namespace:
@@ -51,6 +54,7 @@ class Namespace:
         self.listener = listener
         self.globals: dict[str, Any] = {}
         self.write_log = WriteLog(self.globals)
+        self.holders = NamespaceHolders(self.globals)
         self._traps: dict[str, _Trap] = {}
         self._has_had_traps = False
         self._observed_type = _create_observed_type(self)
@@ -64,6 +68,16 @@ class Namespace:
         previous, self.listener = self.listener, listener
         self.set_observed(True)
         return previous
+
+    def expose_globals(self, module_name: object) -> dict[str, Any]:
+        """Return `globals` for code of `module_name`, which may keep it unless that is part of the shell."""
+        package = get_package(str(module_name))
+        if package != "__main__" and (package in ENGINE_PACKAGES or package in sys.stdlib_module_names):
+            self.listener.resume_observing()
+        else:
+            self.holders.record_exposure()
+            self.listener.resume_observing(sys.maxsize)
+        return self.globals
 
     def set_observed(self, is_observed: bool) -> None:
         self._type_pointer.value = id(self._observed_type if is_observed else dict)

@@ -1,16 +1,15 @@
-# With pandas 2, masking a restored column no longer changes its frame
+# With pandas 2, a restored column no longer wrote back to its frame
 
-**Found by** an independent test with the oldest supported libraries. **Open.**
+**Found by** the independent test of Dask.
 
-Needs pandas 2.
+**Trigger.** `rain = table['rain']` for integers, then `rain[rain > limit] = np.nan` in an edited cell.
 
-**Trigger.** One cell takes `rain = table['rain']` from an integer column. A later cell runs `rain[rain > limit] = np.nan`. A fresh run updates
-`table`. After an edit of the limit, the first cell is restored, and the mean of `table` includes the masked values. `replace(..., inplace=True)` is
-affected too, and `table['rain'].attrs['units'] = 'mm'` is lost by a restore. The control has a float column, which needs no new array.
+**Effect.** The frame kept the masked values. `table['rain'].attrs` was lost too.
 
-**Cause.** fingerprint/adapters/pandas.py drops `_item_cache` and `_cacher` as caches. Without copy-on-write they are state: `table['rain']` is one
-object, which writes itself back to the frame when its array is replaced.
+**Cause.** `_item_cache` and `_cacher` were dropped as caches. Without copy-on-write they are state.
 
-**Fix.** Not attempted.
+**Fix.** The link is saved if the payload holds both objects, or if the column has metadata of its own. Merely reading a
+column changes no digest.
 
-**Test.** `tests/known_bugs/scripts/dask/pandas_2_column_loses_its_frame.py`, an expected failure.
+**Test.** `column_in_container_writes_back` and `attributes_of_column` in `tests/reruns/cases/index_labels.toml`, with
+pandas 2.

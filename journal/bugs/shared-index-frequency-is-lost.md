@@ -1,13 +1,14 @@
-# `series.index.freq = 'D'` is not saved for another series with the same time index
+# Setting an index's frequency did not reach a restored series with that index
 
-**Found by** an independent test of Dask and pandas values. **Open.**
+**Found by** the independent test of Dask.
 
-**Trigger.** `anomaly = rain - rain.mean()`, then a cell sets `rain.index.freq`, which also sets that of `anomaly`. After an edit of a later cell, the
-restored `anomaly` has no frequency. The control has no edit.
+**Trigger.** `anomaly = rain - rain.mean()`, then `rain.index.freq = 'D'`, then an edit of a later cell.
 
-**Cause.** The two Index objects are views of one DatetimeArray, which holds `freq`. `_reduce_index` in fingerprint/adapters/pandas.py treats that
-array as private, so the cell is recorded as changing only `rain`.
+**Effect.** The restored `anomaly` had no frequency.
 
-**Fix.** Not attempted.
+**Cause.** The frequency was read from the index's array, but pandas 3.1 keeps it in the index.
 
-**Test.** `tests/known_bugs/scripts/dask/shared_index_frequency_is_lost.py`, an expected failure.
+**Fix.** Both are compared. The array is also linked between the indexes that share it
+(`notebook/variables/index_labels.py`).
+
+**Test.** `frequency_reaches_view_of_index` in `tests/reruns/cases/index_labels.toml`.

@@ -1,14 +1,20 @@
-# A write to the array behind a pandas index or an xarray coordinate is missed
+# A write to the array of an index was missed
 
-**Found by** an independent test of Dask and pandas values. **Open.**
+**Found by** the independent test of Dask.
 
-**Trigger.** `lon` shares memory with the index of `field`. An edit adds `lon[lon > 180] -= 360`, which in a fresh run changes the index too. recell
-restores the cell that reads `field`, with the old longitudes. The index is that of `pd.Series(values, index=lon)`. With --xarray, which needs pandas
-2, `lon` is `field.lon.values`. The control runs only the edited notebook.
+**Trigger.** `lon[lon > 180] -= 360` for an array on which an index was built, or `frame.columns.values[0] = name` with
+pandas 2.
 
-**Cause.** `_reduce_index` in fingerprint/adapters/pandas.py marks an index's array as private and unaliased, so `lon` and `field` are separate
-groups, and are restored with separate memory.
+**Effect.** The cells that read the index were restored with the old labels.
 
-**Fix.** Not attempted.
+**Cause.** The arrays of indexes were private: they joined no group, and were restored with memory of their own.
 
-**Test.** `tests/known_bugs/scripts/dask/write_to_index_array_is_missed.py`, an expected failure.
+**Fix.** A variable with a writable array in an index's memory joins the group of all holders of that index, and they
+are restored as views. The array of an index is linked like the index itself, so a write through one holder saves all of
+them again. A read-only array joins nothing.
+
+**Test.** `tests/reruns/cases/index_labels.toml`, and the scripts `dask/pandas_2_shared_labels_are_copied.py` and
+`dask/write_to_index_array_is_missed.py`.
+
+**Cost.** Each cell hashes the labels of the variables that it read once more. While a variable holds such an array, an
+edit of one derivation executes its siblings. A slice of the index that was saved before that is not reached.

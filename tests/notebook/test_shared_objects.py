@@ -113,3 +113,17 @@ def test_group_that_cannot_be_serialized_together_is_rebuilt(project):
     base = "import numpy as np\nnames = np.array(['a', 'b'], 'T')\nlast = names[1:]"
     project.run([base])
     project.check([base, "names[1] = 'c'\nprint(last)"])
+
+
+def test_reading_many_series_visits_each_index_a_bounded_number_of_times(project):
+    counter = """
+from recell.notebook.variables import shared_indexes
+import sys
+calls, path = [], shared_indexes.__file__
+sys.setprofile(lambda frame, event, _: frame.f_code.co_filename == path and calls.append(1))
+eval("len(stations)")
+sys.setprofile(None)
+print(len(calls) / len(stations))
+"""
+    cells = ["import pandas as pd\nstations = [pd.Series([index]) for index in range(500)]", counter]
+    assert 0 < float(project.run(cells).texts[1]) < 200

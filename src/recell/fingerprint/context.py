@@ -68,6 +68,8 @@ class Findings(msgspec.Struct):
     objects: dict[int, object] = {}
     borrowed: dict[int, object] = {}
     arrays: list[Any] = []
+    # In variables, the arrays of pandas indexes. They are not among `arrays`.
+    label_arrays: list[Any] = []
     # The buffers of other libraries, which may use the memory of one of `arrays`.
     foreign_buffers: list[Any] = []
     indexes: list[Any] = []

@@ -29,7 +29,8 @@ class SerializedVariables(msgspec.Struct):
     functions use, and the keys of its notebook classes. `indexes` has its pandas indexes and xarray
     index coordinates in the order of the payload; they are not part of `objects`. A `normalized_pickle`
     stands for the first frame of `payload` in the identity. `foreign_bounds` are the address ranges of its
-    pyarrow buffers, and of its arrays whose memory a native object holds.
+    pyarrow buffers, and of its arrays whose memory a native object holds. `label_bounds` are those of its
+    indexes, and `array_uses` its other arrays.
     """
 
     payload: Payload
@@ -43,6 +44,8 @@ class SerializedVariables(msgspec.Struct):
     indexes: list[Any]
     normalized_pickle: bytes | None
     foreign_bounds: set[tuple[int, int]]
+    label_bounds: set[tuple[int, int]]
+    array_uses: list[Any]
 
 
 def serialize_variables(variables: Mapping[str, object], namespace: dict[str, Any]) -> SerializedVariables:
@@ -73,6 +76,8 @@ def serialize_variables(variables: Mapping[str, object], namespace: dict[str, An
         findings.indexes,
         _substitute_atoms(payload.frames[0], findings.substitutions) if findings.substitutions else None,
         _find_foreign_bounds(findings),
+        _find_label_bounds(findings),
+        findings.arrays,
     )
 
 
@@ -98,6 +103,14 @@ def _find_foreign_bounds(findings: Findings) -> set[tuple[int, int]]:
 
         bounds.update(get_bounds(use.array) for use in findings.arrays if has_foreign_owner(use.array))
     return bounds
+
+
+def _find_label_bounds(findings: Findings) -> set[tuple[int, int]]:
+    if not findings.label_arrays:
+        return set()
+    from recell.fingerprint.adapters.array_memory import get_bounds
+
+    return {get_bounds(use.array) for use in findings.label_arrays}
 
 
 def _substitute_atoms(pickle: Buffer, substitutions: dict[bytes, bytes]) -> bytes:

@@ -1,5 +1,6 @@
 """The kernel's state as digests. Restoring a cell derives a new state and loads no value."""
 
+import functools
 from collections.abc import Callable, Container, Iterable
 from dataclasses import dataclass, field
 
@@ -176,15 +177,20 @@ class State:
         if name not in self.bindings:
             return []
         token = self.bindings[name].get_index_token(name, position)
-        candidates = {
-            token[1:],
-            *(key for binding in self.bindings.values() for key in binding.linked_tokens),
-        }
+        candidates = {token[1:], *self._linked_positions.get(token, ())}
         return sorted(
             key
             for key in candidates
             if key[0] in self.bindings and self.bindings[key[0]].get_index_token(*key) == token
         )
+
+    @functools.cached_property
+    def _linked_positions(self) -> dict[IndexToken, list[tuple[str, int]]]:
+        positions: dict[IndexToken, list[tuple[str, int]]] = {}
+        for binding in set(self.bindings.values()):
+            for key, token in binding.linked_tokens.items():
+                positions.setdefault(token, []).append(key)
+        return positions
 
     def is_array_cached(self, name: str, position: int) -> bool:
         return (

@@ -12,6 +12,7 @@ from typing import Any, NamedTuple, TypeAlias
 import msgspec
 import numpy
 
+from recell.fingerprint.context import Findings
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.registry import Reduction, Sharing, make_call, register_reducer
 
@@ -22,12 +23,13 @@ Bounds: TypeAlias = tuple[int, int]
 _OWNER_TYPES = (numpy.ndarray, bytes, bytearray, mmap.mmap, array_module.array)
 _MAX_PAIRWISE_COUNT = 64
 _MAX_OVERLAP_WORK: Any = 10_000
+_WRITABLE_FLAG = 0x400
 
 
 class ArrayUse(NamedTuple):
     """An array that a payload holds. If `is_borrowed`, its holder copies it before a shared write.
 
-    If `is_private`, it is never restored as a view.
+    If `is_private`, it has the labels of an index, and is restored as a view only of a writable array.
     """
 
     array: Array
@@ -67,6 +69,16 @@ def find_memory_owner(array: Any) -> Any:
         array = base
 
 
+def is_writable_array(array: Array) -> bool:
+    """Reading `flags.writeable` warns for the results of broadcast_arrays."""
+    return bool(array.flags.num & _WRITABLE_FLAG)
+
+
+def list_writable_arrays(uses: Iterable[ArrayUse]) -> list[Array]:
+    """Return the arrays of `uses` through which code can write to their memory."""
+    return [use.array for use in uses if not use.is_borrowed and is_writable_array(use.array)]
+
+
 def get_address(array: Array) -> int:
     address: int = array.__array_interface__["data"][0]
     return address
@@ -74,7 +86,8 @@ def get_address(array: Array) -> int:
 
 def make_layout_key(use: ArrayUse) -> object:
     """Identify an array by its memory, because reducers create new views each time that they run."""
-    return get_address(use.array), use.array.shape, use.array.strides, use.array.itemsize, use.is_borrowed
+    array = use.array
+    return get_address(array), array.shape, array.strides, array.itemsize, use.is_borrowed, use.is_private
 
 
 def view_buffer(buffer: Any) -> ArrayUse:
@@ -88,7 +101,7 @@ def has_foreign_owner(array: Array) -> bool:
 
 def find_source_arrays(ranges: Iterable[Bounds], arrays: list[Array]) -> Iterator[tuple[Bounds, list[Array]]]:
     """Yield each of the address `ranges` that is in the memory of writable `arrays`, with those arrays."""
-    if not (uses := [ArrayUse(array, False) for array in arrays if array.size and array.flags.writeable]):
+    if not (uses := [ArrayUse(array, False) for array in arrays if array.size and is_writable_array(array)]):
         return
     groups, starts, stops = zip(*_group_by_bounds(uses), strict=True)
     for start, stop in ranges:
@@ -115,10 +128,18 @@ def _add_foreign_uses(encoder: Encoder, uses_by_owner: dict[int, list[ArrayUse]]
         uses += uses_by_bounds[bounds]
 
 
+def _list_exposed_labels(findings: Findings) -> list[ArrayUse]:
+    """Return the arrays of indexes whose memory the payload also holds in a writable array."""
+    labels = [(get_bounds(use.array), use) for use in findings.label_arrays]
+    arrays = list_writable_arrays(findings.arrays) if labels else []
+    exposed_bounds = dict(find_source_arrays((bounds for bounds, _ in labels), arrays))
+    return [use for bounds, use in labels if bounds in exposed_bounds]
+
+
 def plan_shared_memory(encoder: Encoder) -> dict[object, SharedMemory | SharedItems]:
     """Return, by layout key, the shared memory of each array that overlaps another one."""
     uses_by_owner = collections.defaultdict(list)
-    for use in encoder.findings.arrays:
+    for use in (*encoder.findings.arrays, *_list_exposed_labels(encoder.findings)):
         uses_by_owner[id(find_memory_owner(use.array))].append(use)
     if encoder.context.namespace is not None:
         _add_foreign_uses(encoder, uses_by_owner)

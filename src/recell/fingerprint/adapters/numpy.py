@@ -16,6 +16,7 @@ from recell.fingerprint.adapters.array_memory import (
     find_memory_owner,
     get_address,
     get_bounds,
+    is_writable_array,
     make_layout_key,
 )
 from recell.fingerprint.adapters.standard_library import register_singletons
@@ -36,8 +37,6 @@ from recell.fingerprint.registry import (
 
 # x87 extended precision uses 10 bytes of each item and leaves the others uninitialized.
 _EXTENDED_PRECISION_SIZE = 10 if numpy.finfo(numpy.longdouble).nmant == 63 else None
-# Reading `flags.writeable` warns for the results of broadcast_arrays.
-_WRITABLE_FLAG = 0x400
 
 register_singletons("numpy.random.mtrand.RandomState", Reference("numpy.random.mtrand", "_rand"))
 
@@ -111,12 +110,14 @@ def _report_memory(use: ArrayUse, encoder: Encoder) -> None:
 def _reduce_array_use(use: ArrayUse, encoder: Encoder, sharing: Sharing = Sharing.IGNORED) -> Reduction:
     array = use.array
     dtype, flags = _describe_dtype(array.dtype), array.flags
-    is_writable = use.is_borrowed or bool(flags.num & _WRITABLE_FLAG)
+    is_writable = use.is_borrowed or is_writable_array(array)
     if array.nbytes:
         _report_memory(use, encoder)
         encoder.findings.arrays.append(use)
+        if use.is_private and encoder.context.namespace is not None:
+            encoder.findings.label_arrays.append(use)
     layouts = encoder.context.array_layouts
-    memory = layouts.get(make_layout_key(use)) if layouts and not use.is_private else None
+    memory = layouts.get(make_layout_key(use)) if layouts else None
     if memory is not None and array.dtype.kind == "T":  # Its items point into an arena of the dtype.
         if is_writable and not use.is_borrowed and encoder.context.namespace is not None:
             raise TypeError("overlapping views of a StringDType array cannot be restored as views")
@@ -257,6 +258,9 @@ def _reduce_masked_array(array: Any, encoder: Encoder) -> Reduction:
         default = numpy.ma.empty(0, array.dtype).fill_value
         if array._fill_value.tobytes() != numpy.asarray(default).tobytes():
             fill_value = Unaliased(array._fill_value)
+            if encoder.context.namespace is not None:  # Derived arrays share it, and the setter writes to it.
+                encoder.findings.indexes.append(array._fill_value)
+                encoder.findings.modules.add("numpy.ma")
     arguments = (array.data, mask, fill_value, array.hardmask, array.sharedmask)
     attributes = {name: value for name, value in vars(array).items() if not name.startswith("_")}
     return Reduction(restore_masked_array, arguments, attributes or None, state_setter=set_attributes)

@@ -128,6 +128,7 @@ def _reduce_block_references(references: Any, encoder: Encoder) -> Reduction:
 
 @register_reducer(pandas.Series)
 def _reduce_series(series: Any, encoder: Encoder) -> Reduction:
+    _link_cached_columns(series, encoder)
     arguments = _list_series_arguments(series._mgr, series.name, encoder)
     return Reduction(restore_series, arguments, _get_metadata(series), state_setter=set_metadata)
 
@@ -146,6 +147,7 @@ def restore_series(values: Any, index: Any, name: Any, references: Any = None) -
 
 @register_reducer(pandas.DataFrame)
 def _reduce_frame(frame: Any, encoder: Encoder) -> Reduction:
+    _link_cached_columns(frame, encoder)
     blocks = tuple(
         (*_reduce_block(block, encoder), _describe_positions(block.mgr_locs.as_array.tolist()))
         for block in frame._mgr.blocks
@@ -197,10 +199,38 @@ def _reduce_manager(manager: Any, encoder: Encoder) -> Reduction:
 @register_reducer("pandas.core.generic.NDFrame", subclasses=True)
 def _reduce_subclass(value: Any, encoder: Encoder) -> Reduction | Reference:
     """Add the attributes that the class does not list in `_metadata`."""
+    _link_cached_columns(value, encoder)
     reduction = reduce_by_protocol(value)
     if isinstance(reduction, Reduction) and type(value).__getstate__ is pandas.DataFrame.__getstate__:
         return reduction._replace(state=reduction.state | dict(_get_metadata(value)[2]))
     return reduction
+
+
+def _link_cached_columns(value: Any, encoder: Encoder) -> None:
+    """Without copy-on-write, `frame[label]` is one series, which writes itself back to the frame.
+
+    That is saved if the payload holds both, or if the series has attributes of its own.
+    """
+    for label, column in list(vars(value).get("_item_cache", {}).items()):
+        if encoder.has_encoded(column) or _has_own_metadata(column, value, label):
+            encoder.defer_statement((cache_column, id(column)), make_call(cache_column, value, label, column))
+    label, reference = vars(value).get("_cacher") or (None, lambda: None)
+    if (frame := reference()) is not None and frame._item_cache.get(label) is value:
+        encoder.findings.objects[id(frame)] = frame
+        if encoder.has_encoded(frame):
+            encoder.defer_statement((cache_column, id(value)), make_call(cache_column, frame, label, value))
+
+
+def _has_own_metadata(column: Any, frame: Any, label: object) -> bool:
+    """A new column has a copy of the frame's `attrs`, whose values need not be comparable by `==`."""
+    has_attributes = bool(column.attrs or frame.attrs) and repr(column.attrs) != repr(frame.attrs)
+    return has_attributes or bool(_get_metadata(column)[2]) or hash(column.name) != hash(label)
+
+
+def cache_column(frame: Any, label: object, column: Any) -> None:
+    if "_item_cache" in vars(frame):  # A payload may be loaded with a later pandas.
+        frame._item_cache[label] = column
+        column._set_as_cached(label, frame)
 
 
 def _get_metadata(value: Any) -> tuple[Any, ...]:

@@ -2,11 +2,12 @@
 
 `pyarrow.array(values)` and `numpy.from_dlpack(values)` copy nothing, so a later write to `values` changes the
 result. No Python reference leads from one to the other, so they are matched by address. The serializer
-preserves the sharing in a group.
+preserves the sharing in a group. So is an index that was built on an array, which other indexes share too.
 """
 
 import mmap
 import sys
+from collections.abc import Collection
 from typing import Any
 
 from recell.formats.module_names import get_package
@@ -27,7 +28,7 @@ def link_borrowing_values(descriptions: dict[str, ValueDescription], values: dic
             names_by_bounds.setdefault(bounds, set()).add(name)
     if not names_by_bounds or "numpy" not in sys.modules:
         return set()
-    from recell.fingerprint.adapters.array_memory import find_memory_owner, find_source_arrays, view_buffer
+    from recell.fingerprint.adapters.array_memory import find_source_arrays, view_buffer
 
     arrays: list[Any] = []
     array_type = sys.modules["numpy"].ndarray
@@ -40,12 +41,30 @@ def link_borrowing_values(descriptions: dict[str, ValueDescription], values: dic
     copying_names = set()
     for bounds, sources in find_source_arrays(names_by_bounds, arrays):
         for name in names_by_bounds[bounds]:
-            item = descriptions[name]
-            item.objects |= {id(owner): owner for owner in map(find_memory_owner, sources)}
-            item.variable.global_names = sorted({*item.variable.global_names, BORROWED_MEMORY})
+            _add_sources(item := descriptions[name], sources)
             if bounds not in item.foreign_bounds:
                 copying_names.add(name)
     return copying_names
+
+
+def link_exposed_indexes(descriptions: Collection[ValueDescription]) -> None:
+    """Add to the `objects` of each value the writable arrays of `descriptions` that its indexes use."""
+    if not (label_bounds := {bounds for item in descriptions for bounds in item.label_bounds}):
+        return
+    from recell.fingerprint.adapters.array_memory import find_source_arrays, list_writable_arrays
+
+    arrays = list_writable_arrays(use for item in descriptions for use in item.array_uses)
+    sources = dict(find_source_arrays(label_bounds, arrays))
+    for item in descriptions:
+        for bounds in item.label_bounds & sources.keys():
+            _add_sources(item, sources[bounds])
+
+
+def _add_sources(description: ValueDescription, sources: list[Any]) -> None:
+    from recell.fingerprint.adapters.array_memory import find_memory_owner
+
+    description.objects |= {id(owner): owner for owner in map(find_memory_owner, sources)}
+    description.variable.global_names = sorted({*description.variable.global_names, BORROWED_MEMORY})
 
 
 def _find_arrow_bounds(description: ValueDescription, value: object) -> set[tuple[int, int]]:

@@ -13,7 +13,7 @@ from recell.formats.module_names import get_package
 from recell.notebook.libraries.names import is_trusted
 from recell.notebook.records import Group, get_owner_module
 from recell.notebook.state import Binding
-from recell.notebook.variables.borrowed_memory import link_borrowing_values
+from recell.notebook.variables.borrowed_memory import link_borrowing_values, link_exposed_indexes
 from recell.notebook.variables.group_values import serialize_group
 from recell.notebook.variables.live_variables import LiveVariables, is_tracked_name, list_rebound_names
 from recell.notebook.variables.native_references import find_natively_held
@@ -37,13 +37,14 @@ class VariableChanges:
     `mutated_bindings` are the earlier groups whose objects the cell changed or made part of new values.
     `mutated_names` are the variables whose earlier values it changed.
     `inherited_names` and `earlier_groups` are as in CellRecord.
-    `objects` has the mutable objects of every examined variable.
+    `objects` has the mutable objects of every examined variable, and `array_uses` its arrays.
     """
 
     groups: list[Group] = field(default_factory=list)
     values: dict[str, Any] = field(default_factory=dict)
     indexes: dict[str, list[Any]] = field(default_factory=dict)
     objects: dict[str, dict[int, object]] = field(default_factory=dict)
+    array_uses: dict[str, list[Any]] = field(default_factory=dict)
     trees: list[ContentTree] = field(default_factory=list)
     pickles: list[Buffer] = field(default_factory=list)
     deleted_names: list[str] = field(default_factory=list)
@@ -110,9 +111,11 @@ def capture_variables(
     _link_native_holders(descriptions, [previous, present, external_values, variables])
     for name in link_borrowing_values(descriptions, present):
         _require_replay(descriptions[name], "it uses the memory of a numpy array")
+    link_exposed_indexes(descriptions.values())
     if held_objects is not None:
         _link_held_values(descriptions, present, held_objects)
     changes.objects = {name: description.objects for name, description in descriptions.items()}
+    changes.array_uses = {name: description.array_uses for name, description in descriptions.items()}
 
     def is_modified(name: str) -> bool:
         variable = descriptions[name].variable

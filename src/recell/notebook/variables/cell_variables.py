@@ -164,9 +164,11 @@ class CellVariables:
     def _find_index_holders(self, changes: VariableChanges) -> set[str]:
         """Return the variables that hold an index that the cell changed."""
         holders: set[str] = set()
-        held_ids = changes.collect_object_ids(changes.values.keys() - changes.inherited_names)
+        new_names = changes.values.keys() - changes.inherited_names
+        held_ids = changes.collect_object_ids(new_names)
+        array_uses = [use for name in new_names for use in changes.array_uses[name]]
         for name, position, _ in self._runtime.variables.indexes.find_changed_indexes(
-            self._state, self._tracker.reads | changes.values.keys(), held_ids
+            self._state, self._tracker.reads | changes.values.keys(), held_ids, array_uses
         ):
             self._reads.add(Read(ReadKind.INDEX_HOLDERS, f"{name} {position}"))
             holders.update(holder for holder, _ in self._state.list_index_holders(name, position))

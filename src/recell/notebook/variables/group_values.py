@@ -7,12 +7,15 @@ from recell.fingerprint.variables import SerializedVariables, deserialize_variab
 from recell.formats.digest import Buffer
 from recell.notebook.records import Group
 from recell.notebook.variables.frame_references import list_block_references
+from recell.notebook.variables.index_labels import list_labels
 
 
 def serialize_group(values: Iterable[object], namespace: dict[str, Any]) -> SerializedVariables:
     serialized = serialize_variables({str(index): value for index, value in enumerate(values)}, namespace)
     if serialized.indexes:
-        serialized.indexes += list_block_references(serialized.objects.values())
+        serialized.indexes += list_labels(serialized.indexes) + list_block_references(
+            serialized.objects.values()
+        )
     return serialized
 
 

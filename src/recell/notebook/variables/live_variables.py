@@ -273,7 +273,7 @@ class LiveVariables:
         members = [name for binding in bindings for name in self.state.list_members(binding)]
         self.indexes.complete_block_references(self.state, members)
         if cached_arrays := self.state.cached_arrays:
-            for _, (cache, token, _) in self.indexes.iterate_indexes(self.state, members):
+            for _, (cache, token, *_) in self.indexes.iterate_indexes(self.state, members):
                 if token in cached_arrays and not is_filled(cache):
                     self._restorer.fill_cache(cache, *cached_arrays[token])
 

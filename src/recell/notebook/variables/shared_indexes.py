@@ -1,4 +1,4 @@
-"""Objects that variables of different groups share: indexes, and what xarray's attributes hold.
+"""Objects that variables of different groups share: indexes, fill values and xarray's attribute values.
 
 Nearly every derived table or array shares its source's pandas Index, index coordinates and attribute
 values, so these "indexes" do not join groups. A record links each to the earlier variable that it came
@@ -7,8 +7,9 @@ xarray's array caches and pandas' block references are linked in the same way, o
 lazy_arrays.py and frame_references.py).
 """
 
+import functools
 import sys
-from collections.abc import Container, Iterable, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 from typing import Any, NamedTuple
 
 from recell.formats.errors import SerializationError
@@ -17,13 +18,16 @@ from recell.notebook.records import Group, IndexLink, Variable
 from recell.notebook.state import Binding, IndexToken, State
 from recell.notebook.variables.frame_references import add_stand_in, is_block_references
 from recell.notebook.variables.group_values import serialize_group
+from recell.notebook.variables.index_labels import find_exposed_labels, list_label_state, list_labels
 from recell.notebook.variables.lazy_arrays import is_array_cache
 
 
 class LiveIndex(NamedTuple):
     value: Any
     token: IndexToken
+    # Its state when it was loaded or saved, and the function that reads that.
     metadata: list[Any]
+    list_metadata: Callable[[Any], list[Any]]
 
 
 class SharedIndexes:
@@ -34,8 +38,13 @@ class SharedIndexes:
         self._stand_ins: dict[int, object] = {}
 
     def add_variable(self, binding: Binding, name: str, indexes: list[Any]) -> None:
+        readers: dict[int, Callable[[Any], list[Any]]] = dict.fromkeys(
+            map(id, list_labels(indexes)), list_label_state
+        )
+        distinct = {id(index): index for index in indexes}
+        metadata = {key: readers.setdefault(key, _list_metadata)(index) for key, index in distinct.items()}
         self._indexes[binding, name] = [
-            LiveIndex(index, binding.get_index_token(name, position), _list_metadata(index))
+            LiveIndex(index, binding.get_index_token(name, position), metadata[id(index)], readers[id(index)])
             for position, index in enumerate(indexes)
         ]
 
@@ -51,12 +60,17 @@ class SharedIndexes:
 
     def complete_block_references(self, state: State, names: Iterable[str]) -> None:
         """Give the frames in `names` the copy-on-write references of the variables that were loaded apart."""
-        for link, item in self.iterate_indexes(state, names):
-            if is_block_references(item.value) and id(item.value) not in self._stand_ins:
-                holders = {name for name, _ in state.list_index_holders(link.name, link.position)}
-                live_indexes = self.iterate_indexes(state, holders)
-                if holders - {other.name for other, index in live_indexes if index.value is item.value}:
-                    self._stand_ins[id(item.value)] = add_stand_in(item.value)
+
+        @functools.cache
+        def list_live_ids(name: str) -> set[int]:
+            return {id(item.value) for _, item in self.iterate_indexes(state, [name])}
+
+        distinct = {id(item.value): (link, item.value) for link, item in self.iterate_indexes(state, names)}
+        for key, (link, references) in distinct.items():
+            if is_block_references(references) and key not in self._stand_ins:
+                holders = state.list_index_holders(link.name, link.position)
+                if not all(key in list_live_ids(name) for name, _ in holders):
+                    self._stand_ins[key] = add_stand_in(references)
 
     def attach_loaded_values(
         self, binding: Binding, values: dict[str, Any], namespace: dict[str, Any]
@@ -81,6 +95,12 @@ class SharedIndexes:
                 else:
                     replacements[id(index)] = original
             containers += [*serialized.objects.values(), *serialized.borrowed.values(), serialized.indexes]
+            containers += [vars(item) for item in serialized.indexes if _is_instance(item, "pandas", "Index")]
+            containers += [
+                vars(item)
+                for item in serialized.objects.values()
+                if _is_instance(item, "numpy.ma", "MaskedArray")
+            ]
             self.add_variable(
                 binding, name, [replacements.get(id(item), item) for item in serialized.indexes]
             )
@@ -88,18 +108,23 @@ class SharedIndexes:
             _replace_items(container, replacements)
 
     def find_changed_indexes(
-        self, state: State, read_names: Iterable[str], held_ids: Container[int]
+        self, state: State, read_names: Iterable[str], held_ids: Container[int], array_uses: list[Any]
     ) -> list[IndexLink]:
         """Return the indexes of `read_names` that were mutated, or that a variable now holds directly.
 
-        Such a variable holds the objects `held_ids`, and has to be in one group with all other holders.
+        Such a variable holds the objects `held_ids` or `array_uses`, and has to be in one group with all
+        other holders.
         """
+        indexes = list(self.iterate_indexes(state, read_names))
+        labels = {id(item.value): item.value for _, item in indexes if item.list_metadata is list_label_state}
+        exposed_ids = find_exposed_labels(list(labels.values()), array_uses)
         return [
             link
-            for link, item in self.iterate_indexes(state, read_names)
-            if len(present := _list_metadata(item.value)) != len(item.metadata)
+            for link, item in indexes
+            if len(present := item.list_metadata(item.value)) != len(item.metadata)
             or not all(map(_is_same, present, item.metadata))
-            or any(id(part) in held_ids for part in _list_mutable_parts(item.value))
+            or (key := id(item.value)) in exposed_ids
+            or (key not in labels and any(id(part) in held_ids for part in _list_mutable_parts(item.value)))
         ]
 
     def link_groups(
@@ -130,7 +155,8 @@ class SharedIndexes:
 def can_hold_indexes(variable: Variable) -> bool:
     """Figures are excluded: their variables are serialized together, so positions would not be stable."""
     packages = {get_package(name) for name in variable.modules}
-    return not packages.isdisjoint({"pandas", "xarray"}) and "matplotlib" not in packages
+    has_indexes = not packages.isdisjoint({"pandas", "xarray"}) or "numpy.ma" in variable.modules
+    return has_indexes and "matplotlib" not in packages
 
 
 def _is_only_identified(index: object) -> bool:
@@ -162,7 +188,7 @@ def _list_metadata(index: Any) -> list[Any]:
     if _is_only_identified(index):
         return []
     if _is_instance(index, "pandas", "Index"):
-        return [*index.names, getattr(vars(index).get("_data"), "_freq", None)]
+        return [*index.names, vars(index).get("_freq")]
     if _is_instance(index, "numpy", "ndarray"):
         return [index.tobytes()]
     from recell.fingerprint.adapters.xarray import list_attribute_parts

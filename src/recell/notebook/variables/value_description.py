@@ -41,8 +41,7 @@ _ENGINE_PACKAGES = ("recell", "IPython", "ipykernel", "logging")
 class ValueDescription:
     """`tree` is None, and `variable.digest` is random, for a value that cannot be serialized.
 
-    `objects`, `borrowed` and `foreign_bounds` are as in SerializedVariables.
-    `pickle` is the first frame of the payload.
+    `pickle` is the first frame of the payload. The other fields are as in SerializedVariables.
     """
 
     variable: Variable
@@ -53,6 +52,8 @@ class ValueDescription:
     pickle: Buffer = b""
     indexes: list[Any] = field(default_factory=list)
     foreign_bounds: set[tuple[int, int]] = field(default_factory=set)
+    label_bounds: set[tuple[int, int]] = field(default_factory=set)
+    array_uses: list[Any] = field(default_factory=list)
 
 
 def describe_values(values: dict[str, Any], namespace: dict[str, Any]) -> dict[str, ValueDescription]:
@@ -137,6 +138,8 @@ def _describe_together(values: list[object], namespace: dict[str, Any]) -> Value
         pickle,
         indexes,
         serialized.foreign_bounds,
+        serialized.label_bounds,
+        serialized.array_uses,
     )
 
 

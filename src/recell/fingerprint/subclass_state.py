@@ -11,16 +11,24 @@ from recell.fingerprint.registry import Reducer, Reduction, Reference, Sharing, 
 from recell.formats.module_names import get_package
 from recell.libraries.exact_types import is_exact_type
 
+# The reduction of a stream or a logger returns an object that the process already has.
+_PROCESS_STATE_MODULES = ("_io", "logging")
+
 
 def is_unknown_subclass(cls: type) -> bool:
     """Return whether neither a reducer nor a library's own pickle accounts for the attributes of `cls`."""
-    is_logger = any(base.__module__ == "logging" for base in cls.__mro__)
-    if is_logger or issubclass(cls, type | enum.Enum | types.ModuleType):
+    is_named = any(base.__module__ in _PROCESS_STATE_MODULES for base in cls.__mro__)
+    if is_named or issubclass(cls, type | enum.Enum | types.ModuleType):
         return False
     if is_user_class(cls):
         return True
     is_known = is_exact_type(cls) or is_adapted_package(get_package(str(cls.__module__)))
-    return not is_known and is_exact_type(find_pickling_base(cls))
+    pickling_base = find_pickling_base(cls)
+    return (
+        not is_known
+        and is_exact_type(pickling_base)
+        and pickling_base.__module__ not in ("builtins", "typing")
+    )
 
 
 def reduce_subclass_instance(reduce_base: Reducer, value: Any, encoder: Encoder) -> Reduction | Reference:

@@ -334,6 +334,10 @@ class Runtime:
             if is_in_cell and not is_library_import():
                 self._handle_assignment(name.decode(errors="replace"))
 
+        def add_user_code(code: CodeType, is_persistent: bool) -> None:
+            namespace.holders.add_code(code)
+            self.libraries.add_code(code, is_persistent)
+
         def handle_code(code: object) -> None:
             if type(tracker := namespace.listener) is AccessTracker and isinstance(code, CodeType):
                 caller = str(dict.get(sys._getframe(2).f_globals, "__name__"))
@@ -344,14 +348,14 @@ class Runtime:
                     module_names |= find_pending_accessor_modules(tracker.attributes)
                     self.prepare_use(self.variables.state, [], module_names)
                     self._prepare_module_lookups(tracker, code)
-                    self.libraries.add_code(code, is_persistent=self.variables.is_replay)
+                    add_user_code(code, is_persistent=self.variables.is_replay)
                     return
             if isinstance(code, CodeType) and self.libraries.is_importing_local_module():
-                self.libraries.add_code(code, is_persistent=True)
+                add_user_code(code, is_persistent=True)
 
         def handle_new_function(code: CodeType) -> None:
             if str(dict.get(sys._getframe(2).f_globals, "__name__")).startswith("recell.fingerprint."):
-                self.libraries.add_code(code, is_persistent=True)
+                add_user_code(code, is_persistent=True)
 
         def handle_field_access(owner: object, name: str, value: object = None) -> None:
             if type(owner) is FunctionType and name in FUNCTION_FIELDS and is_recording():

@@ -39,13 +39,15 @@ def get_import_setting(module_name: str) -> str:
 class ModuleState:
     """Follows the local modules of this process.
 
-    `initial_digests` has the digest that each external variable had after its module's import.
+    `initial_digests` has the digest that each external variable had after its module's import, and
+    `initial_resources` the values that could not be serialized then.
     `loaded_names` and `reloaded_names` list the modules that executed since they were last cleared.
     `edited_names` were reloaded from another source, so other modules and variables may hold their old code.
     """
 
     def __init__(self, namespace: dict[str, Any], directory: str) -> None:
         self.initial_digests: dict[str, bytes] = {}
+        self.initial_resources: dict[str, object] = {}
         self.import_digests: dict[str, bytes] = {}
         self.loaded_names: list[str] = []
         self.reloaded_names: list[str] = []
@@ -104,6 +106,7 @@ class ModuleState:
             for variable_name in [item for item in self.initial_digests if get_owner_module(item) == name]:
                 del self.initial_digests[variable_name]
                 self._initial_data.pop(variable_name, None)
+                self.initial_resources.pop(variable_name, None)
 
     def _record_module(self, module_name: str) -> None:
         self._watch.add_packages([get_package(module_name)])
@@ -112,7 +115,9 @@ class ModuleState:
         for name, value in collect_external_values([module_name]).items():
             description = describe_value(value, self._namespace)
             self.initial_digests[name] = digest = description.variable.digest
-            if not description.variable.error:
+            if description.variable.error:
+                self.initial_resources[name] = value
+            else:
                 self._initial_data[name] = pack_values({name: value}, self._namespace)
                 pickle = bytes(description.pickle)
                 portable_digests.append(_hash_relocated_pickle(pickle, self._directory) or digest)

@@ -14,6 +14,7 @@ from recell.notebook.libraries.names import is_trusted
 from recell.notebook.records import Group, get_owner_module
 from recell.notebook.state import Binding
 from recell.notebook.variables.borrowed_memory import link_borrowing_values, link_exposed_indexes
+from recell.notebook.variables.external_variables import OPEN_FIGURES
 from recell.notebook.variables.group_values import serialize_group
 from recell.notebook.variables.live_variables import LiveVariables, is_tracked_name, list_rebound_names
 from recell.notebook.variables.native_references import find_natively_held
@@ -84,13 +85,15 @@ def capture_variables(
     written_names: set[str],
     external_values: dict[str, Any],
     initial_digests: dict[str, bytes],
+    initial_resources: dict[str, object],
     held_objects: dict[int, object] | None,
 ) -> VariableChanges:
     """Compare the namespace with `variables.state`, after a cell accessed `read_names` and `written_names`.
 
     `external_values` are the external variables that the cell could reach, and `initial_digests` has
-    the digests that they have while they are not part of the state. `held_objects` are those that
-    libraries hold unwatched, by id. It is None for an expensive cell, whose values are saved even so.
+    the digests that they have while they are not part of the state. Importing their modules gives the
+    unserializable `initial_resources` again. `held_objects` are those that libraries hold unwatched, by id.
+    It is None for an expensive cell, whose values are saved even so.
     """
     state, namespace = variables.state, variables.namespace.globals
     previous, present = variables.compare_values(read_names | written_names)
@@ -105,8 +108,9 @@ def capture_variables(
     present |= {name: previous[name] for name in inherited if get_owner_module(name)} | external_values
     candidates = rebound | inherited | external_values.keys()
     descriptions = describe_values({name: present[name] for name in present if name in candidates}, namespace)
-    for name in external_values:
-        if descriptions[name].variable.error and name not in inherited:
+    for name, value in external_values.items():
+        is_initial = name == OPEN_FIGURES or initial_resources.get(name, _MISSING) is value
+        if descriptions[name].variable.error and is_initial and name not in inherited:
             del descriptions[name]
     _link_native_holders(descriptions, [previous, present, external_values, variables])
     for name in link_borrowing_values(descriptions, present):

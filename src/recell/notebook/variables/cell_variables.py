@@ -105,6 +105,7 @@ class CellVariables:
             tracker.writes,
             external_values,
             runtime.modules.initial_digests,
+            runtime.modules.initial_resources,
             self._list_held_objects(is_cheap),
         )
         if any(

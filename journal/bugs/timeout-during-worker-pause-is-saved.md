@@ -8,7 +8,7 @@ resumes, and the cell is saved with an empty list. Every later run restores that
 **Cause.** client/results.py counts an expired wait in `poll_count`, but only notebook/jupyter/early_reads.py reads that count, and only for the Refs
 of earlier cells. `refs._require_done` does not mark the cell as volatile.
 
-**Fix.** An expired timeout of `result`, `RefList.wait`, `Executor.map`, or Dask's futures, `wait` and `as_completed` makes the work volatile.
+**Fix.** An expired timeout of `result`, `RefList.wait`, an executor's futures and `map`, or Dask's futures, `wait` and `as_completed` makes the work volatile.
 
 **Cost.** A cell with a progress loop over `wait(timeout)` executes once more, with its tasks reused.
 

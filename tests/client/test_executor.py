@@ -60,3 +60,30 @@ executor.shutdown(cancel_futures=True)
 def test_shutdown_awaits_or_cancels_a_map_that_nobody_iterates(cluster, tmp_path):
     project = Project(tmp_path)
     project.run_python(project.write_file("script.py", UNREAD_MAP_SCRIPT))
+
+
+def test_options_override_those_of_a_decorated_task(cluster, tmp_path):
+    source = """
+import os, recell
+
+@recell.task
+def draw_bytes():
+    return os.urandom(8)
+
+with recell.Executor(cache=False) as executor:
+    assert executor.submit(draw_bytes).result() != executor.submit(draw_bytes).result()
+"""
+    Project(tmp_path).run_python("-c", source)
+
+
+def test_cell_that_catches_the_timeout_of_a_future_is_volatile(cluster, tmp_path):
+    cell = """
+import recell, time
+future = recell.Executor().submit(time.sleep, 1000)
+try:
+    future.result(timeout=0.01)
+except TimeoutError:
+    future.cancel()
+del future
+"""
+    assert "after a timeout" in Project(tmp_path).run([cell]).get_reason(1)

@@ -126,6 +126,10 @@ SCENARIOS = {
         "    with open('index', 'a') as file: file.write('1')",
         ["mkdir d; touch d/a d/b", 1],
     ),
+    "input is touched and rewritten": (
+        "text = Path('in').read_text(); Path('in').touch(); Path('in').write_text(text + 'PARAMETER')",
+        ["echo 0 > in", 1, 1],
+    ),
     "touch then write": ("Path('out').touch(); Path('out').write_text('PARAMETER')", [1, 2, 1, "rm out", 1]),
 }
 

@@ -140,3 +140,36 @@ def test_failure_to_apply_a_move_keeps_its_source(tmp_path):
     with TracedProcess(tmp_path) as process:
         assert process.execute(source, stage_writes=True).result == "failed"
     assert read_tree(tmp_path) == {"in": b"1"}
+
+
+def test_result_stands_although_another_process_has_created_its_lock_file(run_map, tmp_path, monkeypatch):
+    monkeypatch.setenv("RECELL_IGNORE_PATHS", str(tmp_path / "attempts"))
+    body = """
+from recell.execution.task_context import get_task_context
+
+get_task_context().finalizers.append(Path("lock").touch)  # It runs before the client's check.
+with open("attempts", "a") as file:
+    file.write("1")
+os.close(os.open("lock", os.O_RDWR | os.O_CREAT))
+os.unlink("lock")
+return 0
+"""
+    assert run_map(body) == "[0]"
+    assert (tmp_path / "attempts").read_text() == "1"
+
+
+@pytest.mark.parametrize("entry", ["FIFO", "not UTF-8", "read-only directory"])
+def test_directory_with_an_entry_that_cannot_be_copied_is_moved_whole(run_map, tmp_path, entry):
+    (source := tmp_path / "in").mkdir()
+    if entry == "read-only directory":
+        (source / "a").mkdir()
+        (source / "a/file").touch()
+        (source / "a").chmod(0o555)
+    else:
+        os.mkfifo(source / "a") if entry == "FIFO" else (source / os.fsdecode(b"a\xff")).touch()
+    (source / "z").touch()
+    expected = {path.relative_to(source): path.stat().st_ino for path in source.rglob("*")}
+    run_map("os.rename('in', 'out')")
+    destination = tmp_path / "out"
+    assert {path.relative_to(destination): path.stat().st_ino for path in destination.rglob("*")} == expected
+    assert not source.exists()

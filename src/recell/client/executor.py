@@ -9,12 +9,26 @@ from typing import Any, TypeVar
 
 from recell.client.callbacks import call_when_done
 from recell.client.read_ahead import READ_AHEAD_LENGTH, prefetch_results
-from recell.client.refs import Ref, RefList
+from recell.client.refs import TIMEOUT_REASON, Ref, RefList
 from recell.client.task import Task
 from recell.execution.task_context import get_task_context
 from recell.formats.errors import RecellError
+from recell.tracing.scope import mark_volatile
 
 R = TypeVar("R")
+
+
+class _TaskFuture(Future[R]):
+    def result(self, timeout: float | None = None) -> R:
+        self.exception(timeout)
+        return super().result()
+
+    def exception(self, timeout: float | None = None) -> BaseException | None:
+        try:
+            return super().exception(timeout)
+        except TimeoutError:  # A task's own TimeoutError is returned instead.
+            mark_volatile(TIMEOUT_REASON)
+            raise
 
 
 class Executor(concurrent.futures.Executor):
@@ -32,7 +46,7 @@ class Executor(concurrent.futures.Executor):
 
     def submit(self, fn: Callable[..., R], /, *args: Any, **kwargs: Any) -> Future[R]:
         ref = self._create_task(fn).submit(*args, **kwargs)
-        future: Future[R] = Future()
+        future: Future[R] = _TaskFuture()
 
         def release_task(future: Future[R]) -> None:
             self._pending.discard(future)
@@ -105,7 +119,13 @@ class Executor(concurrent.futures.Executor):
     def _create_task(self, function: Callable[..., R]) -> Task[..., R]:
         if self._is_shut_down:
             raise RuntimeError("cannot schedule new futures after shutdown")
-        return function if isinstance(function, Task) else Task(function, **self._task_options)
+        if not isinstance(function, Task):
+            return Task(function, **self._task_options)
+        return (
+            Task(function.function, **function.get_options() | self._task_options)
+            if self._task_options
+            else function
+        )
 
 
 def _release_slot_until_done(future: Future[Any]) -> None:

@@ -100,7 +100,7 @@ def _select_entries(candidates: list[Candidate], view: View, session: "Session")
         if record := effects.get(item.entries[-1].effects):
             if conflicts := _select_preconditions(item.changes, record):
                 item.conflicting_path = strip_selector(conflicts[0].subject)
-            elif item.submission_time and _lists_own_output_directory(item.changes, record):
+            elif item.submission_time and _are_changes_of_siblings(item.changes, record):
                 item.match = item.entries[-1]
                 item.observations = records[item.match.observations]
 
@@ -169,14 +169,17 @@ def _select_preconditions(observations: list[Observation], effects: Effects) -> 
     return select_preconditions(observations, effects.files)
 
 
-def _lists_own_output_directory(changes: list[Observation], effects: Effects) -> bool:
-    """Return whether the only `changes` are listings of directories that the task wrote into.
+def _are_changes_of_siblings(changes: list[Observation], effects: Effects) -> bool:
+    """Return whether all `changes` are in what the task shares with the other tasks of its map.
 
-    Its siblings write there too, so no repetition would see a listing that holds.
+    Those write into its output directories too, and create and remove its lock files and SQLite's `-wal`
+    and `-shm`. No repetition would see a state that holds.
     """
     directories = {parent for file in effects.files for parent in iterate_ancestors(file.path + "/")}
     return all(
-        item.kind is ObservationKind.LISTING and strip_selector(item.subject).rstrip("/") in directories
+        strip_selector(item.subject).rstrip("/") in directories
+        if item.kind is ObservationKind.LISTING
+        else item.subject in effects.shared_subjects
         for item in changes
     )
 

@@ -59,8 +59,11 @@ class Task(Generic[P, R]):
         """Bind a task that is defined as a method to `instance`."""
         if instance is None:
             return self
-        options = {name: getattr(self, name) for name in ("name", "retries", "timeout", "version", "cache")}
-        return Task(types.MethodType(self.function, instance), **options)
+        return Task(types.MethodType(self.function, instance), **self.get_options())
+
+    def get_options(self) -> dict[str, Any]:
+        """Return the keyword arguments that create a task like this one."""
+        return {name: getattr(self, name) for name in ("name", "retries", "timeout", "version", "cache")}
 
     def __repr__(self) -> str:
         return f"<recell task {self.name}>"

@@ -130,11 +130,15 @@ class FileEffect(msgspec.Struct, array_like=True, frozen=True, gc=False):
 
 
 class Effects(msgspec.Struct, omit_defaults=True):
-    """What a hit replays: file changes in order, and a task's captured output."""
+    """What a hit replays: file changes in order, and a task's captured output.
+
+    `shared_subjects` are real files without data, such as lock files, that a task creates if they are absent.
+    """
 
     files: list[FileEffect] = []
     stdout: str = ""
     stderr: str = ""
+    shared_subjects: list[str] = []
 
 
 def compute_variant(observations: Iterable[Observation]) -> bytes:

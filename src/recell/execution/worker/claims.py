@@ -34,7 +34,7 @@ _REFUSED_UPDATE_MESSAGE = (
 )
 _UNSTAGED_RESTART_MESSAGE = (
     "Task {} must start again to make its changes on the real files, but it or one of its nested tasks may "
-    "already have modified a file in place. Check that file. In the task, close new files and release locks "
+    "already have modified a file in place. Check that file. In the task, close new files and directories "
     "before updating a file, submitting tasks, creating a symbolic link or executing a new file"
 )
 
@@ -137,12 +137,12 @@ class Claims:
                 failure = None
                 try:
                     if request >= UpdateRequest.RESTART:
-                        can_restart = (
-                            request == UpdateRequest.RESTART and not await marker.has_other_updates()
-                        )
+                        is_restart = request == UpdateRequest.RESTART
+                        if is_restart and await marker.has_other_updates():
+                            return True
                         message = _UNSTAGED_RESTART_MESSAGE.format(claim.group_name)
                         failure = Failure(
-                            message, has_modified_in_place=not can_restart, needs_real_files=can_restart
+                            message, has_modified_in_place=not is_restart, needs_real_files=is_restart
                         )
                     else:
                         attempt_count = await marker.publish_entry()

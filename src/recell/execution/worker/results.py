@@ -158,6 +158,8 @@ class ResultWriter:
             return TaskFailure(task_id, Failure(f"Cannot save a file that task {group.name} wrote: {error}"))
         observations = sorted({*trace.observations, *details.observations})
         effects = Effects([*details.effects, *written], details.stdout, details.stderr)
+        if details.log and not reasons:
+            effects.shared_subjects = sorted(map(mapper.to_subject, details.log.transient_paths))
         if reasons and not group.view.sandbox:
             # The files of nested tasks are in place, and may have been updated since.
             effects.files = written

@@ -227,6 +227,21 @@ class Overlay:
                 )
                 self._remove_location(path)
 
+    def can_move_open_entries(self, open_paths: Collection[str]) -> bool:
+        """Return whether the descriptors of the physical `open_paths` survive `materialize_all`."""
+        directory = os.path.realpath(self.directory)
+        for path, location in self._locations.items():
+            if directory + location.removeprefix(self.directory) not in open_paths:
+                continue
+            if (status := get_status(path)) and must_overwrite_in_place(path, status):
+                return False
+            try:  # This fails for a directory, and on another file system.
+                os.link(location, temporary_path := _make_temporary_path(find_existing_parent(path)))
+            except OSError:
+                return False
+            os.unlink(temporary_path)
+        return True
+
     def materialize_all(self, consumed_paths: Sequence[str], created_paths: Collection[str]) -> None:
         """Apply every staged change to the real file system.
 
@@ -267,8 +282,7 @@ class Overlay:
             shutil.copyfile(location, path)
             adjust_mode(path, mode, status)
         else:
-            # A client removes the files with its own prefix, which it takes for those of a killed client.
-            temporary_path = f"{os.path.dirname(path)}/{TEMPORARY_PREFIX}task-{os.urandom(8).hex()}"
+            temporary_path = _make_temporary_path(os.path.dirname(path))
             try:
                 os.close(create_file(temporary_path, 0o600 if status else mode))
                 permissions = read_permissions(path if status else temporary_path)
@@ -334,6 +348,11 @@ class Overlay:
 def _get_directory_signature(directory: str) -> bytes:
     status = get_status(directory)
     return get_signature(status) if status else b""
+
+
+def _make_temporary_path(directory: str) -> str:
+    """A client removes the files with its own prefix, which it takes for those of a killed client."""
+    return f"{directory}/{TEMPORARY_PREFIX}task-{os.urandom(8).hex()}"
 
 
 def _remove_real_entry(path: str) -> None:

@@ -157,6 +157,12 @@ class Publisher:
             # `effects` has the last change first.
             inputs = [path for path in reversed(replaced) if effects[path].mode & REPLACES_INPUT]
             others = [path for path in replaced if not effects[path].mode & REPLACES_INPUT]
+            overwritten_paths = [
+                path
+                for path in inputs
+                if (status := replaced[path]) and must_overwrite_in_place(path, status)
+            ]
+            self._backups.save_files(overwritten_paths, includes_stored=True)
             if len(inputs) > 1:
                 exchanged_paths = self._find_exchanged_files(inputs, effects, replaced)
                 self._backups.save_files(exchanged_paths, includes_stored=True)

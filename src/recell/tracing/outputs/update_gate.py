@@ -9,12 +9,12 @@ from typing import NamedTuple
 
 
 class UpdateRequest(enum.IntEnum):
-    """What an attempt is about to do. The worker refuses the last two, after it has reported them."""
+    """What an attempt is about to do, or needs."""
 
     CHANGE = 0  # It may change a real file.
     IRREVERSIBLE_CHANGE = 1  # It will make a change that a second attempt must not repeat.
-    RESTART = 2  # It must start again without staging.
-    FAIL = 3  # It must start again without staging, but has already modified a file.
+    RESTART = 2  # It should start again without staging, and continues only if that would repeat an update.
+    FAIL = 3  # It can neither continue nor start again.
 
 
 class UpdateGate(NamedTuple):

@@ -51,6 +51,7 @@ _PATH_NOTE_KINDS = (
     NoteKind.OPTIONAL_TREE_REMOVAL,
 )
 _DNS_PORT = 53
+_WAL_INDEX_SUFFIX = "-shm"  # SQLite derives that file from the write-ahead log, which is an input.
 _SYSTEM_SOCKET = re.compile(
     r"/(nscd|nslcd|sss|uuidd|systemd|dbus|avahi-daemon|\.X11-unix|pymp-\w+)/|^/dev/log$|^@/tmp/dbus-"
 )
@@ -220,6 +221,8 @@ class Recorder:
             else:
                 self.record_probe(path)  # The descriptor's position reveals the size.
             self._authorize_real_change(path, is_creation=status is None)
+            if flags & os.O_CREAT and (not (status and status.st_size) or path.endswith(_WAL_INDEX_SUFFIX)):
+                self.log.transient_paths.add(path)
             if listener:
                 listener.prepare_update(path, flags)
             request = (
@@ -301,6 +304,9 @@ class Recorder:
         tree = {
             path.removeprefix(physical_source): kind for path, kind in self.overlay.list_tree(physical_source)
         }
+        if not is_utf8("".join(tree)):
+            self.log.mark_volatile(f"moved {source}, which has a name that is not valid UTF-8")
+            tree = {suffix: kind for suffix, kind in tree.items() if is_utf8(suffix)}
         is_source_tracked = self.policy.is_tracked(source)
         if is_source_tracked:
             self.record_read(source)
@@ -366,7 +372,8 @@ class Recorder:
         """Return once the worker allows `request`."""
         if self.gate:
             self.gate.wait_for_permission(request)
-        self._last_request = max(request, self._last_request or request)
+        if request < UpdateRequest.RESTART:
+            self._last_request = max(request, self._last_request or request)
 
     def check_unstaging(self) -> None:
         """Raise AccountError if the work may not make its changes on the real file system."""

@@ -2,12 +2,13 @@
 
 import errno
 import os
+import stat
 from collections.abc import Callable
 
 import msgspec
 
 from recell.tracing.environment.programs import POOL_PROCESS
-from recell.tracing.locations.paths import MODULE_SEARCH_PATTERN
+from recell.tracing.locations.paths import MODULE_SEARCH_PATTERN, is_utf8
 from recell.tracing.outputs.accounts import AccountError
 from recell.tracing.recording.access_checks import has_exhausted_descriptors
 from recell.tracing.recording.access_log import Note, NoteKind
@@ -170,6 +171,8 @@ class SyscallHandler:
     def _handle_metadata(self, call: Call) -> int | None:
         if self.recorder.keeps_changes_staged and self._names_real_entry(call):
             return 0
+        if (path := self._read_path(call)) and not self._is_staged(path):
+            self._boundary.prepare_metadata_change(path)
         return self._handle_probe(call)
 
     def _names_real_entry(self, call: Call) -> bool:
@@ -480,8 +483,8 @@ class SyscallHandler:
             return None
         if self._boundary.is_staging:
             tree = self._overlay.list_tree(self._resolve_parents(source))
-            has_links = any(os.path.islink(self._overlay.locate(path)) for path, _ in tree)
-            if has_links or not is_tracked(source) or not is_tracked(destination):
+            can_copy = all(_can_copy(self._overlay.locate(path)) for path, _ in tree)
+            if not can_copy or not is_tracked(source) or not is_tracked(destination):
                 self._stop_staging(f"moved or linked {source} to {destination}")
         return source, destination
 
@@ -492,3 +495,10 @@ class SyscallHandler:
     def _get_logical_directory(self, directory: str) -> str:
         directory = directory.removeprefix(self._overlay.directory)
         return self._logical_directories.get(directory, directory)
+
+
+def _can_copy(location: str) -> bool:
+    """Return whether staging can move the entry at `location`, which it does by a copy and a deletion."""
+    mode = os.lstat(location).st_mode
+    is_supported = stat.S_ISREG(mode) or (stat.S_ISDIR(mode) and bool(mode & stat.S_IWUSR))
+    return is_supported and is_utf8(location) and os.access(location, os.R_OK)

@@ -44,17 +44,13 @@ class StagingBoundary:
         self._recorder.check_unstaging()
         if self._recorder.gate and self._overlay.has_changes():
             has_changed_files = any(map(self._is_modified, self._updates))
-            can_repeat = not (has_changed_files or self._log.connections or self.has_submitted_tasks)
-            prefixes = self._get_prefixes()
-            is_open = any(path.startswith(prefixes) for path in self.open_files.list_open_paths())
-            is_inexact = bool(self._linked_paths) or self._holds_staged_lock()
-            if (can_repeat and is_open) or (not has_changed_files and (is_inexact or self._has_lost_race())):
+            is_pinned = not self._overlay.can_move_open_entries(self.open_files.list_open_paths())
+            if not has_changed_files and self._needs_restart(is_pinned, can_postpone):
                 self._recorder.request_permission(UpdateRequest.RESTART)
-            if is_open and can_postpone:
+            if is_pinned and can_postpone:
                 return
-            if is_open:
-                request = UpdateRequest.FAIL if has_changed_files else UpdateRequest.RESTART
-                self._recorder.request_permission(request)
+            if is_pinned:
+                self._recorder.request_permission(UpdateRequest.FAIL)
         self._apply_changes()
 
     def can_stage_creation(self, path: str, flags: int) -> bool:
@@ -85,6 +81,11 @@ class StagingBoundary:
     def prepare_mode_change(self, path: str) -> None:
         if self._is_enabled():
             self.stop_staging(f"changed the mode of {path}", can_postpone=True)
+
+    def prepare_metadata_change(self, path: str) -> None:
+        """New times would make the attempt's own input look changed, and so fail its publication."""
+        if self._is_enabled() and self._recorder.inputs.has_read(path):
+            self.stop_staging(f"changed the times or owner of {path}, which it had read", can_postpone=True)
 
     def add_probe(self, path: str) -> None:
         """HDF5 probes a file that it has opened only if it goes on to use the descriptor."""
@@ -150,6 +151,16 @@ class StagingBoundary:
             elif self._updates[path] == ABSENT and not os.path.getsize(path):
                 self._log.mark_volatile(f"created {path} in place")
                 self._apply_changes()
+
+    def _needs_restart(self, is_pinned: bool, is_update: bool) -> bool:
+        """If `is_pinned`, an open entry cannot be moved. A restart repeats requests and nested tasks."""
+        if self._linked_paths or self._has_lost_race():
+            return True
+        if not (self._log.connections or self.has_submitted_tasks):
+            return is_pinned or self._holds_staged_lock()
+        if is_update:
+            return self._holds_staged_lock()
+        return is_pinned or any(map(os.path.lexists, self._list_exclusive_entries()))
 
     def _apply_changes(self) -> None:
         recorder = self._recorder
@@ -222,5 +233,8 @@ class StagingBoundary:
 
     def _holds_staged_lock(self) -> bool:
         """Return whether the attempt may rely on a lock that no other process can see."""
-        locations = (self._overlay.locate(path) for path in self._exclusive_paths if path in self._overlay)
-        return any(map(os.path.lexists, locations)) or self._has_locked_staged_file()
+        return bool(self._list_exclusive_entries()) or self._has_locked_staged_file()
+
+    def _list_exclusive_entries(self) -> list[str]:
+        paths = (path for path in self._exclusive_paths if path in self._overlay)
+        return [path for path in paths if os.path.lexists(self._overlay.locate(path))]

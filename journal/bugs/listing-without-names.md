@@ -16,3 +16,7 @@ needed one of those names.
 those.
 
 **Test.** `tests/known_bugs/scripts/bundles/listed_names_are_lost_at_export.py`.
+
+**Second attempt.** A cell that lists its own tasks' outputs was refused when an edit left none
+(`empty_listing_of_task_outputs_is_refused.py`). The bundle now names the listings that select an output. One of 0.2.0 cannot, so that
+edit is still refused there.

@@ -16,3 +16,6 @@ under those too.
 or 0.2.0, they are unknown.
 
 **Test.** `tests/known_bugs/scripts/bundles/undefined_data_root_reads_as_empty.py`.
+
+**Second attempt.** Code that tests for the author's root in order to choose the partner's was refused
+(`probe_of_authors_data_root_is_refused.py`). That test is allowed if the partner's root is not empty.

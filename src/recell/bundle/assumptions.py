@@ -94,6 +94,11 @@ class AssumptionSelector:
             sorted(listed_paths.difference(input_paths, extracted)),
             output_paths,
             sorted(self._absent_paths),
+            output_listings=[
+                subject
+                for item in listings
+                if _select_names(changed_names, subject := item.observation.subject)
+            ],
         )
 
     def _add_observations(self, observations: list[Observation], outputs: dict[str, set[str]]) -> None:

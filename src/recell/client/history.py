@@ -31,7 +31,7 @@ from recell.cluster.blocking_store import EventLoopStore
 from recell.cluster.reachability import find_missing_contents
 from recell.formats.content import Content
 from recell.formats.digest import hash_parts
-from recell.formats.entry import LINK, SELECTOR, Entry, Key
+from recell.formats.entry import LINK, SELECTOR, Entry, Key, is_alternate_variant
 from recell.formats.errors import StorageFullError
 from recell.formats.history import (
     Archival,
@@ -94,7 +94,8 @@ def expand_histories(
         holding = {
             item.observations
             for item in entries
-            if not item.flags & SELECTOR and present.get(item.observations, ()) is None
+            if not (item.flags & SELECTOR or is_alternate_variant(item.variant))
+            and present.get(item.observations, ()) is None
         }
         selector_lists[index] = [
             item
@@ -234,8 +235,13 @@ class _ArchivalPlanner:
 
 
 def _list_superseded(entries: list[Entry]) -> list[Entry]:
-    """An entry without observations holds in every view, so its list cannot grow and it stays there."""
+    """An entry without observations holds in every view, so its list cannot grow and it stays there.
+
+    So does a list with an alternate variant, which no selector can compute.
+    """
     recent = [entry for entry in entries if not entry.flags & SELECTOR]
+    if any(is_alternate_variant(entry.variant) for entry in recent):
+        return []
     return list(itertools.takewhile(lambda entry: entry.observations, recent[:-1]))
 
 

@@ -10,11 +10,11 @@ from recell.client.batch import Batch
 from recell.client.history import archive_histories, expand_histories, replace_changes
 from recell.client.lost_results import find_outdated_trees
 from recell.formats.content import NO_CONTENT, Content
-from recell.formats.entry import Entry, EntryKind, Key, make_key
+from recell.formats.entry import USES_IMPORT, Entry, EntryKind, Key, is_alternate_variant, make_key
 from recell.formats.errors import ContentMissingError
 from recell.formats.history import has_selectors
 from recell.formats.records import load_available_records
-from recell.formats.trace import EffectKind, Effects, Observation, ObservationKind, View, compute_variant
+from recell.formats.trace import EffectKind, Effects, Observation, ObservationKind, View
 from recell.tracing.locations.paths import is_covered, iterate_ancestors, strip_selector
 from recell.tracing.outputs.errors import OutputConflictError
 
@@ -150,8 +150,8 @@ def _fill_selections(
                 if entry.tasks not in outdated_trees:
                     selection.match, selection.observations = entry, observations
                     break
-                # An entry of another namespace may be right there, and has a variant of its own.
-                if not view.namespace and entry.variant == compute_variant(observations):
+                # With an import involved, the entry may be right in another namespace.
+                if not (view.namespace or entry.flags & USES_IMPORT or is_alternate_variant(entry.variant)):
                     selection.lost_entry = entry
                     break
                 selection.rejected_variants.append(entry.variant)

@@ -25,6 +25,7 @@ class FileLayout(msgspec.Struct, omit_defaults=True):
     `listed_paths` appeared in a listing. `output_paths` are those of the assumed or listed paths that the run
     also changed. The run found `absent_paths` absent. `omitted_outputs` have the digests of written files
     that the bundle leaves out. `root_directories` are the author's data roots, whose paths the code may name.
+    `output_listings` select a file that the run changed.
     """
 
     listings: list[ListingNames] = []
@@ -33,6 +34,7 @@ class FileLayout(msgspec.Struct, omit_defaults=True):
     absent_paths: list[str] = []
     omitted_outputs: list[Observation] = []
     root_directories: list[dict[str, str]] = []
+    output_listings: list[str] = []
 
 
 def find_zarr_directories(paths: Iterable[str]) -> set[str]:

@@ -17,12 +17,15 @@ Key: TypeAlias = bytes
 
 KEY_SIZE = 1 + DIGEST_SIZE
 SHARED_NAMESPACE = ""
+_ALTERNATE_SUFFIX_SIZE = 16
 
 # `Entry.flags`: the result is known only by digest (lost, thin or cheap to recompute). The entry does
 # not count as saved, and GC and fsck tolerate the absence of its result's blobs.
 DIGEST_ONLY = 1
 # `Entry.flags`: the work drew from an unseeded random generator.
 NONDETERMINISTIC = 2
+# `Entry.flags`: the task ran under an import and submitted tasks, whose results may exist only there.
+USES_IMPORT = 4
 # `Entry.flags`: the item is not an outcome, but leads to archived entries (history.py).
 SELECTOR = 64
 LINK = 32
@@ -66,3 +69,17 @@ class Entry(msgspec.Struct, array_like=True, frozen=True, gc=False):
 def make_key(kind: EntryKind, fingerprint: Digest, namespace: str = SHARED_NAMESPACE) -> Key:
     """Return the index key of `fingerprint`. Store nodes are unaware of namespaces."""
     return bytes([kind]) + (hash_parts(namespace.encode(), fingerprint) if namespace else fingerprint)
+
+
+def make_alternate_variant(variant: bytes, task_tree: Content) -> bytes:
+    """Return the variant of a task that has the inputs of `variant`, but other results of nested tasks."""
+    return variant + hash_parts(task_tree)[:_ALTERNATE_SUFFIX_SIZE]
+
+
+def get_base_variant(variant: bytes) -> bytes:
+    """Invert `make_alternate_variant`. Any other variant is returned unchanged."""
+    return variant[:-_ALTERNATE_SUFFIX_SIZE] if is_alternate_variant(variant) else variant
+
+
+def is_alternate_variant(variant: bytes) -> bool:
+    return len(variant) % DIGEST_SIZE == _ALTERNATE_SUFFIX_SIZE

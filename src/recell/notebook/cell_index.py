@@ -12,6 +12,8 @@ from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from recell.client.history import (
     Observer,
     archive_histories,
@@ -23,7 +25,7 @@ from recell.client.session import Session
 from recell.formats.checkpoint import IndexedEntry
 from recell.formats.content import NO_CONTENT, Content
 from recell.formats.digest import Digest
-from recell.formats.entry import SHARED_NAMESPACE, Entry, EntryKind, make_key
+from recell.formats.entry import DIGEST_ONLY, SHARED_NAMESPACE, Entry, EntryKind, make_key
 from recell.formats.errors import ContentMissingError
 from recell.formats.merkle import ContentTree, build_tree
 from recell.formats.records import encode_record, load_available_records, load_record, load_records
@@ -194,14 +196,29 @@ class CellIndex:
         )
         self.discard_entries(item for item in cell.index_entries if item.kind is EntryKind.CELL)
 
-    def discard_entries(self, entries: Iterable[IndexedEntry], namespaces: Sequence[str] = ()) -> None:
+    def discard_entries(self, entries: Iterable[IndexedEntry]) -> None:
         store = self._session.store
         pairs = [
             (make_key(item.kind, item.fingerprint, namespace), item.entry)
             for item in entries
-            for namespace in namespaces or self._list_namespaces()
+            for namespace in self._list_namespaces()
         ]
         store.run(store.client.discard(pairs))
+
+    def _discard_lost_entries(self, entries: list[IndexedEntry], namespaces: Sequence[str]) -> None:
+        """They are flagged first, by which a repeated import tells them from invalidated ones."""
+        store = self._session.store
+        swaps = [
+            (
+                make_key(item.kind, item.fingerprint, name),
+                item.entry,
+                replace(item.entry, flags=item.entry.flags | DIGEST_ONLY),
+            )
+            for item in entries
+            for name in namespaces
+        ]
+        store.run(store.client.replace(swaps))
+        store.run(store.client.discard([(key, flagged) for key, _, flagged in swaps]))
 
     def load_cell(self, candidate: Candidate) -> SavedCell:
         """Raises ContentMissingError if the record, a value or a task result of `candidate` is lost."""
@@ -287,7 +304,7 @@ class CellIndex:
                 cell = miss.rebase_candidate = self.load_cell(candidate)
             except ContentMissingError:
                 # Under an import, a shared cell may only differ from the import's task results.
-                self.discard_entries([candidate.cell], [self._session.namespace])
+                self._discard_lost_entries([candidate.cell], [self._session.namespace])
                 miss.reason = LOST_RESULTS
                 continue
             return cell if _is_exact(candidate, lookup.read_sets) else miss
@@ -307,12 +324,13 @@ class CellIndex:
             missing = set(store.find_missing(contents))
             if not missing:
                 raise
-            self.discard_entries(
+            lost_entries = [
                 IndexedEntry(EntryKind.CELL_READS, code, entry)
                 for code, entries in zip(codes, entry_lists, strict=True)
                 for entry in entries
                 if entry.result in missing
-            )
+            ]
+            self._discard_lost_entries(lost_entries, self._list_namespaces())
             return self._fetch_examples(codes)
         return [[(entry, next(examples)) for entry in entries] for entries in entry_lists]
 

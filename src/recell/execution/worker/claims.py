@@ -80,6 +80,10 @@ class Claims:
                 dict.fromkeys(calls, _Claim(connection, lease.group_name, calls, lease.is_proxied))
             )
 
+    def get_rejected_variants(self, task_id: TaskId) -> Sequence[bytes]:
+        claim = self._claims.get(task_id)
+        return claim.calls[task_id].rejected_variants if claim else ()
+
     def send_heartbeats(self) -> None:
         for connection in {claim.connection: None for claim in self._claims.values()}:
             connection.notify(protocol.HEARTBEAT, None)

@@ -23,8 +23,8 @@ from recell.execution.worker.claims import Claims
 from recell.execution.worker.store_access import StoreAccess
 from recell.formats.blob import Blob, decode_blob, encode_blob
 from recell.formats.content import NO_CONTENT, Content, Payload, get_digest, is_stored
-from recell.formats.digest import Buffer, hash_parts
-from recell.formats.entry import Entry
+from recell.formats.digest import Buffer
+from recell.formats.entry import USES_IMPORT, Entry, make_alternate_variant
 from recell.formats.merkle import build_tree
 from recell.formats.records import encode_record
 from recell.formats.trace import (
@@ -168,16 +168,16 @@ class ResultWriter:
             ]
             observations = select_preconditions([*trace.observations, *changes], written)
         variant = compute_variant(observations)
-        if group.view.namespace and details.task_tree:
-            # The key is shared with the cluster's own notebooks, whose nested tasks can have other results.
-            variant = hash_parts(variant, details.task_tree)
+        if details.task_tree and variant in self._claims.get_rejected_variants(task_id):
+            # The rejected entry stays, because it may be right in another namespace.
+            variant = make_alternate_variant(variant, details.task_tree)
         entry = Entry(
             variant,
             record.result,
             _attach_payload(record, encode_record(observations)) if observations else NO_CONTENT,
             _attach_payload(record, encode_effects(effects)) if effects != Effects() else NO_CONTENT,
             record.duration,
-            record.flags,
+            record.flags | (USES_IMPORT if details.task_tree and group.view.namespace else 0),
             details.task_tree,
         )
         if written and not is_foreign(group.view.account) and not group.view.sandbox:

@@ -8,7 +8,15 @@ from recell.client.session import Session
 from recell.cluster.imports import wait_for_task_entries
 from recell.cluster.variants import lookup_variants
 from recell.formats.digest import Digest
-from recell.formats.entry import SHARED_NAMESPACE, Entry, EntryKind, Key, make_key
+from recell.formats.entry import (
+    SHARED_NAMESPACE,
+    Entry,
+    EntryKind,
+    Key,
+    get_base_variant,
+    is_alternate_variant,
+    make_key,
+)
 from recell.formats.errors import ContentMissingError
 from recell.notebook.cell_index import CellIndex, SavedCell
 
@@ -45,10 +53,20 @@ def invalidate_cell(session: Session, cell: SavedCell) -> int:
 async def _find_entries(
     session: Session, kind: EntryKind, work: Collection[tuple[Digest, bytes]], namespaces: set[str]
 ) -> list[tuple[Key, Entry]]:
-    """Return the entry of each (fingerprint, variant) in `work`, whatever its result."""
-    await wait_for_task_entries(session.store.client, session.namespace)
-    names = [
-        (make_key(kind, fingerprint, name), variant) for name in namespaces for fingerprint, variant in work
+    """Return the entries for the inputs of each (fingerprint, variant) in `work`, whatever their results."""
+    client = session.store.client
+    await wait_for_task_entries(client, session.namespace)
+    names = list(
+        {
+            (make_key(kind, fingerprint, name), get_base_variant(variant))
+            for name in namespaces
+            for fingerprint, variant in work
+        }
+    )
+    archived, lists = await lookup_variants(client, names), await client.lookup([key for key, _ in names])
+    return [
+        (key, entry)
+        for (key, variant), base, entries in zip(names, archived, lists, strict=True)
+        for entry in (base, *(item for item in entries if is_alternate_variant(item.variant)))
+        if entry and get_base_variant(entry.variant) == variant
     ]
-    entries = await lookup_variants(session.store.client, names)
-    return [(key, entry) for (key, _), entry in zip(names, entries, strict=True) if entry]

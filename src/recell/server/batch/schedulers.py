@@ -22,7 +22,7 @@ _REMOVED_VARIABLE_PREFIXES = (
 )
 _SLURM_FINISHED_STATES = frozenset({"BF", "CA", "CD", "CG", "DL", "F", "NF", "OOM", "PR", "RV", "SO", "TO"})
 _SLURM_FAILURE_REASONS = frozenset(
-    {"launch failed requeued held", "user env retrieval failed requeued held", "JobHoldMaxRequeue"}
+    {"launch_failed_requeued_held", "user_env_retrieval_failed_requeued_held", "JobHoldMaxRequeue"}
 )
 
 # A "failed" job could not be launched, and the scheduler holds it instead of ending it.
@@ -91,8 +91,8 @@ class Slurm(Scheduler):
         lines = _run_command(["squeue", "--noheader", "--format=%i %t %r", *options]).splitlines()
         states: dict[str, JobState] = {"PD": "pending", "CF": "running", "R": "running"}
         return {
-            job_id: "failed" if " ".join(reason) in _SLURM_FAILURE_REASONS else states.get(code, "suspended")
-            for job_id, code, *reason in (line.replace("_", " ").split() for line in lines)
+            job_id: "failed" if "_".join(reason) in _SLURM_FAILURE_REASONS else states.get(code, "suspended")
+            for job_id, code, *reason in map(str.split, lines)
             if code not in _SLURM_FINISHED_STATES
         }
 

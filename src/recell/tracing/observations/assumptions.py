@@ -19,6 +19,7 @@ from recell.tracing.files.states import ABSENT, list_directory, select_listed_na
 from recell.tracing.locations.paths import (
     MODULE_SEARCH_PATTERN,
     PathMapper,
+    is_covered,
     iterate_ancestors,
     split_listing_subject,
 )
@@ -96,20 +97,32 @@ class Assumptions:
                 path = None
                 if item.kind is ObservationKind.PROBE and item.state == ABSENT:
                     path = paths.find_probed_input(mapper.to_path(item.subject))
+                    if path and self._is_moved_root(path, view):
+                        continue
                 elif item.kind is ObservationKind.LISTING and not self._is_assumed(item):
                     path = paths.find_unlisted_input(item, mapper)
                 if path:
                     missed[item] = path
         return missed
 
+    def _is_moved_root(self, path: str, view: View) -> bool:
+        """Return whether `path` is or contains a root of the author's that this site has elsewhere.
+
+        Code may test for it in order to choose between the sites.
+        """
+        return any(
+            is_covered(directory, {path}) and name in view.roots and list_directory(view.roots[name])
+            for roots in self._layout.root_directories
+            for name, directory in roots.items()
+        )
+
     def _list_input_listings(self) -> list[str]:
-        """Return the subjects of the listings in which the author found something besides outputs."""
+        """Return the subjects of the listings in which the author found something, and no output."""
+        output_listings = set(self._layout.output_listings)
         return [
             subject
             for (kind, subject), states in self._states.items()
-            if kind is ObservationKind.LISTING
-            and ABSENT not in states
-            and not any(item.output_names for item in self._listings.get(subject, ()))
+            if kind is ObservationKind.LISTING and ABSENT not in states and subject not in output_listings
         ]
 
     def _is_assumed(self, observation: Observation) -> bool:

@@ -231,6 +231,16 @@ def test_interrupt_cancels_tasks_and_keeps_saved_results(project):
         assert "task 0" not in project.take_counts()[1]
 
 
+def test_cancelled_tasks_are_reported_as_cancelled(project):
+    cells = [GATED_TASK.format(gate=str(project.log_directory / "gate")), "refs = wait_for_gate.map([1])"]
+    with open_kernel(project) as kernel:
+        run_cells(kernel, project, cells)
+        kernel.execute_cell("%recell cancel")
+        traceback = "".join(kernel.execute_cell("refs.result()", expected_status="error").reply["traceback"])
+        assert "was cancelled" in traceback and "SerializationError" not in traceback
+        wait_until(lambda: "which was cancelled" in kernel.execute_cell("%recell explain 2").text)
+
+
 def test_restore_undo_and_explain(project):
     project.run(["x = [1]", "x.append(2)", "x.append(3)"])
     with open_kernel(project.copy_for_colleague()) as kernel:

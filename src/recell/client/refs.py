@@ -230,4 +230,6 @@ def _get_contents_to_serialize(refs: RefList) -> list[Content]:
     try:
         return refs.get_contents(reads_failure=False)
     except Exception as error:
+        if isinstance(error.__context__, SerializationError):  # Later readers of `refs` get the same `error`.
+            error.__context__ = None
         raise SerializationError(f"Cannot serialize the Ref of a failed task: {error!r}") from error

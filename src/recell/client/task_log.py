@@ -1,6 +1,7 @@
 """The tasks that one cell, or one task with nested submits, used."""
 
 from collections.abc import Iterator
+from concurrent.futures import CancelledError
 from typing import TYPE_CHECKING, cast
 
 import msgspec
@@ -110,7 +111,11 @@ class TaskLog:
             indices = sorted(batch.effects.keys() - batch.withdrawn_indices)
             effects += [file for index in indices for file in batch.effects[index].files]
             task_reasons = {reason for items in batch.volatile_reasons.values() for reason in items}
-            task_reasons.update(["failed"] if batch.errors.keys() - batch.withdrawn_indices else [])
+            task_reasons.update(
+                "was cancelled" if isinstance(error, CancelledError) else "failed"
+                for index, error in batch.errors.items()
+                if index not in batch.withdrawn_indices
+            )
             samples = batch.samples
             if samples and samples.is_uncounted and (samples.random_indices or batch.has_run_program()):
                 task_reasons.add("may have drawn random numbers after the cell ended")

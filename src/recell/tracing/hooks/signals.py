@@ -10,27 +10,34 @@ import errno
 import functools
 import os
 import signal
+import sys
 from typing import Any
 
 from recell.formats.system_calls import libc
 from recell.tracing.hooks.faults import install_exit_status_hooks
+from recell.tracing.hooks.interval_timers import RestartingTimers
 from recell.tracing.hooks.patching import Function, wrap_function
 
 _UNRETRIED_FUNCTIONS = (
     *("stat", "lstat", "listdir", "scandir", "readlink", "getcwd", "chdir"),
     *("mkdir", "rmdir", "unlink", "remove", "rename", "replace", "link", "chmod", "utime"),
 )
+_timers = RestartingTimers()
 
 
 def install_signal_hooks() -> None:
     wrap_function("signal", "signal", _set_handler)
+    if sys.platform == "linux":
+        wrap_function("signal", "setitimer", _timers.set_timer)
     install_exit_status_hooks()
 
 
 def _set_handler(original: Function, signalnum: int, handler: Any) -> Any:
     if callable(handler) and signalnum != signal.SIGINT:
         _install_retries()
-    return original(signalnum, handler)
+    previous_handler = original(signalnum, handler)
+    _timers.restore_flags()
+    return previous_handler
 
 
 @functools.cache

@@ -6,10 +6,10 @@
 
 **Cause.** A cell's key had only its source and its reads.
 
-**Fix.** The key has the number of equal cells above it. A kernel takes that number from the saved notebook, or from the order in which cell ids first
-ran.
+**Fix.** The key has the number of other equal cells whose reads hold in the present state. A first fix counted all equal cells above it, so that
+editing or inserting one executed the others, although they read other values.
 
 **Test.** `tests/notebook/test_equal_cells.py`.
 
-**Cost.** A repeated deterministic cell executes once per occurrence. Without cell ids, two adjacent equal cells cannot be told from a cell that runs
+**Cost.** A deterministic cell that is repeated in the same state executes once per occurrence. Without cell ids, two adjacent equal cells cannot be told from a cell that runs
 again, and still share a result.

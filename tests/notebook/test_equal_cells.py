@@ -21,14 +21,20 @@ def test_equal_cells_get_two_results_and_keep_them(project):
     assert (result.executed, result.texts[1:]) == ([1], texts)
 
 
-def test_kernel_numbers_equal_cells_by_the_saved_notebook(project):
+def test_equal_cells_that_read_different_states_do_not_depend_on_each_other(project):
+    project.run(["x = 1", "print(x)", "x = 2", "print(x)"])
+    project.check(["x = 2", "print(x)"], executed=[])
+
+
+def test_each_equal_cell_of_a_kernel_keeps_its_result(project):
     texts = project.run(CELLS).texts
     save_notebook(project, CELLS)
     with open_kernel(project) as kernel:
-        for index in (0, 3, 1, 3, 1):
-            assert (
-                kernel.execute_cell(project.instrument_cell(CELLS[index]), f"id{index}").text == texts[index]
-            )
+        run_cells(kernel, project, CELLS[:3])
+        assert kernel.execute_cell("%recell outdated").text == "Cell 4: has not run\n"
+        for index in (3, 1, 3, 1):
+            execution = kernel.execute_cell(project.instrument_cell(CELLS[index]), f"id{index}")
+            assert execution.text == texts[index]
         assert kernel.execute_cell(project.instrument_cell(DRAW), "pasted").text not in texts
 
 

@@ -39,9 +39,13 @@ def test_secret_that_a_library_holds_is_replayed_instead_of_saved(project):
 
 def test_cell_that_sees_undone_library_state_is_not_saved(project):
     with open_kernel(project) as kernel:
-        sources = ["import sensors", "sensors.hold(1)", "sensors.hold(1)", "sensors.hold(2)"]
-        for index, source in enumerate(sources):
-            kernel.execute_cell(project.instrument_cell(source), f"id{index}")
+        for source in (
+            "import sensors",
+            "sensors.hold(1)",
+            "sensors.hold(1)",
+            "sensors.hold(2)",
+        ):
+            kernel.execute_cell(project.instrument_cell(source))
         kernel.execute_cell("%recell undo")
         assert (
             "Restart the kernel" in kernel.execute_cell(project.instrument_cell("sensors._held")).status_text

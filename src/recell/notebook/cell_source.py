@@ -1,14 +1,12 @@
 """The identity of a cell's source, computed without importing IPython."""
 
 import ast
-import collections
 import copy
 import io
 import re
 import sys
 import tokenize
 import warnings
-from collections.abc import Iterable
 
 from recell.formats.digest import Digest, hash_parts
 from recell.formats.module_names import get_package
@@ -28,8 +26,8 @@ class CellSource:
 
     The digest of a cell that does not parse, such as a `%%bash` cell, covers its exact text.
     `is_forced` says that the cell starts with `%%recell force`, which `text` has as a comment.
-    `occurrence` is the number of equal cells above it. `digest` covers that, so that two cells never share a
-    random sample or a temporary directory, and `syntax_digest` does not.
+    `occurrence` is the number of earlier equal cells that read the same state. `digest` covers that, so that
+    two cells never share a random sample or a temporary directory, and `syntax_digest` does not.
     """
 
     def __init__(self, text: str) -> None:
@@ -87,15 +85,6 @@ class CellSource:
         nodes = list(ast.walk(self._tree)) if self._tree and "import" in self.text else []
         names = {alias.name for node in nodes if isinstance(node, ast.Import) for alias in node.names}
         return names | {node.module for node in nodes if isinstance(node, ast.ImportFrom) and node.module}
-
-
-def parse_sources(texts: Iterable[str]) -> list[CellSource]:
-    """Return the sources of a notebook's code cells `texts`, each with its `occurrence`."""
-    counts, sources = collections.Counter[Digest](), []
-    for source in map(CellSource, texts):
-        sources.append(source.with_occurrence(counts[source.digest]))
-        counts[source.digest] += 1
-    return sources
 
 
 def _find_names(pending: list[ast.AST]) -> tuple[set[str], set[str]]:

@@ -23,7 +23,7 @@ from recell.notebook.cell_source import CellSource
 from recell.notebook.checkpoints import StoredCheckpoint, find_previous_run, select_namespace
 from recell.notebook.dependencies import MAX_LISTED_CHANGES, describe_changes, join_phrases
 from recell.notebook.process.settings import ProcessSettings
-from recell.notebook.records import CellRecord, Group, GuardedFile, Message
+from recell.notebook.records import CellRecord, Group, GuardedFile, Message, ReadKind
 from recell.notebook.replay.completed_work import CompletedWork
 from recell.notebook.replay.decision import is_reproduction
 from recell.notebook.replay.errors import ReplayError
@@ -58,6 +58,10 @@ class Step:
     document: "Document | None" = None  # In a Jupyter kernel, the saved notebook when the cell started.
     task_reuse: str = ""  # Says how many of the tasks of an executed cell were reused.
 
+    @functools.cached_property
+    def syntax_digest(self) -> bytes:
+        return CellSource(self.origin.source).syntax_digest
+
 
 class Engine:
     """Advances `state` one cell at a time for the notebook `name`.
@@ -91,6 +95,25 @@ class Engine:
     @property
     def state(self) -> State:
         return self.steps[-1].state if self.steps else self.initial_state
+
+    def identify_source(
+        self, source: CellSource, is_same_cell: Callable[[Step], bool] = lambda step: False
+    ) -> CellSource:
+        """Return `source` with the first `occurrence` whose lookup cannot give the result of another cell."""
+
+        def is_rival(step: Step) -> bool:
+            record = step.cell.record
+            # A record is also found, and rebased, if only the aliases of its variables differ.
+            dependencies = (item for item in record.dependencies if item.read.kind is not ReadKind.ALIASES)
+            if record.volatile_reasons or is_same_cell(step) or describe_changes(self.state, dependencies):
+                return False
+            self.files.apply_deletions_seen_by(step.cell)
+            return not self.index.find_changed_inputs(step.cell.entry)
+
+        candidates = map(source.with_occurrence, itertools.count())
+        return next(
+            item for item in candidates if item.is_empty or not any(map(is_rival, self.list_steps(item)))
+        )
 
     def restore_cell(self, index: int, source: CellSource, is_interactive: bool = False) -> Step | Miss:
         """Append the saved execution of `source` that matches the state, if there is one."""
@@ -248,12 +271,14 @@ class Engine:
         if miss.examples:
             phrases = min((describe_changes(self.state, example) for example in miss.examples), key=len)
             return join_phrases(phrases) or "saved results were discarded"
+        if source.occurrence:
+            return "repeats an equal cell, whose result it must not share"
         if not (self.previous_checkpoint and self.list_previous_cells()):
             return "first run of this source"
         # The digest of unchanged text differs only by the version of Python or of the records.
         return (
             "recell or Python version changed"
-            if self.previous_checkpoint.sources.count(source.text) > source.occurrence
+            if source.text in self.previous_checkpoint.sources
             else "new or edited source"
         )
 

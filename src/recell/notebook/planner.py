@@ -8,7 +8,7 @@ import msgspec
 from recell.formats.records import load_record
 from recell.formats.trace import Effects, Observation, ObservationKind
 from recell.notebook.cell_index import Miss, SavedCell, create_unindexed_cell
-from recell.notebook.cell_source import CellSource, parse_sources
+from recell.notebook.cell_source import CellSource
 from recell.notebook.dependencies import describe_changes, join_phrases
 from recell.notebook.engine import Engine
 from recell.notebook.records import CellRecord, Dependency, ReadKind, split_part_name
@@ -51,12 +51,12 @@ def plan_cells(engine: Engine, texts: list[str]) -> list[PlannedCell]:
     source assigns. A new or edited cell may also mutate what it reads. The cells that read any of that are
     uncertain.
     """
-    sources = parse_sources(texts)
+    sources = [CellSource(text) for text in texts]
     engine.index.prefetch_read_sets([source.digest for source in sources])
     previous_cells = engine.list_previous_cells()
     writers: dict[str, int] = {}
     plan = []
-    for index, source in enumerate(sources, 1):
+    for index, source in enumerate(map(engine.identify_source, sources), 1):
         cell = create_unindexed_cell(CellRecord(source.digest))
         outcome = cell if source.is_empty else engine.index.find_cell(source.digest, engine.state)
         if isinstance(outcome, Miss) and outcome.rebase_candidate:

@@ -17,7 +17,7 @@ from recell.formats.cyclic_gc import pause_cyclic_gc
 from recell.formats.errors import ContentMissingError, InvalidInputError
 from recell.formats.idle_work import use_idle_work
 from recell.notebook.cell_index import LOST_RESULTS, Miss, create_unindexed_cell
-from recell.notebook.cell_source import CellSource, parse_sources
+from recell.notebook.cell_source import CellSource
 from recell.notebook.checkpoints import check_plain_name
 from recell.notebook.continuation import Continuation, select_checkpoint
 from recell.notebook.dependencies import join_phrases
@@ -89,9 +89,9 @@ class NotebookRunner:
         )
         self.report = self.progress.report
         self._cells, self._metadata = document.code_cells, document.data["metadata"]
-        self._sources = parse_sources(
-            "" if has_tag(cell, "skip-execution") else cell["source"] for cell in self._cells
-        )
+        self._sources = [
+            CellSource("" if has_tag(cell, "skip-execution") else cell["source"]) for cell in self._cells
+        ]
         self._file_name, self._notebook = os.path.basename(path), document.encode()
         self._observer = observer
         self._has_parameters = any(has_tag(cell, INJECTED_TAG) for cell in self._cells)
@@ -173,7 +173,7 @@ class NotebookRunner:
 
     def _run_next_cell(self) -> bool:
         index, start_time = len(self._engine.steps) + 1, time.monotonic()
-        source = self._sources[index - 1]
+        source = self._sources[index - 1] = self._engine.identify_source(self._sources[index - 1])
         earlier_report = self.report.cells[index - 1]
         report = self.report.cells[index - 1] = CellReport(index)
         step: Step | Miss

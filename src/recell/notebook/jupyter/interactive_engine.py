@@ -20,7 +20,6 @@ from recell.notebook.document import Document
 from recell.notebook.engine import Engine, Step, explain_execution
 from recell.notebook.executor import Executor, RunningCell
 from recell.notebook.interrupts import defer_first_interrupt, ignore_first_interrupt
-from recell.notebook.jupyter.cell_occurrences import CellOccurrences
 from recell.notebook.jupyter.checkpoint_names import choose_name
 from recell.notebook.jupyter.early_reads import EarlyReads
 from recell.notebook.jupyter.execution_order import describe_order_hazards, describe_outdated_inputs
@@ -102,7 +101,6 @@ class InteractiveEngine:
         self._stopped_cells = weakref.WeakSet[RunningCell]()
         self._guarded_files = GuardedFiles(self.engine)
         self._races = LostRaces(self.engine)
-        self._occurrences = CellOccurrences()
         self._stale_modules = StaleModules(self.executor.runtime, startup_code.module_names)
         self._startup_variables = startup_code.variables
         self._shell = shell
@@ -118,11 +116,11 @@ class InteractiveEngine:
         """Restore the cell and return None, or start observing its execution."""
         engine, report, self._request = self.engine, request.report, request
         request.document = self.notebook.load_document()
-        request.source = self._occurrences.identify_source(request.source, request.cell_id, request.document)
         engine.session.files.begin_period()
         request.status_line.start_progress(engine.session.store.loop, lambda: self._notices)
         self._retire_classes(request.source)
         self.leave_idle_state(has_new_settings=self._release_array_labels(request))
+        request.source = self._identify_source(request)
         with import_during_checks(engine, self.executor, request.source):
             step = engine.restore_cell(report.index, request.source, is_interactive=True)
         if isinstance(step, Miss) and self._races.adopt_winners():  # The lookup waited for a cell that lost.
@@ -189,7 +187,6 @@ class InteractiveEngine:
             self.continuation.close()
             self.continuation = None
         self.engine.truncate_steps(0)
-        self._occurrences = CellOccurrences()
         self._stale_modules.discard_steps(steps, self.engine.state)
 
     def discard_last_step(self) -> None:
@@ -222,6 +219,14 @@ class InteractiveEngine:
         self._commit_saved_steps()
         if self._idle_execution is None:
             self._idle_execution = self.executor.begin_idle_period()
+
+    def _identify_source(self, request: CellRequest) -> CellSource:
+        """A front end without cell ids, such as papermill, runs a cell again only at once."""
+        if request.cell_id:
+            return self.engine.identify_source(request.source, lambda step: step.cell_id == request.cell_id)
+        last = next((step for step in reversed(self.engine.steps) if step.origin.source), None)
+        code = last.cell.record.code if last else None
+        return self.engine.identify_source(request.source, lambda step: step.cell.record.code == code)
 
     def _verify_local_imports(self, step: Step) -> Step | Miss:
         """Remove the restored `step`, so that its cell executes, if its imports cannot be repeated."""

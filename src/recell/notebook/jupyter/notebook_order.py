@@ -22,7 +22,7 @@ from recell.formats.content import ContentStore
 from recell.formats.digest import Digest
 from recell.formats.errors import InvalidInputError
 from recell.notebook.cell_index import create_unindexed_cell
-from recell.notebook.cell_source import CellSource, parse_sources
+from recell.notebook.cell_source import CellSource
 from recell.notebook.dependencies import describe_changes, join_phrases
 from recell.notebook.document import Document
 from recell.notebook.engine import Step
@@ -68,7 +68,7 @@ class _Executions:
         self.file_writers: list[Step] = []
         self.cells = [
             _CodeCell(cell_id, index, source.text, _get_code(source))
-            for index, (cell_id, source) in enumerate(identify_cells(document) if document else ())
+            for index, (cell_id, source) in enumerate(_identify_cells(document) if document else ())
         ]
         self._document, self._first_documents = document, first_documents
         self._cells_by_key = {cell.key: cell for cell in self.cells}
@@ -94,7 +94,7 @@ class _Executions:
     def reassigns_steps(self, step: Step) -> bool:
         """Return whether adding `step` would move earlier steps to another cell."""
         if (cell := self._cells_by_key.get(key := _get_key(step))) is None:
-            return self._steps_by_key.get(key, [step])[-1].cell.record.code != step.cell.record.code
+            return self._steps_by_key.get(key, [step])[-1].syntax_digest != step.syntax_digest
         return cell.key in self._keys_matched_by_code or (
             not cell.is_saved and bool(self._match_code([step]))
         )
@@ -106,7 +106,7 @@ class _Executions:
         keyed_steps = [(_get_key(step), step) for step in steps if step.origin.source]
         for key, step in keyed_steps:
             self._steps_by_key.setdefault(key, []).append(step)
-            self._steps_by_code.setdefault(step.cell.record.code, []).append(step)
+            self._steps_by_code.setdefault(step.syntax_digest, []).append(step)
         for key, step in keyed_steps:
             self._assign_step(key, step)
 
@@ -122,8 +122,11 @@ class _Executions:
     def has_own_steps(self, cell: _CodeCell) -> bool:
         return cell.key in self._steps_by_key
 
+    def has_equal_cell(self, cell: _CodeCell) -> bool:
+        return cell.code is not None and len(self._cells_by_code[cell.code]) > 1
+
     def _match_code(self, steps: list[Step]) -> list[_CodeCell]:
-        codes = {step.cell.record.code for step in steps}
+        codes = {step.syntax_digest for step in steps}
         cells = (cell for code in codes for cell in self._cells_by_code.get(code, ()))
         return list(itertools.filterfalse(self.has_own_steps, cells))
 
@@ -212,7 +215,7 @@ class NotebookOrder:
             return False
         self._executions.add_steps([step])
         indices = [cell.index for cell in self._executions.find_cells(step)]
-        first_match = self._first_matches.get(step.cell.record.code, len(self._cells))
+        first_match = self._first_matches.get(step.syntax_digest, len(self._cells))
         self._truncate_walk(min([first_match, *indices]))
         return True
 
@@ -237,13 +240,16 @@ class NotebookOrder:
         is_edited = bool(executions) and self._is_edited(code_cell, executions[-1])
         if not code_cell.code and (is_edited or not executions):
             return self._pass_unrecorded_cell(index, source, state)
+        if self._executions.has_equal_cell(code_cell):  # One execution stands for one cell.
+            taken = {cell.step.origin for cell in cells_above if cell.step}
+            executions = [step for step in executions if step.origin not in taken]
         if not executions:
             return OrderedCell(None, state, "has not run")
         last = executions[-1]
         outcomes = (
             (step, self._describe_problem(step, state, cells_above, file_writers))
             for step in reversed(executions)
-            if step.cell.record.code == last.cell.record.code
+            if step.syntax_digest == last.syntax_digest
             and (step is last or self._is_for_checkpoint or _list_results(step) == _list_results(last))
         )
         newest = next(outcomes)
@@ -264,9 +270,8 @@ class NotebookOrder:
         """Return whether the saved source of `cell` counts, and is not the one that `step` ran."""
         return (
             cell.source is not None
-            and cell.code != step.cell.record.code
+            and cell.code != step.syntax_digest
             and (self._is_for_checkpoint or self._executions.is_saved_after(step))
-            and CellSource(cell.source).digest != CellSource(step.origin.source).digest
         )
 
     def _pass_unrecorded_cell(self, index: int, source: str, state: State) -> OrderedCell:
@@ -333,7 +338,7 @@ def _list_results(step: Step) -> list[object]:
 
 
 def _get_key(step: Step) -> str | Digest:
-    return step.cell_id or step.cell.record.code
+    return step.cell_id or step.syntax_digest
 
 
 def _take_saved_steps(steps: Sequence[Step]) -> list[Step]:
@@ -346,8 +351,6 @@ def _get_code(source: CellSource) -> Digest | None:
 
 
 @functools.lru_cache(maxsize=1)
-def identify_cells(document: Document) -> list[tuple[str, CellSource]]:
+def _identify_cells(document: Document) -> list[tuple[str, CellSource]]:
     """Return the id and the source of each code cell."""
-    cells = document.code_cells
-    sources = parse_sources(cell["source"] for cell in cells)
-    return [(cell.get("id", ""), source) for cell, source in zip(cells, sources, strict=True)]
+    return [(cell.get("id", ""), CellSource(cell["source"])) for cell in document.code_cells]

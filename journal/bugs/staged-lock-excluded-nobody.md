@@ -9,7 +9,8 @@
 **Cause.** Each attempt locked its private copy.
 
 **Fix.** An attempt that holds a staged lock when it opens a real file for update is killed, and starts again without staging.
+So is one that takes such a lock while it has a real file open for update, for which `flock` and the locks of `fcntl` are intercepted.
 
 **Test.** `test_no_update_under_a_lock_is_lost` in `tests/outputs/test_unstaged_changes.py`.
 
-**Cost.** The part of the task before the update executes twice. Not measured.
+**Cost.** The part of the task before the update executes twice, and each lock of HDF5 or SQLite is an intercepted call. Not measured.

@@ -47,6 +47,7 @@ while True:
 """
 LOCKS = {
     "lockf": "lock = open('lock', 'w'); fcntl.lockf(lock, fcntl.LOCK_EX)\n{update}\nlock.close()",
+    "truncating flock": "lock = open('lock', 'w'); fcntl.flock(lock, fcntl.LOCK_EX)\n{update}\nlock.close()",
     "flock": "lock = os.open('lock', os.O_RDWR | os.O_CREAT); fcntl.flock(lock, fcntl.LOCK_EX)\n"
     "{update}\nos.close(lock)",
     "mkdir": EXCLUSIVE_LOCK.format(acquire="os.mkdir('lock')", release="os.rmdir('lock')"),
@@ -72,6 +73,14 @@ def run_map(cluster, tmp_path):
 def test_no_update_under_a_lock_is_lost(run_map, tmp_path, lock, update):
     (tmp_path / "counter").write_text("0")
     run_map(LOCKS[lock].format(update=update), count=8)
+    assert (tmp_path / "counter").read_text() == "8"
+
+
+@pytest.mark.parametrize("lock", ["lockf", "truncating flock", "mkdir", "exclusive"])
+def test_lock_guards_a_file_that_was_opened_before_it(run_map, tmp_path, lock):
+    (tmp_path / "counter").write_text("0")
+    update = "count = int(os.pread(file, 9, 0)); time.sleep(0.2); os.pwrite(file, b'%d' % (count + 1), 0)"
+    run_map("file = os.open('counter', os.O_RDWR)\n" + LOCKS[lock].format(update=update), count=8)
     assert (tmp_path / "counter").read_text() == "8"
 
 

@@ -1,5 +1,6 @@
 """Reports each intercepted system call to the recorder, and redirects it to the overlay when staging."""
 
+import contextlib
 import errno
 import os
 import stat
@@ -24,6 +25,7 @@ from recell.tracing.recording.tolerance import (
 from recell.tracing.scope import PROGRAM_MODE_INDEX, Mode, ThreadModes
 from recell.tracing.seccomp.call import Call
 from recell.tracing.seccomp.directory_streams import DirectoryStreams
+from recell.tracing.seccomp.kernel import read_process_fields
 from recell.tracing.seccomp.lookups import (
     DIRECTORY_SUFFIXES,
     find_suffix_error,
@@ -337,6 +339,17 @@ class SyscallHandler:
     def _handle_mknod(self, call: Call) -> None:
         if self.has_staged_entries():
             self._materialize_parent(self._read_any_path(call, 0))
+
+    def _handle_lock(self, call: Call) -> None:
+        if self.has_staged_entries() and self.recorder.signatures_before_update:
+            with contextlib.suppress(FileNotFoundError):  # The kernel reports a bad descriptor.
+                descriptor = call.arguments[0] & 0xFFFFFFFF
+                flags = int(read_process_fields(call.thread_id, f"fdinfo/{descriptor}")["flags"], 8)
+                # HDF5 locks every file that it writes.
+                if not self._tentative_opens.may_be_tentative(
+                    call.thread_id, flags & (os.O_ACCMODE | os.O_CLOEXEC)
+                ):
+                    self._boundary.prepare_lock(call.get_descriptor_path(descriptor))
 
     def _handle_bind(self, call: Call) -> None:
         address, _ = call.read_socket_address()

@@ -80,6 +80,11 @@ def build_program(kind: TransportKind) -> bytes:
         if syscall.operation == "probe" and syscall.flags_index is not None:
             flags_offset = 16 + 8 * (2 + syscall.flags_index)
             body = [(_LOAD, 0, 0, flags_offset), (_JUMP_SET, 0, 1, syscalls.AT_EMPTY_PATH), allow, notify]
+        if syscall.operation == "lock" and syscall.flags_index is not None:
+            tests = [
+                item for command in syscalls.LOCK_COMMANDS for item in ((_JUMP_EQUAL, 0, 1, command), notify)
+            ]
+            body = [(_LOAD, 0, 0, 24), *tests, allow]
         if syscall.operation == "connect":  # `send` is `sendto` with an address length of 0.
             body = [(_LOAD, 0, 0, 16 + 8 * (2 + syscall.buffer_index)), (_JUMP_EQUAL, 0, 1, 0), allow, notify]
         if syscall.operation == "message" and syscall.flags_index is not None:

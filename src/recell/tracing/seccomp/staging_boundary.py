@@ -32,6 +32,8 @@ class StagingBoundary:
         self._updates = recorder.signatures_before_update
         self._write_only_paths: set[str] = set()
         self._tentative_paths: set[str] = set()
+        # Those opened with O_RDWR alone. SQLite adds O_CREAT, and needs no lock besides its own.
+        self._read_write_paths: set[str] = set()
         # Physical paths. An exclusive creation may be a lock, and a staged link to a real file is a copy.
         self._exclusive_paths: set[str] = set()
         self._linked_paths: set[str] = set()
@@ -77,6 +79,8 @@ class StagingBoundary:
             self.stop_staging(_UPDATE_REASON.format(path), can_postpone=True)
         if is_write_only:
             self._write_only_paths.add(path)
+        elif not flags & os.O_CREAT:
+            self._read_write_paths.add(self._recorder.outputs.resolve_parents(path))
 
     def prepare_mode_change(self, path: str) -> None:
         if self._is_enabled():
@@ -131,6 +135,12 @@ class StagingBoundary:
         tree = self._recorder.outputs.find_temporary_tree(physical_path)
         if self.is_staging and (tree is None or (tree == physical_path and not is_owner_only)):
             self._exclusive_paths.add(physical_path)
+            self._restart_if_updating()
+
+    def prepare_lock(self, location: str) -> None:
+        """The file at the physical `location` is about to be locked."""
+        if self._overlay.has_changes() and location.startswith(self._get_prefixes()):
+            self._restart_if_updating()
 
     def add_link(self, source: str, destination: str) -> None:
         """The physical `destination` is about to be a hard link to the physical `source`."""
@@ -151,6 +161,14 @@ class StagingBoundary:
             elif self._updates[path] == ABSENT and not os.path.getsize(path):
                 self._log.mark_volatile(f"created {path} in place")
                 self._apply_changes()
+
+    def _restart_if_updating(self) -> None:
+        """The attempt is taking a private lock. That must not guard a real file that it already has open."""
+        if not (self._read_write_paths and self._recorder.gate) or self._must_stay_staged():
+            return
+        is_updating = not self._read_write_paths.isdisjoint(self.open_files.list_open_paths())
+        if is_updating and not any(map(self._is_modified, self._updates)):
+            self._recorder.request_permission(UpdateRequest.RESTART)
 
     def _needs_restart(self, is_pinned: bool, is_update: bool) -> bool:
         """If `is_pinned`, an open entry cannot be moved. A restart repeats requests and nested tasks."""

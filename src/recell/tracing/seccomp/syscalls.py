@@ -9,6 +9,8 @@ AT_SYMLINK_NOFOLLOW = 0x100
 AT_REMOVEDIR = 0x200
 AT_EMPTY_PATH = 0x1000
 RENAME_NOREPLACE = 1
+# The commands of `fcntl` that are intercepted: F_SETLK, F_SETLKW, F_OFD_SETLK and F_OFD_SETLKW.
+LOCK_COMMANDS = (6, 7, 37, 38)
 # The filter passes a `sendmsg` with exactly these flags, MSG_CONFIRM and MSG_DONTROUTE.
 UNTRACED_MESSAGE_FLAGS = 0x804
 
@@ -40,7 +42,7 @@ class Syscall(NamedTuple):
 
     @property
     def has_path(self) -> bool:
-        return self.operation not in ("list", "getcwd", "connect", "message", "bind", "foreign")
+        return self.operation not in ("list", "getcwd", "connect", "message", "bind", "lock", "foreign")
 
 
 _SYSCALLS_BY_NAME = {
@@ -92,6 +94,8 @@ _SYSCALLS_BY_NAME = {
     "llistxattr": (_select(195, 12), Syscall("xattr")),
     "mknod": (_select(133), Syscall("mknod")),
     "mknodat": (_select(259, 33), Syscall("mknod", True)),
+    "flock": (_select(73, 32), Syscall("lock")),
+    "fcntl": (_select(72, 25), Syscall("lock", flags_index=0)),
     "connect": (_select(42, 203), Syscall("connect")),
     "sendto": (_select(44, 206), Syscall("connect", buffer_index=3)),
     "sendmsg": (_select(46, 211), Syscall("message", flags_index=1)),

@@ -9,7 +9,8 @@ same way.
 **Cause.** xarray names layers by absolute path and time. A restored layer keeps its name, but reads the store of its
 new directory.
 
-**Fix.** The notebook's directory is part of xarray's token, in the kernel and in tasks. A repeated cell has a key of
+**Fix.** The notebook's directory and the continued checkpoint are part of the name of each lazy array that xarray
+chunks. Changing only the token of `open_dataset` missed a later `chunk()`. A repeated cell has a key of
 its own.
 
 **Test.** `dask/restored_array_collides_with_other_store.py` and `dask/reopened_store_equals_persisted_old_data.py` in

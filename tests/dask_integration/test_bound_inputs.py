@@ -174,3 +174,36 @@ rebuilt = da.from_delayed((array + 0).to_delayed()[0], (2,), array.dtype)
         difference = f"round((state[name] - {earlier}[name]).mean().compute(scheduler={scheduler}))"
         expression = f"[{difference} for name in ('array', 'optimized', 'overlapped', 'norms', 'rebuilt')]"
         assert evaluate_in_checkpoint(project, expression) == "[1, 1, -1, 2, 1]"
+
+
+def test_store_that_is_restored_in_a_copy_differs_from_the_original(project):
+    write = "import xarray as xr; xr.Dataset({{'tas': ('x', [{0}, {0}])}}).to_zarr('saved', mode='w')"
+    project.run_python("-c", write.format(1))
+    cells = [IMPORTS, "own = xr.open_zarr('saved', chunks=None).chunk(x=1).tas"]
+    project.run(cells)
+    copy = project.copy_for_colleague()
+    copy.run_python("-c", write.format(3))
+    result = copy.run(
+        [*cells, "print((own - xr.open_zarr('../project/saved', chunks=None).chunk(x=1).tas).values)"]
+    )
+    assert (result.executed, result.texts[2]) == ([3], "[2 2]\n")
+
+
+def test_continued_array_differs_from_the_store_that_is_opened_again(project):
+    path = write_zarr_store(project.directory)
+    cells = [IMPORTS, OPEN_ZARR, "before = dataset.tas.persist()"]
+    project.run(cells)
+    project.run_python("-c", f"import zarr; zarr.open_array({str(path / 'tas')!r}, mode='r+')[:] += 1")
+    result = project.run(
+        [*cells, OPEN_ZARR, "print(round(float((dataset.tas - before).mean())))"], "--from-cell", 4
+    )
+    assert result.texts[4] == "1\n"
+
+
+def test_handle_with_a_relative_path_is_bound(project):
+    project.write_file("levels.txt", "850")
+    cell = "manager = xr.backends.CachingFileManager(open, 'levels.txt', mode='r')"
+    project.run([IMPORTS, cell, "print(manager.acquire().read())"])
+    assert evaluate_in_checkpoint(project, "state['manager'].acquire().read()") == "850"
+    project.write_file("levels.txt", "500")
+    assert "levels.txt" in evaluate_in_checkpoint(project, "state['manager'].acquire().read()", exit_code=1)

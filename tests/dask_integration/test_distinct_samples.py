@@ -27,6 +27,17 @@ print(len(set(dask.compute(*(draw(dask.delayed(max)(8, index)) for index in rang
     project.run_command("verify", project.notebook_path, "--name", project.name, "--sample", "0")
 
 
+def test_subprocess_calls_of_two_cells_draw_separately_after_equal_ancestors(project):
+    definition = """
+draw = dask.delayed(lambda size: COUNT("draw") and subprocess.check_output(["od", size, "/dev/urandom"]))
+"""
+    cell = "samples += dask.compute(*(draw(dask.delayed(max)('-N8', '-N%d' % index)) for index in {}))"
+    cells = [IMPORTS, definition, "samples = ()", cell.format((0, 1)), cell.format((2, 3))]
+    assert project.run([*cells, "print(len(set(samples)))"]).texts[-1] == "4\n"
+    cells[-1] += "\nunused = 1"
+    assert project.run(cells).counts == {}
+
+
 def test_graph_whose_first_call_does_not_draw_is_counted(project):
     definition = """
 from distributed import Client

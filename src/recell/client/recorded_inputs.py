@@ -84,7 +84,10 @@ class _RecordedDirectory:
 
 
 class CheckpointInputs:
-    """The files as they were after `cells`, which are the entries of the first cells of `run`."""
+    """The files as they were after `cells`, which are the entries of the first cells of `run`.
+
+    `name_suffix` is unique to those versions.
+    """
 
     __recell_immutable__ = True
 
@@ -101,6 +104,8 @@ class CheckpointInputs:
         self._commit_time = 0.0 if run.namespace else run.committed_at
         self._complete_directories: set[str] = set()
         self._deleted_later: set[str] = set()
+        digest = hash_parts(run.checkpoint, b"%d" % len(cells), os.fsencode(session.get_view().directory))
+        self.name_suffix = f"-{digest[:8].hex()}"
         add_holder(self)
 
     def list_references(self) -> list[Entry]:
@@ -183,12 +188,7 @@ class CheckpointInputs:
 
 
 class LoadedInputs(CheckpointInputs):
-    """The binding of `load_checkpoint`. Its `name_suffix` is unique to the versions that it stands for."""
-
-    def __init__(self, session: "Session", run: Run, cells: Sequence[Entry]) -> None:
-        super().__init__(session, run, cells)
-        digest = hash_parts(run.checkpoint, b"%d" % len(cells), os.fsencode(session.get_view().directory))
-        self.name_suffix = f"-{digest[:8].hex()}"
+    """The binding of `load_checkpoint`. Its values rename their layers, and check reads by path."""
 
     def list_changed_files(self) -> list[str]:
         """Return the files that cells read while they used Dask, and that are not as recorded.

@@ -9,7 +9,7 @@ The draws of a subprocess cannot be observed, so a call that ran one is ranked t
 import asyncio
 import collections
 import threading
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from recell.client.task_records import list_records
 from recell.formats.content import Content
@@ -20,9 +20,13 @@ POLL_INTERVAL = 0.02
 
 
 class SampleSequence:
-    """Ranks the calls of successive batches of one function. No call depends on one of a later batch."""
+    """Ranks the calls of successive batches of one function. No call depends on one of a later batch.
 
-    def __init__(self) -> None:
+    `count_earlier_calls` returns how many ranks of a fingerprint are already taken.
+    """
+
+    def __init__(self, count_earlier_calls: Callable[[Digest], int] = lambda fingerprint: 0) -> None:
+        self._count_earlier_calls = count_earlier_calls
         self._batches: collections.deque[SampleRanks] = collections.deque()
         self._counts: collections.Counter[Digest] = collections.Counter()
         self._lock = threading.Lock()
@@ -36,8 +40,12 @@ class SampleSequence:
 
     def extend_ranks(self) -> None:
         with self._lock:
-            while self._batches and self._batches[0].extend_ranks(self._counts):
+            while self._batches and self._batches[0].extend_ranks(self._take_rank):
                 self._batches.popleft()
+
+    def _take_rank(self, fingerprint: Digest) -> int:
+        self._counts[fingerprint] += 1
+        return self._count_earlier_calls(fingerprint) + self._counts[fingerprint] - 1
 
 
 class SampleRanks:
@@ -54,6 +62,7 @@ class SampleRanks:
         self.has_samples = self.is_uncounted = False
         self._sequence, self._fingerprints, self._results = sequence, fingerprints, results
         self._ranks: list[int] = []
+        self._unranked_fingerprints: dict[int, Digest] = {}
         self._ranked_indices: set[int] = set()
 
     def is_deterministic(self) -> bool:
@@ -80,14 +89,17 @@ class SampleRanks:
         rank = self._ranks[index] if index in self._ranked_indices else 0
         return hash_parts(fingerprint, b"%d" % rank) if rank else fingerprint
 
-    def extend_ranks(self, counts: collections.Counter[Digest]) -> bool:
-        """Rank the next calls after the earlier `counts`. Return whether all are ranked."""
+    def get_unranked_fingerprint(self, index: int) -> Digest:
+        return self._unranked_fingerprints.get(index, self._fingerprints[index])
+
+    def extend_ranks(self, take_rank: Callable[[Digest], int]) -> bool:
+        """Rank the next calls. Return whether all are ranked."""
         for index in range(len(self._ranks), len(self._results)):
             fingerprint = self._fingerprints[index]
             if not fingerprint and self._results[index] is None:
                 return False
-            self._ranks.append(counts[fingerprint])
-            counts[fingerprint] += 1
+            self._unranked_fingerprints[index] = fingerprint
+            self._ranks.append(take_rank(fingerprint))
         return True
 
 

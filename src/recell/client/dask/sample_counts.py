@@ -5,7 +5,8 @@ a seeded generator, so an edited cell keeps its sample and another cell gets a n
 
 The draws of a subprocess cannot be observed. A call that ran one is therefore counted by itself, so
 that an equal call of a later graph executes again, as it would in Dask, and no other call does. One setting
-for each function lists the digests of such calls.
+for each function lists the digests of such calls. It also lists their fingerprints, which equal those of
+calls whose other ancestors return equal values.
 
 Graphs that overlap in time can have one count. The ranks of a SampleSequence then keep their calls apart.
 
@@ -70,7 +71,10 @@ class SampleCounts(SavedSettings):
             self._sequences = sequences
 
     def get_sequence(self, function: Digest) -> SampleSequence:
-        return self._sequences.setdefault(function, SampleSequence())
+        counts = _decode_call_counts(self._get_setting(_get_setting_name(function) + _CALLS_SUFFIX))
+        return self._sequences.setdefault(
+            function, SampleSequence(lambda item: counts[item[:_CALL_DIGEST_SIZE]])
+        )
 
     def has_seeded_generator(self) -> bool:
         return any(generator.is_seeded() for generator in self.generators)
@@ -109,7 +113,13 @@ class SampleCounts(SavedSettings):
             self._changes[name] = b"%d" % (int(self._get_setting(name) or b"0") + 1)
         elif any(batch.has_run_program() for batch in batches):
             name += _CALLS_SUFFIX
-            if digests := b"".join(sorted({digest[:_CALL_DIGEST_SIZE] for digest, _ in calls})):
+            fingerprints = [
+                samples.get_unranked_fingerprint(ref.index)
+                for digest, ref in calls
+                if digest and (samples := cast("Batch", ref.column).samples)
+            ]
+            items = [*{digest for digest, _ in calls}, *fingerprints]
+            if digests := b"".join(sorted(item[:_CALL_DIGEST_SIZE] for item in items)):
                 self._changes[name] = self._get_setting(name) + digests.hex().encode()
 
     def _mark_undecided_counts(self) -> None:

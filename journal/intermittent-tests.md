@@ -96,3 +96,9 @@ use `Session.evaluator` while the first submit is still creating it. The second 
 
 Forcing a second evaluator reproduced the wait, and also gave one map the other's results, because both number their batches from zero.
 ba8d53a keeps whichever is stored first. The other cached properties were judged by name only: they appear to be pure, or used by one thread.
+
+## A second failure of the racing test
+
+`test_cell_that_returned_before_its_tasks_adopts_a_racing_winner` once timed out in the winner's run, on a machine with a load of 55 on 32 cores.
+140 repetitions passed. Pausing the worker of the gated task for 7 s reproduced such a hang: the task is leased again, both single-slot workers then
+wait for the gate, and the winner's task gets no slot. That is the documented handling of a silent worker. The test now saves the winner's task first.

@@ -182,6 +182,8 @@ def test_cell_that_returned_before_its_tasks_adopts_a_racing_winner(project):
     gate = project.log_directory / "gate"
     draw = f"nonce = os.urandom(8)\nrefs = wait_for_gate.map([1 - os.path.exists('{gate}-second')])"
     cells = ["import os\n" + GATED_TASK.format(gate=str(gate)), draw, "print(nonce, refs.result())"]
+    # The winner then needs no slot. The gated task holds both if its worker is ever taken for dead.
+    project.run([cells[0], "wait_for_gate.map([0]).result()"])
     with open_kernel(project) as kernel:
         assert run_cells(kernel, project, cells[:2])[1].status == "running"
         gate.with_name("gate-second").touch()

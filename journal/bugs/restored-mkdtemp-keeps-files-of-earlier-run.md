@@ -1,17 +1,18 @@
-# A restored `tempfile.mkdtemp()` returns the directory of an earlier run, with that run's files
+# A restored `tempfile.mkdtemp()` returned the directory of an earlier run, with that run's files
 
-**Found by** an independent test of the operator's tools and accounts. **Open.**
+**Found by** an independent test of the operator's tools and accounts.
 
-**Trigger.** Cell 1 is `scratch = tempfile.mkdtemp()`, cell 2 writes one file per year there, and cell 3 sums the directory's files. The user removes
-a year from cell 2 and runs again.
+**Trigger.** Cell 1 calls `mkdtemp`, cell 2 writes one file per year there, and the user removes a year.
 
-**Effect.** The sum still includes the removed year, without a notice. Every fresh run starts with an empty directory. With --colleague, another Unix
-account runs the edited copy. `recell run` then ends in an internal PermissionError or a failed cell, because the directory belongs to the author and
-has mode 0700.
+**Effect.** A sum over the directory still included that year. Another account failed on the author's directory.
 
-**Cause.** notebook/temporary_directories.py claims and empties only the directory of a `TemporaryDirectory` object. The exclusive `mkdir` of
-`mkdtemp` is an ordinary effect, whose restore accepts any existing directory. Related to cells/restored_mkdir_overwrites_earlier_run.py.
+**Cause.** The exclusive `mkdir` was an ordinary effect, whose restore accepts any existing directory.
 
-**Fix.** Not attempted.
+**Fix.** The cell's record lists such directories. Restoring it locks each, and renames one that has entries before it creates a new one. Nothing is
+deleted. The cell executes if the directory is locked, is another user's, or exists where locks do not reach other machines. A task depends on its
+directory having only its own entries.
 
-**Test.** `tests/known_bugs/scripts/operator/restored_mkdtemp_keeps_files_of_earlier_run.py`, an expected failure.
+**Test.** `tests/notebook/test_temporary_directories.py`.
+
+**Cost.** Each run puts the directory's files back, and leaves one more directory, as Python does. On a shared file system the cell and the users of
+its path execute in every run.

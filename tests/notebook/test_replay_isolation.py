@@ -124,3 +124,58 @@ def test_replay_keeps_the_times_and_mode_of_a_real_entry(project, statement):
     result = project.run(edit_last_cell(cells))
     assert result.replayed == [2], result.get_reason(2)
     assert (path.stat().st_mtime, path.stat().st_mode & 0o777) == (1000, 0o700)
+
+
+@pytest.mark.parametrize(
+    "sources",
+    [
+        ["report = open('output/a', 'w')", "report.write('1')", "report.write('2')\nreport.close()"],
+        [CLEAR_OUTPUT, "with open('output/a', 'a') as file:\n    file.write('12')\ndel file"],
+        [
+            "Path('output/a').write_text('1')",
+            "recell.task(lambda: open('output/a', 'a').write('2')).submit().result()",
+        ],
+        [
+            "handler = logging.FileHandler('output/a', 'w')\nhandler.terminator = ''\n"
+            "logging.getLogger('a').addHandler(handler)",
+            "logging.getLogger('a').error('12')",
+        ],
+    ],
+    ids=["handle", "append", "task", "log"],
+)
+def test_run_that_goes_back_keeps_the_updates_of_earlier_cells(project, sources):
+    cells = [
+        IMPORTS,
+        *sources,
+        "Path('names').write_text('a b')",
+        "names = (name for name in Path('names').read_text().split())",
+        "Path('names').write_text('c d')",
+    ]
+    project.run([*cells, "pass"])
+    result = project.run([*cells, "print(*names)"])
+    assert result.texts[-1] == "a b\n" and "cannot be replayed" in result.get_reason(len(cells) - 1)
+    assert (project.directory / "output/a").read_text() == "12"
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "Path('depths').write_text(Path('depths').read_text() + '0')",
+        "recell.task(lambda: COUNT('task') and Path('depths').write_text('30')).submit().result()",
+        "os.rename('depths', 'output/depths')",
+    ],
+)
+@pytest.mark.parametrize("separator", ["cell", "line"])
+def test_run_does_not_go_back_to_an_input_that_it_has_replaced(project, change, separator):
+    path = project.write_file("depths", "3")
+    cells = [IMPORTS, "values = (item for item in Path('depths').read_text().split())"]
+    project.run(cells)
+    cells += [change, "print(*values)"] if separator == "cell" else [f"{change}\nprint(*values)"]
+    result = project.run(cells, exit_code=None)
+    if result.process.returncode:
+        assert f"replaced or removed the input {path}" in result.process.stderr
+        assert not path.exists() or path.read_text() == "30"
+        project.write_file("depths", "3")
+        result = project.run(cells)
+    assert result.texts[-1] == "3\n"
+    assert not path.exists() or path.read_text() == "30"

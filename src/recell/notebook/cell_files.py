@@ -15,11 +15,13 @@ from collections.abc import Iterable
 from typing import Any
 
 from recell.client.session import Session
+from recell.formats.content import get_digest
 from recell.formats.errors import ContentMissingError
 from recell.formats.records import load_record
 from recell.formats.trace import EffectKind, Effects, FileEffect, Observation, ObservationKind
 from recell.notebook.cell_index import Miss, SavedCell
-from recell.tracing.locations.paths import PathMapper, strip_selector
+from recell.notebook.read_handles import find_replaced_file
+from recell.tracing.locations.paths import PathMapper, is_covered, strip_selector
 from recell.tracing.outputs.errors import OutputConflictError
 from recell.tracing.outputs.log_files import get_handler, write_log_text
 
@@ -37,6 +39,54 @@ class CellFiles:
         self.apply_deletions()
         if effects := self._load_effects(cells):
             self._session.install_effects(effects)
+
+    def reinstall_effects(self, cells: list[SavedCell]) -> None:
+        """As `install_effects`, for `cells` of this run. Their log files keep their content."""
+        self.apply_deletions()
+        mapper = self._create_mapper()
+        paths = {mapper.require_path(subject) for cell in cells for subject in cell.record.logged_texts}
+        if effects := self._load_effects(cells):
+            self._session.install_effects([*effects, *self._save_files(paths)])
+
+    def save_updated_outputs(
+        self, cells: Iterable[SavedCell], effects: list[FileEffect], updated_paths: Iterable[str]
+    ) -> list[FileEffect]:
+        """Return effects for the updates in place that installing `cells` and `effects` would discard.
+
+        `effects` and `updated_paths` are those of the next cell. Its tasks may have updated other files.
+        """
+        from recell.tracing.outputs.effects import collapse_effects
+
+        entries, trees = collapse_effects([*self._load_effects(cells), *effects], self._create_mapper())
+        files = {path: item for path, item in entries.items() if item.kind is EffectKind.WRITE}
+        versions = zip(files, self._session.digests.get_versions(list(files)), strict=True)
+        paths = {path for path, item in versions if item and item.digest != get_digest(files[path].content)}
+        return self._save_files(paths | {path for path in updated_paths if is_covered(path, trees)})
+
+    def _save_files(self, paths: set[str]) -> list[FileEffect]:
+        mapper = self._create_mapper()
+        subjects = {path: mapper.to_subject(path) for path in sorted(paths) if os.path.isfile(path)}
+        return [
+            FileEffect(EffectKind.WRITE, subject, self._session.store.put_file(path), 0o666)
+            for path, subject in subjects.items()
+        ]
+
+    def claim_directories(self, cell: SavedCell) -> str | None:
+        """Take the temporary directories of `cell` for this run. Return one that is not available."""
+        if not (cell.record.temporary_directories or cell.record.exclusive_directories):
+            return None
+        from recell.notebook.temporary_directories import claim_directories
+
+        path = claim_directories(cell.record, self._session.get_view())
+        if cell.record.exclusive_directories:
+            self._session.files.invalidate_all()
+        return path
+
+    def find_open_output(self, cell: SavedCell) -> str | None:
+        """Return a file that this process has open for reading, and that restoring `cell` would replace."""
+        if not cell.entry.effects:
+            return None
+        return find_replaced_file(self._load_effects([cell]), self._session.get_view(), self._session.digests)
 
     def restore_files(self, cell: SavedCell) -> None:
         if not cell.entry.effects:

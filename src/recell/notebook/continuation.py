@@ -46,11 +46,7 @@ class Continuation:
         differences = self._describe_differences(cell, is_edited)
         if differences:
             self.record.differences[index] = differences
-        if cell.record.temporary_directories:
-            from recell.notebook.temporary_directories import claim_directory
-
-            for path in cell.record.temporary_directories:
-                claim_directory(path)
+        engine.files.claim_directories(cell)
         step = engine.adopt_cell(index, source, cell)
         step.is_unchecked = True
         return step, differences

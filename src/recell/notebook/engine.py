@@ -32,6 +32,7 @@ from recell.notebook.saving.invalidation import invalidate_cell
 from recell.notebook.state import Origin, State
 from recell.tracing.files.mounts import get_mount_table
 from recell.tracing.locations.path_literals import source_paths
+from recell.tracing.locations.paths import format_subject
 from recell.tracing.outputs.errors import OutputConflictError
 
 if TYPE_CHECKING:
@@ -136,11 +137,10 @@ class Engine:
             return Miss(reason="shows a live widget")
         if isinstance(outcome, Miss):
             return outcome
-        if paths := outcome.record.temporary_directories:
-            from recell.notebook.temporary_directories import claim_directory
-
-            if path := next(itertools.filterfalse(claim_directory, paths), None):
-                return Miss(reason=f"its temporary directory {path} is not available")
+        if path := self.files.find_open_output(outcome):
+            return Miss(reason=f"it writes {format_subject(path)}, which is open")
+        if path := self.files.claim_directories(outcome):
+            return Miss(reason=f"its temporary directory {path} is not available")
         if not self.files.can_restore_logs(outcome):
             return Miss(reason="its log file is not open")
         try:
@@ -177,7 +177,9 @@ class Engine:
         self.steps.append(Step(origin, cell, origin.state.apply_record(cell.record, origin), messages))
         self.process_settings.apply_settings(self.state.settings)
         self._steps_by_code.setdefault(cell.record.code, []).append(self.steps[-1])
-        self._has_temporary_directories |= bool(cell.record.temporary_directories)
+        self._has_temporary_directories |= bool(
+            cell.record.temporary_directories or cell.record.exclusive_directories
+        )
         if self._has_temporary_directories:
             from recell.notebook.temporary_directories import remove_unused_directories
 

@@ -35,15 +35,18 @@ from recell.notebook.libraries.early_imports import EarlyImports
 from recell.notebook.libraries.local_modules import adopt_edited_sources
 from recell.notebook.outputs import has_live_widgets, has_timings, hash_printed_text
 from recell.notebook.process.library_options import add_task_options
+from recell.notebook.read_handles import observe_handles
 from recell.notebook.records import RAISED_EXCEPTION, compute_cell_fingerprint
 from recell.notebook.replay.decision import is_reproduction
 from recell.notebook.replay.errors import RepeatedImportError, ReplayError
 from recell.notebook.replay.files import isolate_files, isolate_imports
 from recell.notebook.replay.lineage import extend_lineages
+from recell.notebook.replay.replaced_inputs import find_replaced_input
 from recell.notebook.report import CellReport, TaskGroupReport, TaskReport
 from recell.notebook.reporting.task_explanations import explain_task_groups
 from recell.notebook.runtime import Runtime
 from recell.notebook.state import Origin, State
+from recell.notebook.temporary_directories import record_exclusive_directories
 from recell.notebook.variables.capture import retry_serialization
 from recell.notebook.variables.rebasing import is_worth_rebasing, rebase_record
 from recell.notebook.variables.value_description import is_widget
@@ -188,6 +191,14 @@ class Executor:
         )
         capture = cell.execution.capture_cell(messages, log, cell.view, self._session.digests)
         add_updated_inputs(capture.trace, updates)
+        observe_handles(
+            capture.record,
+            capture.initial_state,
+            capture.trace.observations,
+            log,
+            cell.view,
+            self._session.digests,
+        )
         for path, text in log.logged_texts.items() if log else ():
             capture.record.logged_texts[PathMapper(cell.view).to_subject(path)] = text
         if log and log.writes and not capture.record.volatile_reasons:
@@ -209,6 +220,7 @@ class Executor:
         if failure := self.runtime.replayer.failure:
             capture.record.volatile_reasons.append(failure.reason)
         files = BatchedFiles(self._session.store, self._session.store.put_trees)
+        record_exclusive_directories(capture.record, capture.trace.writes, cell.view)
         capture.effects = save_effects(capture.trace.writes, files)
         capture.record.volatile_reasons += cell.tasks.written_files.describe_cell_conflicts(
             self._tracer.log, capture.trace.observations, cell.view
@@ -223,6 +235,10 @@ class Executor:
         """Note the files that the captured `cell` updated in place, in case the run goes back to it."""
         if self._tracer.log is not None:
             self._engine.completed_work.record_updates(cell.index, self._tracer.log)
+
+    def find_replaced_input(self, first_index: int, cell: RunningCell | None) -> str | None:
+        """Return an input of the cells from `first_index` to the failed `cell` that one of them replaced."""
+        return find_replaced_input(self._engine, first_index, self._tracer.log if cell else None)
 
     def build_cell(self, capture: CellCapture, cell: RunningCell | None) -> SavedCell:
         """Wait for the tasks of `cell`, and return `capture` in the form that `Engine.store_cell` takes."""
@@ -243,6 +259,12 @@ class Executor:
                 summary.groups, self._engine.list_earlier_records(), describe_change
             )
             record.task_components = {group.name: group.components for group in summary.groups}
+        is_latest = cell is not None and self._engine.state is capture.initial_state
+        if is_latest and any(reason.endswith(" in place") for reason in record.volatile_reasons):
+            paths = self._tracer.log.modified_in_place if self._tracer.log else []
+            earlier_cells = (step.cell for step in self._engine.steps)
+            updates = self._engine.files.save_updated_outputs(earlier_cells, effects, paths)
+            effects, record.updated_files = [*effects, *updates], [item.path for item in updates]
         # Timings vary, and so does the order in which tasks print.
         if record.has_values_without_content() and not (record.task_count or has_timings(capture.messages)):
             record.text_digest = hash_printed_text(capture.messages)
@@ -340,6 +362,7 @@ class Executor:
         if (
             candidate is None
             or candidate.record.logged_texts
+            or candidate.record.exclusive_directories
             or not is_worth_rebasing(candidate.record, candidate.entry.duration)
         ):
             return miss

@@ -143,6 +143,18 @@ class Message(msgspec.Struct, array_like=True):
     content: dict[str, Any]
 
 
+class ExclusiveDirectory(msgspec.Struct, array_like=True):
+    """A directory for which `mkdtemp` returned `name`.
+
+    It `is_removed` at exit if it belongs to a TemporaryDirectory, and `is_held` if a variable has that.
+    """
+
+    name: str
+    subject: str = ""
+    is_removed: bool = False
+    is_held: bool = False
+
+
 class CellRecord(msgspec.Struct, omit_defaults=True):
     """What a cell read and how it changed the kernel. It is the `result` of a CELL entry.
 
@@ -154,8 +166,8 @@ class CellRecord(msgspec.Struct, omit_defaults=True):
     with them. If the cell also mutated or replaced what it read, `earlier_groups` has those groups as it
     found them, each with its members; their content is not retained. `cached_arrays` has the caches that the
     cell left filled, each with the digest of its data (see lazy_arrays.py). `temporary_directories` are the
-    paths of the TemporaryDirectory objects that it created, and `temporary_names` all names that `tempfile`
-    drew for it, by the calling module.
+    paths of its TemporaryDirectory objects in TMPDIR, and `temporary_names` all names that `tempfile`
+    drew for it, by the calling module. `exclusive_directories` are the others that `mkdtemp` made for it.
 
     `library_changes` has the settings of the libraries that the cell may have changed, each with the digest
     of the change if one was seen (see replay/lineage.py). `callback_names` are the `global_names` of what it
@@ -181,6 +193,8 @@ class CellRecord(msgspec.Struct, omit_defaults=True):
     volatile_reasons: list[str] = []
     has_widgets: bool = False
     temporary_directories: list[str] = []
+    updated_files: list[str] = []  # The subjects of those effects that are the results of updates in place.
+    exclusive_directories: list[ExclusiveDirectory] = []
     cached_arrays: list[tuple[IndexLink, Digest]] = []
     library_changes: dict[str, bytes] = {}
     used_libraries: list[str] = []

@@ -303,6 +303,13 @@ class NotebookRunner:
             counts[index] = counts.get(index, 0) + 1
             if index < self._first_index:
                 self._handle_notice(f"Cell {index} has to execute. To allow that, pass --from-cell {index}")
+            elif path := self._executor.find_replaced_input(index, cell):
+                self._handle_notice(
+                    f"Cell {index} has to execute, but this run has already replaced or removed the input "
+                    f"{path}. The next run executes that cell. Put the input back first if it needs that"
+                )
+                for step in self._engine.steps[index - 1 : index]:
+                    self._engine.index.discard_cell(step.cell)
             elif counts[index] <= MAX_RESTARTS:
                 report.status = "skipped"
                 self._handle_notice(f"{error}. The run continues from cell {index}")
@@ -329,6 +336,10 @@ class NotebookRunner:
             for step in engine.steps[index - 1 :]
             for name in step.cell.record.list_written_names()
         )
+        for step in engine.steps[index - 1 :]:
+            for reason in step.cell.record.volatile_reasons:
+                if reason.startswith("ran task ") and reason.endswith(" in place"):
+                    self._handle_notice(f"Cell {step.origin.index} {reason}. That update is made again")
         engine.truncate_steps(index - 1)
         self.progress.shown_count = index - 1
         self._report_undone_updates(engine.completed_work.discard_cells(index))
@@ -344,7 +355,7 @@ class NotebookRunner:
             self._writer.finish_commits()
             close_session()
             self._restarter.replace_process(self.progress)
-        engine.install_effects(step.cell for step in engine.steps)
+        engine.files.reinstall_effects([step.cell for step in engine.steps])
 
     def _report_undone_updates(self, notices: list[str]) -> None:
         for notice in notices:

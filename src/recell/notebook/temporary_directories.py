@@ -3,6 +3,7 @@
 A run that restores the creating cell takes the directory for itself, empty, and removes it at exit.
 A run holds a lock on its directories, so one that a killed run left can be taken over. That is safe only on a
 local disk: NFS keeps the lock of a directory on the client, and Lustre may have no locks at all.
+The directory of a plain `mkdtemp` is never removed. If an earlier run left files there, it is renamed.
 Saved values name `restore_directory` by its module, so this file cannot move.
 """
 
@@ -14,33 +15,103 @@ import shutil
 import stat
 import tempfile
 import weakref
+from collections.abc import Iterable
 from typing import Any
 
+from recell.formats.trace import EffectKind, View
+from recell.notebook.records import CellRecord, ExclusiveDirectory
 from recell.notebook.state import State
 from recell.tracing.files.mounts import find_device_mount
+from recell.tracing.locations.paths import PathMapper
+from recell.tracing.recording.access_log import Write
 from recell.tracing.scope import suspend_tracing
 
 # A record may name any path. The sticky bit, useless on a private directory, marks those that may be emptied.
 _MARKED_MODE = 0o1700
 _MODE_MASK = 0o1777
+# Each lock takes a descriptor.
+_MAX_EXCLUSIVE_COUNT = 128
 
 # The directories that this process has locked, and those of them that no cell's record lists yet.
 _locked_paths: set[str] = set()
 _new_paths: list[str] = []
 _claimed_paths: set[str] = set()
+# What `mkdtemp` has made for the running cell, by base name. The subjects are not known yet.
+created_directories: dict[str, ExclusiveDirectory] = {}
 
 
-def claim_directory(path: str) -> bool:
-    """Make `path` an empty directory of this process. Return False if another process or user has it."""
-    if os.path.dirname(os.path.normpath(path)) != tempfile.gettempdir():
-        return False
-    is_new = False
+def claim_directories(record: CellRecord, view: View) -> str | None:
+    """Make the directories of `record` empty ones of this process. Return one that is not available."""
+    unavailable = [
+        path
+        for path in record.temporary_directories
+        if os.path.dirname(os.path.normpath(path)) != tempfile.gettempdir()
+        or not _claim_directory(path, True)
+    ]
+    for item in record.exclusive_directories:
+        path = PathMapper(view).to_path(item.subject)
+        if not (
+            path and (_claim_directory(path, item.is_held) if item.is_removed else _renew_directory(path))
+        ):
+            unavailable.append(item.name)
+    return next(iter(unavailable), None)
+
+
+def list_directory_paths(record: CellRecord, view: View) -> set[str]:
+    """Return the absolute paths of the directories that `claim_directories` claims."""
+    paths = (PathMapper(view).to_path(item.subject) for item in record.exclusive_directories)
+    return {*record.temporary_directories, *filter(None, paths)}
+
+
+def record_exclusive_directories(record: CellRecord, writes: Iterable[Write], view: View) -> None:
+    """Lock the other directories that `mkdtemp` made for the cell of `record`, and add them to it."""
+    created = dict(created_directories)
+    created_directories.clear()
+    for path in record.temporary_directories:
+        created.pop(os.path.basename(path), None)
+    for write in writes if created else ():
+        item = created.get(os.path.basename(write.path))
+        if item is None or write.kind is not EffectKind.MAKE_DIRECTORY:
+            continue
+        if len(record.exclusive_directories) == _MAX_EXCLUSIVE_COUNT:
+            record.volatile_reasons.append(f"kept more than {_MAX_EXCLUSIVE_COUNT} temporary directories")
+            return
+        item.subject = write.path
+        record.exclusive_directories.append(item)
+        _lock_directory(PathMapper(view).require_path(write.path), is_new=True, is_marked=item.is_removed)
+
+
+def _create_directory(path: str) -> bool:
     with contextlib.suppress(OSError):
         os.mkdir(path, 0o700)
-        is_new = True
-    if not _lock_directory(path, is_new):
+        return True
+    return False
+
+
+def _renew_directory(path: str) -> bool:
+    """Make `path` a new directory of this process. An earlier run's files stay beside it."""
+    if not _create_directory(path):
+        if (descriptor := _lock_directory(path, is_new=False, is_marked=False)) is None:
+            return False
+        if not os.listdir(path):
+            return True
+        try:
+            parent, name = os.path.split(path)
+            os.rename(path, tempfile.mkdtemp(prefix=f"{name}-", dir=parent))
+            os.mkdir(path, 0o700)
+        except OSError:
+            return False
+        finally:
+            os.close(descriptor)
+    return _lock_directory(path, is_new=True, is_marked=False) is not None
+
+
+def _claim_directory(path: str, is_held: bool) -> bool:
+    """Make `path` an empty directory until exit or, if it `is_held`, until no variable holds it."""
+    if _lock_directory(path, _create_directory(path)) is None:
         return False
-    _claimed_paths.add(path)
+    if is_held:
+        _claimed_paths.add(path)
     atexit.register(shutil.rmtree, path, ignore_errors=True)
     for entry in os.scandir(path):  # Left by a run that was killed.
         (shutil.rmtree if entry.is_dir(follow_symlinks=False) else os.unlink)(entry.path)
@@ -50,9 +121,10 @@ def claim_directory(path: str) -> bool:
 def remove_unused_directories(state: State) -> None:
     """Do what the finalizers would have done for the restored objects that no variable holds any longer."""
     variables = list(filter(None, map(state.get_variable, state.bindings))) if _claimed_paths else []
+    keys = [*(key for item in variables for key in item.global_names), *state.callback_names]
+    names = set(map(os.path.basename, keys)) if _claimed_paths else set()
     for path in list(_claimed_paths):
-        is_held = any(item.error or path in item.global_names for item in variables)
-        if not is_held and path not in state.callback_names:
+        if os.path.basename(path) not in names and not any(item.error for item in variables):
             _claimed_paths.remove(path)
             shutil.rmtree(path, ignore_errors=True)
 
@@ -69,9 +141,12 @@ def register_directory_reducer() -> None:
     @register_reducer(tempfile.TemporaryDirectory)
     def reduce_directory(directory: Any, encoder: Any) -> Reduction:
         path = directory.name
-        if os.path.dirname(path) != tempfile.gettempdir() or not getattr(directory, "_delete", True):
-            raise TypeError("it was created with the argument dir or delete")
-        if path not in _locked_paths and _lock_directory(path, is_new=True):
+        if not getattr(directory, "_delete", True):
+            raise TypeError("it was created with the argument delete")
+        if os.path.dirname(path) != tempfile.gettempdir():
+            if item := created_directories.get(os.path.basename(path)):
+                item.is_held = True
+        elif path not in _locked_paths and _lock_directory(path, is_new=True) is not None:
             _new_paths.append(path)
         encoder.findings.global_names.add(path)  # Marks the variables that hold it.
         return Reduction(restore_directory, (path, directory._ignore_cleanup_errors))
@@ -88,22 +163,26 @@ def restore_directory(path: str, ignores_cleanup_errors: bool) -> object:
     return directory
 
 
-def _lock_directory(path: str, is_new: bool) -> bool:
-    """Lock `path` until this process exits, if it is a directory of this user that `is_new` or abandoned."""
+def _lock_directory(path: str, is_new: bool, is_marked: bool = True) -> int | None:
+    """Lock `path`, if it is a directory of this user that `is_new` or abandoned. Return the descriptor.
+
+    If it `is_marked`, a new directory gets the mark, and an abandoned one must have it.
+    """
     try:
         with suspend_tracing():
             descriptor = os.open(path, os.O_DIRECTORY | os.O_NOFOLLOW)
     except OSError:
-        return False
+        return None
     with contextlib.suppress(OSError), suspend_tracing():
         status = os.fstat(descriptor)
         is_local = find_device_mount(status.st_dev).is_local
-        is_marked = status.st_mode & _MODE_MASK == _MARKED_MODE
-        if status.st_uid == os.geteuid() and (is_new or (is_marked and is_local)):
+        is_claimable = not is_marked or status.st_mode & _MODE_MASK == _MARKED_MODE
+        if status.st_uid == os.geteuid() and (is_new or (is_claimable and is_local)):
             if is_local:
                 fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            os.fchmod(descriptor, status.st_mode | stat.S_ISVTX)
+            if is_marked:
+                os.fchmod(descriptor, status.st_mode | stat.S_ISVTX)
             _locked_paths.add(path)
-            return True
+            return descriptor
     os.close(descriptor)
-    return False
+    return None

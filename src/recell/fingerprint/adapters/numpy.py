@@ -22,8 +22,8 @@ from recell.fingerprint.adapters.array_memory import (
 from recell.fingerprint.adapters.standard_library import register_singletons
 from recell.fingerprint.context import copies_arrays
 from recell.fingerprint.encoder import Encoder
-from recell.fingerprint.files import reduce_file
 from recell.fingerprint.instance_state import create_instance
+from recell.fingerprint.open_handles import reduce_held_file
 from recell.fingerprint.registry import (
     Reduction,
     Reference,
@@ -285,7 +285,7 @@ def _reduce_memory_map(array: Any, encoder: Encoder) -> Reduction | Reference:
     mapping_address = get_address(numpy.frombuffer(array._mmap, numpy.uint8))
     file_offset = array.offset - array.offset % mmap.ALLOCATIONGRANULARITY + start - mapping_address
     layout = (array.shape, array.dtype, get_address(array) - start, array.strides)
-    path = reduce_file(str(array.filename), encoder)
+    path = reduce_held_file(str(array.filename), encoder)
     return Reduction(restore_memory_map, (path, file_offset, stop - start, layout))
 
 

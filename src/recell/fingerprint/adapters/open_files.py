@@ -5,7 +5,7 @@ import os
 import psutil
 
 from recell.fingerprint.encoder import Encoder
-from recell.fingerprint.files import reduce_file
+from recell.fingerprint.open_handles import reduce_held_file
 from recell.fingerprint.registry import Reduction
 
 
@@ -17,4 +17,4 @@ def reduce_open_file(name: str, encoder: Encoder) -> Reduction:
     target = os.path.realpath(name)
     if {file.mode for file in psutil.Process().open_files() if file.path == target} != {"r"}:
         raise TypeError(f"{name} is open for writing, or is not the file that it opened")
-    return reduce_file(os.path.abspath(name), encoder)
+    return reduce_held_file(os.path.abspath(name), encoder)

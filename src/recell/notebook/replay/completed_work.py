@@ -21,11 +21,13 @@ from recell.formats.checkpoint import IndexedEntry
 from recell.formats.content import get_digest
 from recell.formats.entry import Entry
 from recell.formats.merkle import hash_stream
+from recell.formats.trace import EffectKind, ObservationKind
 from recell.notebook.cell_index import SavedCell
 from recell.notebook.dependencies import resolve_reads
 from recell.notebook.records import CellRecord
 from recell.notebook.state import State
 from recell.tracing.files.signatures import get_signature, get_signature_size
+from recell.tracing.locations.paths import is_covered
 
 if TYPE_CHECKING:
     from recell.tracing.recording.access_log import AccessLog
@@ -54,12 +56,14 @@ class CompletedCell(msgspec.Struct):
 class CompletedWork(msgspec.Struct):
     """`cells` has the steps of the previous process by index, and `updates` those of the run in order.
 
-    `signatures` has the signature of each updated file as the run left it.
+    `signatures` has the signature of each updated file as the run left it. `replaced_inputs` has, by
+    index, the files that an executed cell read and then replaced or removed.
     """
 
     cells: dict[int, CompletedCell] = {}
     updates: list[FileUpdate] = []
     signatures: dict[str, bytes] = {}
+    replaced_inputs: dict[int, list[str]] = {}
 
     def add_cell(self, index: int, cell: SavedCell) -> None:
         self.cells[index] = CompletedCell(cell.record, cell.entry, cell.index_entries)
@@ -80,6 +84,9 @@ class CompletedWork(msgspec.Struct):
 
     def record_updates(self, index: int, log: "AccessLog") -> None:
         """Is called when the cell at `index`, whose accesses are in `log`, has ended."""
+        paths = list_replaced_paths(log)
+        subjects = (item.subject for item in log.inputs if paths and item.kind is ObservationKind.FILE)
+        self.replaced_inputs[index] = [path for path in subjects if is_covered(path, paths)]
         for path in dict.fromkeys([*log.modified_in_place, *log.logged_texts]):
             if path in log.opened_for_update:  # Otherwise the handle is an earlier cell's.
                 signature, digest = log.versions_before_update.get(path, (b"", b""))
@@ -100,6 +107,7 @@ class CompletedWork(msgspec.Struct):
     def discard_cells(self, first_index: int) -> list[str]:
         """Drop the cells from `first_index` on and undo their appends. Return a notice for each file."""
         self.cells = {index: cell for index, cell in self.cells.items() if index < first_index}
+        self.replaced_inputs = {key: item for key, item in self.replaced_inputs.items() if key < first_index}
         earliest = {item.path: item for item in reversed(self.updates) if item.index >= first_index}
         self.updates = [item for item in self.updates if item.index < first_index]
         return list(self._undo_updates(list(earliest.values())))
@@ -116,6 +124,11 @@ class CompletedWork(msgspec.Struct):
                 if backup_path
                 else f"and its first update of {update.path} cannot be undone"
             )
+
+
+def list_replaced_paths(log: "AccessLog") -> set[str]:
+    """Return the files that the work of `log` wrote whole, and the trees that it removed."""
+    return {write.path for write in log.writes if write.kind is not EffectKind.MAKE_DIRECTORY}
 
 
 def _depends_on_process(record: CellRecord) -> bool:

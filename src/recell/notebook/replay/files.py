@@ -17,8 +17,10 @@ from recell.formats.trace import EffectKind, Effects, Observation, ObservationKi
 from recell.notebook.dependencies import join_phrases
 from recell.notebook.engine import Engine, Step
 from recell.notebook.process.background_work import BackgroundWork
+from recell.notebook.read_handles import add_handles
 from recell.notebook.replay.errors import ReplayError, UnavailableInputError
 from recell.notebook.state import Origin
+from recell.notebook.temporary_directories import list_directory_paths
 from recell.tracing.locations.paths import PathMapper, format_subject, is_covered
 from recell.tracing.outputs.effects import discard_staged
 from recell.tracing.outputs.log_files import mute_log_files
@@ -139,9 +141,10 @@ def _stage_writes(
         raise ReplayError("the files that it writes cannot be kept private", [origin])
     if open_path:
         raise ReplayError(f"it keeps {open_path} open, which it wrote", [origin])
+    add_handles(tracer.log, capture_view(engine.session.directory))
     on_inputs(tracer.log.inputs if tracer.log else [])
     # The saved execution found its own temporary directories empty.
-    directories = set(origin.record.temporary_directories)
+    directories = list_directory_paths(origin.record, engine.session.get_view())
     for item in tracer.log.inputs if tracer.log and directories else ():
         if is_covered(item.subject, directories) and _has_found_entry(item, directories):
             raise ReplayError(f"a later cell has written to {item.subject}", [origin])

@@ -16,7 +16,8 @@ from typing import Any
 
 from recell.formats.module_names import get_package
 from recell.libraries.packages import ENGINE_PACKAGES
-from recell.notebook.records import CellRecord
+from recell.notebook.records import CellRecord, ExclusiveDirectory
+from recell.notebook.temporary_directories import created_directories
 from recell.tracing.hooks.patching import Function, wrap_permanently
 from recell.tracing.scope import is_recording
 
@@ -79,21 +80,30 @@ def _draw_name(original: Function, sequence: object) -> str:
 def _create_directory(original: Function, /, *arguments: Any, **keywords: Any) -> Any:
     """Restoring the cell has already created the directories that it kept. See temporary_directories.py."""
     if names := _get_unused_names():
-        for path in _replays[-1].record.temporary_directories:
+        for path in _list_directory_names():
             if names[0] in os.path.basename(path) and os.path.isdir(path):
                 del names[0]
                 return path
-    return original(*arguments, **keywords)
+    result = original(*arguments, **keywords)
+    if not _replays and is_recording() and _find_calling_module():
+        name = os.fsdecode(result)
+        created_directories[os.path.basename(name)] = ExclusiveDirectory(name)
+    return result
 
 
 def _initialize_directory(
     original: Function, directory: tempfile.TemporaryDirectory[str], /, *arguments: Any, **keywords: Any
 ) -> None:
     original(directory, *arguments, **keywords)
-    if (
-        _replays and directory.name in _replays[-1].record.temporary_directories
-    ):  # Dropping the replay's objects must not remove it.
-        vars(directory)["_finalizer"].detach()
+    if _replays and directory.name in _list_directory_names():
+        vars(directory)["_finalizer"].detach()  # Dropping the replay's objects must not remove it.
+    elif item := created_directories.get(os.path.basename(os.fsdecode(directory.name))):
+        item.is_removed = getattr(directory, "_delete", True)
+
+
+def _list_directory_names() -> list[str]:
+    record = _replays[-1].record
+    return [*record.temporary_directories, *(item.name for item in record.exclusive_directories)]
 
 
 def _get_unused_names() -> list[str]:

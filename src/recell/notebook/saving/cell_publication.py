@@ -65,7 +65,8 @@ class CellPublication:
         # Another kernel's widgets and temporary directories are of no use in this one.
         return (
             own
-            if winner.record is not record and (record.has_widgets or record.temporary_directories)
+            if winner.record is not record
+            and (record.has_widgets or record.temporary_directories or record.exclusive_directories)
             else winner
         )
 

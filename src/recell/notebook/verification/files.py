@@ -106,6 +106,8 @@ class NotebookFiles:
         """Add the differences of the files to `result`, and continue with the files of `saved`."""
         session, mapper = self._session, PathMapper(self._session.get_view())
         effects = self._guarded_effects + load_record(session.store, saved.entry.effects, Effects).files
+        updated_files = set(saved.record.updated_files)
+        effects = [item for item in effects if item.path not in updated_files]
         entries, deleted_trees = collapse_effects(effects, mapper)
         expected = describe_effects(effects, mapper)
         aliases = {os.path.realpath(path): path for path in expected}
@@ -122,7 +124,7 @@ class NotebookFiles:
         for path in sorted(actual.keys() - expected.keys()):
             if actual[path] == DELETED:  # Whether there is anything to delete depends on earlier runs.
                 del actual[path]
-            elif saved.record.volatile_reasons or path in log_paths:  # An update in place is not saved.
+            elif saved.record.volatile_reasons or path in log_paths:  # An update in place may vary.
                 result.uncompared.append(f"file {format_subject(mapper.to_subject(path))}")
                 del actual[path]
         result.differences += compare_files(shorten_paths(expected, mapper), shorten_paths(actual, mapper))

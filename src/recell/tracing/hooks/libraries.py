@@ -9,6 +9,7 @@ import threading
 from typing import Any
 
 from recell.fingerprint.files import PortablePath
+from recell.fingerprint.open_handles import opened_statuses
 from recell.formats.untraced_files import UNTRACED_DESCRIPTOR
 from recell.libraries.import_hooks import call_after_import
 from recell.tracing.files.mounts import get_mount_table
@@ -36,7 +37,6 @@ _UNCONDITIONAL_WRITERS = (
     ("shutil", "copyfile"),
     ("shutil", "_ensure_directory"),
     ("tarfile", "TarFile._extract_member"),
-    ("tempfile", "mkdtemp"),
     ("zipfile", "ZipFile._extract_member"),
     ("PIL.Image", "Image.save"),
     ("pyarrow.parquet.core", "ParquetWriter.__init__"),
@@ -54,6 +54,7 @@ def install_library_hooks() -> None:
     for name in ("copy", "copy2", "move"):
         wrap_function("shutil", name, _copy_file)
     wrap_function("shutil", "rmtree", _remove_tree)
+    wrap_function("tempfile", "mkdtemp", _create_temporary_directory)
     wrap_function("shutil", "_copytree", _copy_tree)
     wrap_function("os", "makedirs", _create_directories)
     wrap_function("pathlib", "Path.mkdir", _create_directory)
@@ -134,6 +135,14 @@ def _create_directory(
         os.makedirs(path.parent, exist_ok=True)
     with ThreadMode(Mode.IGNORE_PROBES if exist_ok else Mode.RECORD):
         original(path, mode, parents, exist_ok)
+
+
+def _create_temporary_directory(original: Function, /, *args: Any, **kwargs: Any) -> Any:
+    """A notebook gives a restored cell an empty directory. A task is reused only while it has one."""
+    path = _call_ignoring_probes(original, *args, **kwargs)
+    if state.staging_directory and is_recording():
+        add_path_note(NoteKind.EXCLUSIVE_DIRECTORY, path)
+    return path
 
 
 def _remove_file(original: Function, path: Any, missing_ok: bool = False) -> None:
@@ -255,6 +264,8 @@ def _acquire_file(original: Function, manager: Any, *args: Any, **kwargs: Any) -
                 for key in _opened_signatures.keys() - set(manager._cache):
                     _opened_signatures.pop(key, None)
             _opened_signatures[manager._key] = signature
+            if status and os.path.isabs(path):
+                opened_statuses[manager] = status
         else:
             record_read(path)
             if _opened_signatures.setdefault(manager._key, signature) != signature:

@@ -74,6 +74,11 @@ def resolve_trace(
         return _Resolver(log, view, digests, mapper or PathMapper(view)).resolve_log(outputs)
 
 
+def name_path(path: str, log: AccessLog, view: View) -> list[str]:
+    """Return the subjects under which the trace of `log` has the absolute `path`."""
+    return _Resolver(log, view, FileDigests(), PathMapper(view)).list_subjects(path)
+
+
 def is_written(texts: Iterable[str], writes: Iterable[Write]) -> bool:
     """Return whether a written file or the target of a new link contains one of `texts`."""
     patterns = list(map(os.fsencode, texts))
@@ -185,7 +190,7 @@ class _Resolver:
             if version and _is_version_read(item, version):
                 signature = version.signature if version.is_settled else b""
                 subjects = (
-                    self._list_subjects(item.subject) if item.kind == ObservationKind.FILE else [subject]
+                    self.list_subjects(item.subject) if item.kind == ObservationKind.FILE else [subject]
                 )
                 observations += [Observation(item.kind, name, version.digest, signature) for name in subjects]
             else:
@@ -219,12 +224,12 @@ class _Resolver:
                         item.state,
                         item.signature,
                     )
-                    for subject in self._list_subjects(path)
+                    for subject in self.list_subjects(path)
                 ]
             elif item.kind in (ObservationKind.PROBE, ObservationKind.LINK, ObservationKind.METADATA):
                 observations += [
                     Observation(item.kind, subject, item.state)
-                    for subject in self._list_subjects(item.subject)
+                    for subject in self.list_subjects(item.subject)
                 ]
         return observations
 
@@ -267,7 +272,7 @@ class _Resolver:
     def _depends_on_location(self, outputs: Sequence[Buffer] | None) -> bool:
         if Note(NoteKind.LOCATION) in self._log.notes:
             return True
-        if any(len(self._list_subjects(write.path)) > 1 for write in self._log.writes):
+        if any(len(self.list_subjects(write.path)) > 1 for write in self._log.writes):
             return True
         if uses_location(self._log.commands):
             return True
@@ -277,7 +282,7 @@ class _Resolver:
         location = re.compile(b"|".join(re.escape(os.fsencode(name)) for name in names))
         return outputs is None or any(map(location.search, outputs)) or is_written(names, self._log.writes)
 
-    def _list_subjects(self, path: str) -> list[str]:
+    def list_subjects(self, path: str) -> list[str]:
         """Return two subjects for a path that may be a literal, derived from a root, or both."""
         subject = self._to_subject(path)
         if path in self._log.dual_paths and subject.partition("/")[0] in (NOTEBOOK_ROOT, HOME_ROOT):

@@ -39,6 +39,7 @@ class NoteKind(enum.IntEnum):
     OPTIONAL_FILE = 26  # the path must be absent or a file
     UNSTAGE = 31  # the task must make its changes on the real files
     NATIVE_URL = 35  # compiled code may request the URL
+    EXCLUSIVE_DIRECTORY = 36  # the work created the path, which must have no other work's entries
     KEEP_STAGED = 30  # from now on, a call that would end staging fails
 
 

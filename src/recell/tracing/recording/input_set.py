@@ -5,7 +5,7 @@ import stat
 import time
 from collections.abc import Collection
 
-from recell.formats.trace import Observation, ObservationKind
+from recell.formats.trace import EffectKind, Observation, ObservationKind
 from recell.tracing.environment.programs import uses_file_times
 from recell.tracing.files.change_feed import (
     Event,
@@ -55,6 +55,7 @@ class InputSet:
     def __init__(self, policy: PathPolicy, overlay: Overlay, outputs: OutputSet, log: AccessLog) -> None:
         self.ignore_depth = 0
         self.caller = STRICT_CALLER
+        self.exclusive_directories: set[str] = set()
         self._policy, self._overlay, self._outputs, self._log = policy, overlay, outputs, log
         self._inputs: dict[tuple[ObservationKind, str], Observation] = {}
         self._listings: dict[tuple[str, str], Observation] = {}
@@ -177,6 +178,11 @@ class InputSet:
             log.inputs = [item for item in log.inputs if not is_covered(item.subject, trees)]
         log.inputs += [
             item for (path, _), item in self._listings.items() if not self._outputs.is_temporary(path)
+        ]
+        log.inputs += [
+            _observe_listing(write.path, {}, "*", self._outputs.get_names(write.path))
+            for write in log.writes
+            if write.kind is EffectKind.MAKE_DIRECTORY and write.path in self.exclusive_directories
         ]
         log.inputs += self._observe_metadata()
         if self._recheck_delay:

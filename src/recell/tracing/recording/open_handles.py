@@ -92,6 +92,16 @@ def _borrow_socket(descriptor: int) -> Iterator[socket.socket]:
         os.set_blocking(connection.detach(), is_blocking)
 
 
+def list_read_descriptors() -> dict[int, os.stat_result]:
+    """Return the status of each regular file that this process has open only for reading, by descriptor."""
+    statuses = {}
+    for descriptor, status in _list_descriptors():
+        with contextlib.suppress(OSError):
+            if stat.S_ISREG(status.st_mode) and not fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE:
+                statuses[descriptor] = status
+    return statuses
+
+
 def _list_descriptors() -> list[tuple[int, os.stat_result]]:
     descriptors = []
     for name in os.listdir("/dev/fd"):

@@ -49,6 +49,7 @@ _PATH_NOTE_KINDS = (
     NoteKind.OPTIONAL_FILE,
     NoteKind.OPTIONAL_DIRECTORY,
     NoteKind.OPTIONAL_TREE_REMOVAL,
+    NoteKind.EXCLUSIVE_DIRECTORY,
 )
 _DNS_PORT = 53
 _WAL_INDEX_SUFFIX = "-shm"  # SQLite derives that file from the write-ahead log, which is an input.
@@ -136,6 +137,8 @@ class Recorder:
                 is_absent = not os.path.lexists(self.outputs.locate(path))
                 if note.kind == NoteKind.OPTIONAL_TREE_REMOVAL and is_absent:
                     self.outputs.clear_tree(path)
+            elif note.kind == NoteKind.EXCLUSIVE_DIRECTORY:
+                self.inputs.exclusive_directories.add(path)
             elif note.kind == NoteKind.BEGIN_REPLACEMENT:
                 self._replaced_paths.add(path)
             elif note.kind == NoteKind.END_REPLACEMENT:

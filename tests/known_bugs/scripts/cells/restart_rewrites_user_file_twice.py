@@ -1,12 +1,11 @@
-"""A run that goes back to an earlier cell converts the user's file twice, and exits with 0.
+"""A run fails if it has to go back to a cell whose input it has already rewritten.
 
 Promise: a run gives the results and files of a fresh run. It undoes the appends that it repeats, and names the
 updates that it cannot undo (docs/reruns.md#replays).
 Trigger: cell 1 reads a file and leaves a generator. A new cell rewrites that file, and the next uses the generator.
-The replay is refused, because this run has changed the file. Both cells then execute on the converted file.
-A task's append is doubled in the same way.
+The replay is refused, because this run has changed the file. The run exits with 1, and names the file.
 Cause: notebook/runner.py `_return_to_cell` undoes only the cells' own appends. The rewrites, moves and deletions of
-the discarded cells stay, whether they executed or were restored.
+the discarded cells cannot be undone, because the earlier content is not saved.
 Control: cell 1 leaves a list, so it needs no replay.
 """
 

@@ -43,6 +43,8 @@ from recell.client.dask.internals import DaskKey, PersistedTask
 from recell.client.dask.layers.packing import find_packed_layer, load_for_translation
 from recell.client.dask.layers.segments import InnerLayers, SavedLayer, Segment
 from recell.client.dask.layers.writer import get_key_name
+from recell.fingerprint.open_handles import has_replaced_files
+from recell.tracing.scope import suspend_tracing
 
 # An operation and the keys of its operands. An alias has no operation and one key.
 Definition: TypeAlias = tuple[Operation | None, Sequence[DaskKey]]
@@ -171,6 +173,9 @@ class GraphSource:
         self._unread_layers: dict[Any, Any] = {}
         self._inner_layers: dict[str, InnerLayers] = {}
         self._changed_paths: dict[Segment, str] = {}
+        # The packed form of a layer names the path of a file, and its live form has the handle.
+        with suspend_tracing():
+            self._needs_live_layers = has_replaced_files()
         self.is_threaded = True
         self.grids: dict[Any, Grid] = {}
         self.containers: dict[DaskKey, Any] = {}
@@ -223,7 +228,8 @@ class GraphSource:
         packed = find_packed_layer(layer)
         assert packed is not None
         dependencies = layer.record.dependencies if type(layer) is SavedLayer else packed.dependencies
-        self._add_layer(name, load_for_translation(layer, self._changed_paths))
+        is_live = self._needs_live_layers and type(layer) is not SavedLayer
+        self._add_layer(name, layer if is_live else load_for_translation(layer, self._changed_paths))
         if not all(item in self._unread_layers or item in self._block_sizes for item in dependencies):
             self._list_inner_layers()
         for dependency in dependencies if packed.has_foreign_keys else ():

@@ -1,0 +1,39 @@
+"""What identifies the files that live values have open."""
+
+import os
+import weakref
+from typing import Any
+
+from recell.fingerprint.encoder import Encoder
+from recell.fingerprint.files import get_logical_path, reduce_file
+from recell.fingerprint.registry import Reduction
+
+# With the logical path of a file, the entry of `global_names` that marks the variables that have it open.
+OPEN_FILE_PREFIX = "open file "
+
+# For each of xarray's read-only file managers, the status of the file that it last opened.
+opened_statuses: weakref.WeakKeyDictionary[Any, os.stat_result] = weakref.WeakKeyDictionary()
+
+
+def reduce_held_file(path: str, encoder: Encoder) -> Reduction:
+    """As `reduce_file`, for a value that reads `path` through a descriptor or a mapping of its own."""
+    if encoder.context.namespace is not None:
+        encoder.findings.global_names.add(OPEN_FILE_PREFIX + get_logical_path(path))
+    return reduce_file(path, encoder)
+
+
+def holds_replaced_file(manager: Any) -> bool:
+    """Return whether `manager` has a file open to which its path no longer leads."""
+    status = opened_statuses.get(manager)
+    if status is None or manager._key not in manager._cache:
+        return False
+    try:
+        return not os.path.samestat(status, os.stat(manager._args[0]))
+    except OSError:
+        return True
+
+
+def has_replaced_files() -> bool:
+    """Return whether `holds_replaced_file` is true for any manager."""
+    managers = (reference() for reference in opened_statuses.keyrefs())
+    return any(manager is not None and holds_replaced_file(manager) for manager in managers)

@@ -1,0 +1,34 @@
+"""A partner cannot run an imported, unchanged notebook whose first cell loads a `.env` file.
+
+Promise: BRIEF-4. The run fails in that cell with AbsentInputError, and restores nothing. The export gives no warning.
+With `--dotenv` the cell uses python-dotenv.
+
+Cause: notebook/process/settings.py `_redact_value` saves only digests of the values, so the cell is volatile and
+executes at the partner, who lacks the file. Regression of 9f5096b.
+Control: the cell reads the file, and sets no environment variable from it.
+"""
+
+import sys
+
+from harness import IS_CONTROL, run_scenario
+
+
+def run_case(workspace):
+    (workspace.directory / ".env").write_text("REGION=north")
+    statement = 'os.environ.update(line.split("=") for line in open(".env"))'
+    if "--dotenv" in sys.argv:
+        statement = "from dotenv import load_dotenv\nload_dotenv()"
+    if IS_CONTROL:
+        statement = 'text = open(".env").read()\nos.environ["REGION"] = "north"'
+    cells = [f"import os, time\n{statement}", 'time.sleep(2)\nregion = os.environ["REGION"]', "print(region)"]
+    expected = workspace.run_cells(cells)
+    workspace.run_process("recell", "export", "analysis", workspace.root / "bundle")
+    workspace.run_process("recell", "cluster", "down")
+    workspace.environment["RECELL_HOME"] = str(workspace.root / "partner-home")
+    workspace.directory = workspace.root / "partner"
+    workspace.directory.mkdir()
+    workspace.run_process("recell", "import", workspace.root / "bundle")
+    return expected, workspace.run_cells(cells, is_required=False)
+
+
+run_scenario(run_case)

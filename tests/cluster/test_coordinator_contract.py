@@ -2,7 +2,10 @@
 
 import asyncio
 import contextlib
+import os
 import shutil
+import subprocess
+import sys
 import uuid
 
 import pytest
@@ -12,7 +15,7 @@ from recell.cluster.config import CoordinatorConfig
 from recell.cluster.coordinator import MAX_OPERATIONS, MAX_TRANSACTION_BYTES, Record
 from recell.cluster.coordinator_factory import open_coordinator
 from recell.formats.errors import ClusterUnavailableError, LimitExceededError
-from recell.server.etcd_member import is_member_healthy
+from recell.server.etcd_member import call_gateway, is_member_healthy
 from tests.support.cluster import LocalCluster, run_recell, wait_until
 from tests.support.rpc import run_async
 
@@ -117,6 +120,35 @@ async def test_etcd_refuses_a_credential_from_the_cluster_ca(etcd_cluster):
     coordinator = open_coordinator(replace(config.coordinator, credential=config.credential), "refused")
     with contextlib.closing(coordinator), pytest.raises(ClusterUnavailableError):
         await coordinator.read("")
+
+
+@run_async
+async def test_paused_child_that_holds_the_write_lock_is_killed(tmp_path):
+    path = tmp_path / "coordinator.sqlite"
+    code = (
+        "import os, signal, sqlite3, sys\ndatabase = sqlite3.connect(sys.argv[-1], uri=True)\n"
+        "database.execute('BEGIN IMMEDIATE')\nos.kill(os.getpid(), signal.SIGSTOP)"
+    )
+    with contextlib.closing(open_coordinator(CoordinatorConfig(path=str(path)), "")) as coordinator:
+        child = subprocess.Popen([sys.executable, "-P", "-S", "-c", code, f"{path.as_uri()}?mode=rw"])
+        try:
+            os.waitpid(child.pid, os.WUNTRACED)
+            with pytest.raises(ClusterUnavailableError, match="locked"):
+                await coordinator.transact({}, {"a": b"1"})
+            assert await coordinator.transact({"a": 0}, {"a": b"1"})
+        finally:
+            child.kill()
+            child.wait()
+
+
+def test_space_alarm_of_etcd_does_not_outlast_its_cause(etcd_cluster):
+    config = etcd_cluster.config
+    alarm = {"action": "ACTIVATE", "alarm": "NOSPACE", "memberID": 1}
+    assert call_gateway(config, config.etcd_nodes[0], "maintenance/alarm", alarm)
+    with contextlib.closing(open_coordinator(config.coordinator, "alarm")) as coordinator:
+        with pytest.raises(ClusterUnavailableError, match="ETCD_QUOTA_BACKEND_BYTES"):
+            asyncio.run(coordinator.transact({}, {"a": b"1"}))
+        assert asyncio.run(coordinator.transact({}, {"a": b"1"}))
 
 
 def test_etcd_keeps_records_when_each_disk_is_replaced_in_turn(etcd_cluster):

@@ -1,5 +1,6 @@
 """Administrative commands harm nothing else, and do not block the recovery that they wait for."""
 
+import json
 import os
 import re
 import subprocess
@@ -48,7 +49,13 @@ def test_cluster_files_stay_private_and_intact(create_cluster):
     cluster = create_cluster(stores=1, workers=0)
     assert {path.stat().st_mode & 0o777 for path in cluster.path.glob("data/coordinator.sqlite*")} == {0o600}
     directory = cluster.directory
-    for path in (directory.cluster_file, directory.authority_file, directory.get_node_file("store-0")):
+    backup_path = cluster.get_data_directory("store-0") / "coordinator-backup.json"
+    for path in (
+        directory.cluster_file,
+        directory.authority_file,
+        directory.get_node_file("store-0"),
+        backup_path,
+    ):
         expected = path.read_bytes()
         for arguments in (["credential", "issue", "alice", "-o"], ["cluster", "backup"]):
             assert "choose another path" in cluster.run_recell(*arguments, path, check=False).stderr
@@ -62,6 +69,29 @@ def test_edit_of_a_fixed_setting_is_refused(create_cluster):
         cluster.stop()
         cluster.cluster_file.write_text(re.sub(rf"{name} = \d+", f"{name} = 3", original))
         assert "cannot change" in run_recell("cluster", "up", "--dir", cluster.path, check=False).stderr
+
+
+def test_edit_of_replicas_affects_neither_status_nor_running_nodes(create_cluster):
+    cluster = create_cluster(workers=0)
+    pids = [cluster.get_pid(node.id) for node in cluster.config.nodes]
+    cluster.cluster_file.write_text(cluster.cluster_file.read_text().replace("replicas = 2", "replicas = 3"))
+    assert json.loads(cluster.run_recell("cluster", "status", "--json").stdout)["replicas"] == 2
+    assert "cannot change" in cluster.run_recell("cluster", "restart", check=False).stderr
+    assert [cluster.get_pid(node.id) for node in cluster.config.nodes] == pids
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_root_leaves_the_ledger_to_the_service_account(tmp_path):
+    directory = ClusterDirectory(tmp_path / "cluster")
+    run_recell("cluster", "init", "--dir", directory.path)
+    for path in (directory.path, directory.ledger_file):
+        os.chown(path, 54321, 54321)
+    run_recell("credential", "issue", "alice", "--dir", directory.path, "-o", tmp_path / "alice.toml")
+    assert "alice" in directory.ledger_file.read_text() and directory.ledger_file.stat().st_uid == 54321
+
+
+def test_doctor_exits_without_an_ignored_exception(create_cluster):
+    assert "Exception ignored" not in create_cluster(workers=1).run_recell("doctor", check=False).stderr
 
 
 def test_refused_forced_drain_leaves_the_node_running(create_cluster):

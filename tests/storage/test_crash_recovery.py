@@ -150,8 +150,15 @@ def test_lost_index_after_compaction_changes_the_disk_identity(disk):
 
 def test_newer_pack_format_is_refused_and_left_alone(disk):
     write_groups(disk.open_engine(), 2)
-    disk.packs[max(disk.packs)][len(PACK_HEADER) - 4] = 3
+    pack = disk.packs[max(disk.packs)]
+    pack[:] = pack.replace(PACK_HEADER, PACK_HEADER[:-4] + b"\3\0\0\0")
     sizes = disk.list_packs()
     with pytest.raises(FormatVersionError):
         disk.open_engine()
     assert disk.list_packs() == sizes
+
+
+def test_flipped_version_in_one_group_is_damage(disk):
+    blobs = write_groups(disk.open_engine(), 2)
+    disk.packs[max(disk.packs)][len(PACK_HEADER) - 4] ^= 1
+    assert blobs[-1].digest in read_state(disk.open_engine())[1]

@@ -2,6 +2,7 @@
 
 import asyncio
 import base64
+import contextlib
 import http.client
 import select
 import threading
@@ -25,6 +26,10 @@ _READ_TIMEOUT = 1.0
 _WRITE_TIMEOUT = 3.0
 _RETRY_DURATION = 4.0
 _RETRY_INTERVAL = 0.05
+_NO_SPACE_MESSAGE = "database space exceeded"
+_NO_SPACE_ADVICE = (
+    "restart the etcd members with a larger ETCD_QUOTA_BACKEND_BYTES, then drop old runs with `recell prune`"
+)
 
 
 class EtcdCoordinator(Coordinator):
@@ -124,6 +129,9 @@ class EtcdCoordinator(Coordinator):
                     if self._endpoint_index == index:
                         self._endpoint_index = (index + 1) % len(self._endpoints)
                 if connection is not None:
+                    if _NO_SPACE_MESSAGE in failure:
+                        failure += f"; {_NO_SPACE_ADVICE}"
+                        _disarm_space_alarms(connection)
                     connection.close()
                     if has_writes:
                         break
@@ -152,6 +160,15 @@ class EtcdCoordinator(Coordinator):
         return connection
 
 
+def _disarm_space_alarms(connection: http.client.HTTPConnection) -> None:
+    """An alarm refuses writes until it is disarmed. etcd raises it again if the quota is still exceeded."""
+    with contextlib.suppress(*GATEWAY_ERRORS):
+        for alarm in post_request(connection, "maintenance/alarm", b"{}", _READ_TIMEOUT).get("alarms", ()):
+            if alarm.get("alarm") == "NOSPACE":
+                request = msgspec.json.encode({**alarm, "action": "DEACTIVATE"})
+                post_request(connection, "maintenance/alarm", request, _READ_TIMEOUT)
+
+
 def _is_reusable(connection: http.client.HTTPConnection) -> bool:
     """An idle connection is readable only if the server has closed it."""
     if connection.sock is None:
@@ -165,6 +182,8 @@ def post_request(
     connection: http.client.HTTPConnection, path: str, request: bytes, timeout: float
 ) -> dict[str, Any]:
     """Send a JSON request on an open connection to the gateway. Raises one of `GATEWAY_ERRORS`."""
+    if connection.sock is None:  # The server closed it after the last response.
+        connection.connect()
     connection.sock.settimeout(timeout)
     # With this header a member that has no leader fails at once instead of after its request timeout.
     connection.request("POST", f"/v3/{path}", request, {"Grpc-Metadata-hasleader": "true"})

@@ -1,7 +1,8 @@
 """The coordinator of a single-machine cluster: one SQLite database, shared by its store nodes.
 
 Transactions run in a child process. A node that held the database's write lock itself while it was paused
-would block the other nodes' commits, including the one that fails it over.
+would block the other nodes' commits, including the one that fails it over. A child that is paused too is
+killed by the node that it blocks.
 """
 
 import asyncio
@@ -17,6 +18,9 @@ from recell.cluster import coordinator_sqlite_child
 from recell.cluster.coordinator import Coordinator, Record, Snapshot
 from recell.cluster.coordinator_sqlite_child import Request, Response
 from recell.formats.errors import ClusterUnavailableError
+from recell.storage.space_reserve import adjust_space_reserve
+
+_CHILD_OPTIONS = ("-P", "-S")
 
 
 class SqliteCoordinator(Coordinator):
@@ -48,6 +52,8 @@ class SqliteCoordinator(Coordinator):
 
     def _send_request(self, request: Request, open_mode: str = "rw") -> Snapshot | None:
         """With `open_mode` "rw", a new child does not replace a deleted database with an empty one."""
+        if request[1] or self._child is None:
+            adjust_space_reserve(self._path.parent)
         try:
             child = self._child = self._child or self._start_child(open_mode)
             assert child.stdin is not None and child.stdout is not None
@@ -58,16 +64,32 @@ class SqliteCoordinator(Coordinator):
             self._stop_child()
             raise ClusterUnavailableError(f"coordinator process for {self._path} failed: {error}") from None
         if isinstance(response, Exception):
+            if getattr(response, "sqlite_errorname", "").startswith("SQLITE_BUSY"):
+                self._kill_paused_children()
             raise ClusterUnavailableError(f"coordinator database {self._path}: {response}")
         if response is None:
             return None
         revision, rows = response
         return Snapshot(revision, {row[0].decode(): Record(*row[1:]) for row in rows})
 
+    def _kill_paused_children(self) -> None:
+        """SQLite rolls back their transactions, and their parents start new children."""
+        import psutil
+
+        uris = {self._get_uri("rw"), self._get_uri("rwc")}
+        for process in psutil.process_iter():
+            with contextlib.suppress(psutil.Error):
+                if process.status() == psutil.STATUS_STOPPED:
+                    arguments = process.cmdline()
+                    if tuple(arguments[1:3]) == _CHILD_OPTIONS and arguments[-1] in uris:
+                        process.kill()
+
+    def _get_uri(self, open_mode: str) -> str:
+        return f"{self._path.as_uri()}?mode={open_mode}"
+
     def _start_child(self, open_mode: str) -> "subprocess.Popen[bytes]":
-        uri = f"{self._path.as_uri()}?mode={open_mode}"
         return subprocess.Popen(
-            [sys.executable, "-P", "-S", coordinator_sqlite_child.__file__, uri],
+            [sys.executable, *_CHILD_OPTIONS, coordinator_sqlite_child.__file__, self._get_uri(open_mode)],
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             start_new_session=True,  # Job control signals the node's whole process group.

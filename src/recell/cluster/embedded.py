@@ -17,6 +17,7 @@ from recell.fingerprint.environment import get_library_directories
 from recell.formats.digest import compute_short_id
 from recell.formats.errors import InvalidInputError
 from recell.storage.lock_files import get_local_directory
+from recell.storage.space_reserve import adjust_space_reserve
 
 STORE_ID = "store-0"
 DEFAULT_IDLE_TIMEOUT = 600
@@ -67,6 +68,7 @@ def _start_embedded_cluster() -> ClusterConfig:
         os.utime(directory.lock_file)  # Restarts the idle timeout, which nodes check under the same lock.
         if all(get_node_pid(directory, node_id) for node_id in node_ids):
             return load_config(directory.cluster_file)
+        adjust_space_reserve(directory.path / "data")
         idle_timeout = _read_positive_integer("RECELL_IDLE_TIMEOUT", DEFAULT_IDLE_TIMEOUT)
         config = _write_embedded_files(directory, node_ids[1])
         start_nodes(directory, node_ids, ["--embedded-idle-timeout", str(idle_timeout)])

@@ -16,7 +16,7 @@ from typing import Any
 from recell.formats.digest import Buffer
 from recell.formats.errors import AuthenticationError, FormatVersionError
 from recell.rpc.credential import Credential, Identity, create_tls_context, parse_identity
-from recell.rpc.errors import ConnectionLostError, ForeignPeerError, ProtocolError
+from recell.rpc.errors import ConnectionLostError, ExpiredPeerError, ForeignPeerError, ProtocolError
 
 PROTOCOL_VERSIONS = (3, 3)
 """The oldest and newest protocol versions that this release speaks. Two peers' ranges must overlap."""
@@ -129,7 +129,7 @@ class SecureChannel:
 def _translate_tls_error(error: ssl.SSLError) -> AuthenticationError:
     if isinstance(error, ssl.SSLCertVerificationError):
         if "expired" in error.verify_message:
-            return AuthenticationError(
+            return ExpiredPeerError(
                 "the peer's certificate has expired; an administrator must run `recell credential renew`"
             )
         return ForeignPeerError(

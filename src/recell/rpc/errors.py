@@ -23,6 +23,10 @@ class ForeignPeerError(AuthenticationError, ConnectionLostError):
     """
 
 
+class ExpiredPeerError(AuthenticationError):
+    """The peer's certificate has expired."""
+
+
 class RpcTimeoutError(ClusterUnavailableError):
     """No response arrived before the timeout. The request may still take effect."""
 

@@ -8,7 +8,8 @@ from msgspec.structs import replace
 from recell.cluster.config import ClusterConfig, NodeConfig
 from recell.cluster.deployment.directory import ClusterDirectory
 from recell.cluster.deployment.processes import get_node_pid
-from recell.cluster.store_messages import WATCH_ROUTES, WatchRequest
+from recell.cluster.placement import Placement
+from recell.cluster.store_messages import GET_PLACEMENT, WATCH_ROUTES, WatchRequest
 from recell.formats.errors import ClusterUnavailableError
 from recell.rpc.errors import raise_if_all_foreign
 from recell.rpc.pool import ConnectionPool
@@ -53,6 +54,12 @@ def get_cluster_status(config: ClusterConfig, directory: ClusterDirectory | None
             return await fetch_cluster_status(config, pool)
 
     statuses = asyncio.run(fetch_once())
+    if placement := get_placement(config, statuses):
+        draining_ids = {node_id for node_id, member in placement.members.items() if member.is_draining}
+        statuses = [
+            replace(item, state="draining") if item.state == "up" and item.id in draining_ids else item
+            for item in statuses
+        ]
     if directory is not None and not config.launcher.remote_shell:
         for index, status in enumerate(statuses):
             if status.pid is None and (pid := get_node_pid(directory, status.id)):
@@ -60,6 +67,20 @@ def get_cluster_status(config: ClusterConfig, directory: ClusterDirectory | None
                     status, pid=pid, state="up" if status.state == "up" else "unresponsive"
                 )
     return statuses
+
+
+def get_placement(config: ClusterConfig, statuses: list[NodeStatus]) -> Placement | None:
+    """Return the placement map of a running store node in `statuses`, or None if none answers."""
+
+    async def fetch_once() -> Placement | None:
+        with contextlib.closing(ConnectionPool(config.credential)) as pool:
+            for status in statuses:
+                if "store" in status.roles and status.state in ("up", "draining"):
+                    with contextlib.suppress(ClusterUnavailableError):
+                        return await pool.call(status.address, GET_PLACEMENT, None, STATUS_TIMEOUT)
+        return None
+
+    return asyncio.run(fetch_once())
 
 
 def _describe_node(node: NodeConfig, state: NodeState) -> NodeStatus:

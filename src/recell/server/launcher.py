@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import datetime
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -9,13 +10,17 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from recell.cluster.config import ClusterConfig, NodeConfig, load_config
+from recell.cluster.credentials import get_expiry
 from recell.cluster.deployment.directory import ClusterDirectory
 from recell.cluster.deployment.locks import hold_lock
 from recell.cluster.deployment.processes import get_node_pid, read_last_log_line
 from recell.cluster.deployment.provision import save_cluster
+from recell.cluster.store_messages import GET_PLACEMENT
 from recell.formats.errors import ClusterError, ClusterUnavailableError, InvalidInputError
+from recell.rpc.errors import ExpiredPeerError
 from recell.rpc.pool import ConnectionPool
 from recell.server.administration import (
+    call_all_stores,
     check_drain,
     evacuate_store,
     remove_awaited_store,
@@ -25,6 +30,7 @@ from recell.server.administration import (
 from recell.server.cluster_status import fetch_cluster_status
 from recell.server.etcd_member import is_member_healthy
 from recell.server.hosts import Action, control_nodes
+from recell.server.store_startup import check_fixed_settings
 
 READY_TIMEOUT = 120.0
 _POLL_INTERVAL = 0.05
@@ -61,7 +67,16 @@ def restart_cluster(
     etcd_nodes, stores, workers = _split_by_role(config)
     groups = [[node] for node in etcd_nodes + stores]
     groups += [workers[index::_WORKER_RESTART_GROUPS] for index in range(_WORKER_RESTART_GROUPS)]
-    wait_until_ready(directory, config, etcd_nodes + stores, timeout)
+    try:
+        wait_until_ready(directory, config, etcd_nodes + stores, timeout)
+    except ExpiredPeerError:
+        if get_expiry(config.credential) < datetime.datetime.now(datetime.UTC):
+            raise
+        report("The certificates of the running nodes have expired, so all nodes restart at once")
+        stop_cluster(directory, config)
+        start_cluster(directory, config, timeout)
+        return
+    check_fixed_settings(config, call_all_stores(config, GET_PLACEMENT, None)[0])
     for group in filter(None, groups):
         if "store" in group[0].roles:
             asyncio.run(wait_for_recovery(config, report, timeout))

@@ -38,16 +38,15 @@ class StoreStartup:
             )
         await coordinator.verify_coordinator()
         if encoded := (await coordinator.read(PLACEMENT_KEY)).get_value(PLACEMENT_KEY):
-            placement = msgspec.msgpack.decode(encoded, type=Placement)
-            if (config.replicas, config.partition_count) != (
-                placement.replica_count,
-                len(placement.partitions),
-            ):
-                raise ClusterError(
-                    f"the cluster was created with replicas = {placement.replica_count} and "
-                    f"partition_count = {len(placement.partitions)}, which cannot change; "
-                    "correct cluster.toml"
-                )
+            check_fixed_settings(config, msgspec.msgpack.decode(encoded, type=Placement))
         if self.marker_file is not None and not has_marker:
             with contextlib.suppress(OSError):  # The directory of the node file may be read-only.
                 write_private_file(self.marker_file, "")
+
+
+def check_fixed_settings(config: ClusterConfig, placement: Placement) -> None:
+    if (config.replicas, config.partition_count) != (placement.replica_count, len(placement.partitions)):
+        raise ClusterError(
+            f"the cluster was created with replicas = {placement.replica_count} and "
+            f"partition_count = {len(placement.partitions)}, which cannot change; correct cluster.toml"
+        )

@@ -56,14 +56,21 @@ def stage_replacement(path: str | Path) -> Iterator[str]:
         raise
 
 
-def write_file_durably(path: str | Path, parts: Iterable[Buffer], mode: int) -> None:
-    """Replace `path` atomically with a file of exactly `mode`, which the page cache does not retain."""
+def write_file_durably(
+    path: str | Path, parts: Iterable[Buffer], mode: int, owner: tuple[int, int] | None = None
+) -> None:
+    """Replace `path` atomically with a file of exactly `mode`, which the page cache does not retain.
+
+    `owner` is a user id and a group id.
+    """
     with (
         stage_replacement(path) as temporary_path,
         open(temporary_path, "xb", WRITE_BUFFER_SIZE, opener=functools.partial(os.open, mode=mode)) as file,
     ):
         if os.fstat(file.fileno()).st_mode & mode != mode:  # The umask removed permissions.
             os.fchmod(file.fileno(), mode)
+        if owner and owner[0] != os.geteuid():
+            os.fchown(file.fileno(), *owner)
         file.writelines(parts)
         file.flush()
         os.fsync(file.fileno())

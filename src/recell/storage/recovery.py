@@ -5,7 +5,7 @@ import logging
 import sys
 
 from recell.formats.digest import Digest
-from recell.formats.errors import CorruptDataError
+from recell.formats.errors import CorruptDataError, FormatVersionError
 from recell.formats.pack import PACK_HEADER, check_pack_header, parse_record
 from recell.storage.files import PackFiles
 from recell.storage.index import Index
@@ -54,8 +54,13 @@ def recover_table(files: PackFiles, index: Index) -> tuple[Table, dict[Digest, L
 
 def _check_format_version(files: PackFiles) -> None:
     if packs := files.list_packs():
-        with contextlib.suppress(CorruptDataError):
-            check_pack_header(files.read(max(packs), [(0, len(PACK_HEADER))])[0])
+        try:
+            with contextlib.suppress(CorruptDataError):
+                check_pack_header(files.read(max(packs), [(0, len(PACK_HEADER))])[0])
+        except FormatVersionError:
+            # A pack that a later release began has no group of this one. Otherwise the header is damaged.
+            if not any(read_groups(files, LogPosition(max(packs), 0))):
+                raise
 
 
 def _load_table(files: PackFiles, index: Index) -> tuple[Table, dict[Digest, Location]]:

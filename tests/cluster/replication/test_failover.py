@@ -112,6 +112,68 @@ async def test_node_with_a_stalled_disk_is_replaced():
 
 
 @simulated
+async def test_node_with_a_slow_disk_stays_out_until_the_disk_is_fast():
+    async with SimulatedCluster() as cluster:
+        client = await cluster.connect_client()
+        cluster.nodes["store-1"].disk_delay = 22
+        await StoredData(cluster, client).write()
+        for _ in range(100):
+            start_time = get_time()
+            await StoredData(cluster, client).write()
+            assert get_time() - start_time < 5
+            await asyncio.sleep(1)
+        cluster.nodes["store-1"].disk_delay = 0
+        await wait_until(lambda: cluster.placement.members["store-1"].is_up)
+
+
+@pytest.mark.parametrize("restarted_id", ["store-0", "store-1"])
+@simulated
+async def test_reads_continue_when_a_node_restarts_beside_a_full_disk(restarted_id):
+    async with SimulatedCluster() as cluster:
+        data = await StoredData(cluster, await cluster.connect_client()).write()
+        cluster.nodes["store-1"].disk.free_bytes = 0
+        cluster.nodes[restarted_id].crash()
+        await asyncio.sleep(5)
+        cluster.nodes[restarted_id].start()
+        await asyncio.sleep(10)
+        await data.verify()
+        cluster.nodes["store-1"].disk.free_bytes = 1 << 40
+        await cluster.wait_until_stable()
+        await data.verify()
+
+
+@pytest.mark.parametrize("store_count", [5, 12])
+@simulated
+async def test_controller_that_is_cut_off_from_a_replica_set_is_replaced(store_count):
+    async with SimulatedCluster(store_count=store_count, partition_count=4 * store_count) as cluster:
+        client, controller_id = await cluster.connect_client(), cluster.get_controller().id
+        data = await StoredData(cluster, client).write()
+        replica_sets = (partition.replicas for partition in cluster.placement.partitions)
+        cluster.network.partition_hosts(
+            [controller_id], next(item for item in replica_sets if controller_id not in item)
+        )
+        fault_time = get_time()
+        await asyncio.sleep(3)
+        await data.verify()
+        assert get_time() - fault_time < 8
+        await asyncio.sleep(20)
+        settled_version = cluster.placement.version
+        await asyncio.sleep(20)
+        assert cluster.placement.version == settled_version and cluster.placement.is_clean
+
+
+@simulated
+async def test_client_that_starts_while_all_nodes_restart_connects():
+    async with SimulatedCluster() as cluster:
+        for node in cluster.nodes.values():
+            node.crash()
+        connection = asyncio.ensure_future(cluster.connect_client())
+        await asyncio.sleep(10)
+        await cluster.recover()
+        await StoredData(cluster, await connection).write()
+
+
+@simulated
 async def test_last_live_node_serves_its_blobs_and_reports_no_absence():
     async with SimulatedCluster(store_count=2) as cluster:
         client = await cluster.connect_client()

@@ -26,7 +26,7 @@ from recell.cluster.deployment.topology import DEFAULT_BASE_PORT, HostSpec, pars
 from recell.cluster.embedded import find_cluster_directory, load_default_config
 from recell.formats.errors import InvalidInputError
 from recell.server import coordinator_backup, launcher
-from recell.server.cluster_status import get_cluster_status
+from recell.server.cluster_status import get_cluster_status, get_placement
 
 _timeout_option = click.option(
     "--timeout",
@@ -165,9 +165,9 @@ def print_status(directory_path: str | None, as_json: bool) -> None:
     config = load_config(directory.cluster_file) if directory_path else load_default_config()
     statuses = get_cluster_status(config, directory)
     if as_json:
-        print_json(
-            {"nodes": statuses, "replicas": config.replicas, "single_machine": config.is_single_machine}
-        )
+        placement = get_placement(config, statuses)
+        replica_count = placement.replica_count if placement else config.replicas
+        print_json({"nodes": statuses, "replicas": replica_count, "single_machine": config.is_single_machine})
         return
     print_table(
         ["NODE", "ROLES", "STATE", "ADDRESS", "PID", "VERSION"],

@@ -3,6 +3,7 @@
 import os
 from pathlib import Path
 
+from recell.cluster.config import load_config
 from recell.formats.errors import InvalidInputError
 
 
@@ -22,7 +23,10 @@ class ClusterDirectory:
         """Raise InvalidInputError if writing `path` would replace one of the cluster's own files."""
         target = Path(path).resolve()
         reserved = [self.cluster_file, self.authority_file, self.ledger_file]
-        reserved += [self.path / name for name in ("nodes", "run", "data/coordinator.sqlite")]
+        reserved += [self.path / name for name in ("nodes", "run", "logs", "data")]
+        config = load_config(self.cluster_file)
+        locations = [config.coordinator.path, *(node.data_dir for node in config.nodes)]
+        reserved += map(Path, filter(None, locations))
         if target.exists() and any(target.is_relative_to(item.resolve()) for item in reserved):
             raise InvalidInputError(f"{path} is a file of the cluster in {self.path}; choose another path")
 

@@ -151,10 +151,23 @@ class Controller:
             and not placement.members[node_id].is_up
             and node_id not in needed_ids
         }
+        deferred |= {
+            item.node_id: replace(members[item.node_id], is_up=False)
+            for item in heartbeats
+            if item.is_disk_full and item.node_id in members and _needs_recovery(placement, item.node_id)
+        }
         successor = plan_placement(placement, members | deferred, lost_disks, recovered_epochs, record_epochs)
         if deferred and not all(partition.replicas for partition in successor.partitions):
             return plan_placement(placement, members, lost_disks, recovered_epochs, record_epochs)
         return successor
+
+
+def _needs_recovery(placement: Placement, node_id: NodeId) -> bool:
+    """Return whether `node_id` would have to write in order to serve reads."""
+    member = placement.members.get(node_id)
+    return not (member and member.is_up) or any(
+        node_id in partition.replicas and not partition.is_clean for partition in placement.partitions
+    )
 
 
 def _merge_epochs(reports: Iterable[dict[int, int]]) -> dict[int, int]:

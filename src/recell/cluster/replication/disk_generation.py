@@ -16,7 +16,7 @@ from recell.formats.errors import RecellError, StorageFullError
 from recell.rpc.handlers import HandlerTable
 from recell.storage.node_storage import AsyncStorage
 
-# A node reports itself down while one fsync has lasted this long.
+# A node reports itself down while one fsync has lasted this long, and afterwards until one takes half of it.
 DISK_STALL_TIMEOUT = 20.0
 
 _METADATA_NAME = "generation"
@@ -38,6 +38,9 @@ class DiskGeneration:
         self.witnessed_values = msgspec.msgpack.decode(encoded, type=dict[NodeId, int]) if encoded else {}
         self.is_disk_salvaged = not self.durable_value and bool(storage.engine.scan_digests(limit=1))
         """Whether the disk had blobs but no metadata when the node started."""
+        self.is_disk_full = False
+        """Whether the last fsync failed for lack of space."""
+        self._is_disk_slow = False
         self._peers = peers
         self._write_position = -1
         self._tracker = tracker
@@ -46,13 +49,16 @@ class DiskGeneration:
 
     @property
     def is_disk_stalled(self) -> bool:
-        return asyncio.get_running_loop().time() - self._sync_start_time > DISK_STALL_TIMEOUT
+        return self._is_disk_slow or self._get_sync_duration() > DISK_STALL_TIMEOUT
 
     def register(self, server: HandlerTable) -> None:
         server.register(ANNOUNCE_GENERATION, lambda request, _: self._witness_value(*request), PEER_ROLES)
 
     async def run(self) -> None:
         await run_concurrently([self._advance_value(), *map(self._announce_value, range(WITNESS_COUNT))])
+
+    def _get_sync_duration(self) -> float:
+        return asyncio.get_running_loop().time() - self._sync_start_time
 
     def _witness_value(self, node_id: NodeId, value: int) -> None:
         if value > self.witnessed_values.get(node_id, 0):
@@ -79,13 +85,18 @@ class DiskGeneration:
         engine = self._storage.engine
         while True:
             await self._tracker.changed.wait(HEARTBEAT_INTERVAL)
-            if not self._tracker.is_member or engine.write_position == self._write_position:
+            is_faulty = self._is_disk_slow or self.is_disk_full
+            is_idle = engine.write_position == self._write_position and not is_faulty
+            if not self._tracker.is_member or is_idle:
                 continue
             value = max(self.durable_value + 1, self._tracker.placement.version << _COUNTER_BITS)
             engine.set_metadata(_METADATA_NAME, b"%d" % value)
             self._write_position = engine.write_position
             self._sync_start_time = asyncio.get_running_loop().time()
-            with contextlib.suppress(StorageFullError):
+            try:
                 await self._storage.sync()
-                self.durable_value = value
+                self.durable_value, self.is_disk_full = value, False
+            except StorageFullError:
+                self.is_disk_full = True
+            self._is_disk_slow = self.is_disk_stalled and self._get_sync_duration() > DISK_STALL_TIMEOUT / 2
             self._sync_start_time = float("inf")

@@ -118,10 +118,16 @@ class Election:
         if now - max(self._election_time, self._contact_time) < ISOLATION_TIMEOUT:
             return False
         holder = self._lease.node_id
-        if not await self._peers.poll_lost_contact(holder):
+        if not (await self._peers.poll_lost_contact(holder) or await self._can_end_outage(holder)):
             return False
         await self._read_lease()
         return self._lease.node_id == holder
+
+    async def _can_end_outage(self, holder: NodeId) -> bool:
+        """A controller that is cut off from a minority takes those nodes out, which may be a replica set."""
+        await self._tracker.refresh()
+        is_available = all(partition.replicas for partition in self._tracker.placement.partitions)
+        return not is_available and await self._peers.poll_wider_reach(holder)
 
     async def _run_term(self) -> None:
         controller = Controller(self._tracker, self._coordinator, self._lease, self._seed_ids)

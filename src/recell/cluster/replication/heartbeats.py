@@ -58,6 +58,7 @@ async def send_heartbeats(
             generation.witnessed_values,
             generation.is_disk_salvaged,
             bool(engine.corrupt_digests),
+            generation.is_disk_full,
         )
         try:
             if await election.send_heartbeat(heartbeat) > tracker.placement.version:

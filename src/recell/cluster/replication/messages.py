@@ -87,6 +87,8 @@ class Heartbeat(msgspec.Struct):
     """Whether the sender's disk lost its identity through damage, and kept its blobs."""
     has_corrupt_blobs: bool = False
     """If True, no other holder of the sender's partitions is deferred: it may have the only intact copy."""
+    is_disk_full: bool = False
+    """Whether the sender cannot write at all, and so cannot take part in a recovery."""
 
 
 WRITE = Method("replica.write", WriteBatch, WriteReceipt)

@@ -64,6 +64,14 @@ class Peers:
             for task in probes:
                 task.cancel()
 
+    async def poll_wider_reach(self, controller_id: NodeId) -> bool:
+        """Return whether this node reaches more members that the controller lacks than it would lose."""
+        members = self._tracker.placement.members
+        others = [members[node] for node in sorted(members.keys() - {controller_id, self._tracker.node_id})]
+        answers = list(zip(others, await asyncio.gather(*map(self._probe_member, others)), strict=True))
+        gained_count = sum(not member.is_up and answer is False for member, answer in answers)
+        return gained_count > sum(member.is_up and answer is None for member, answer in answers)
+
     async def run(self) -> None:
         """Probe the nodes that this one needs as a primary, and unreachable ones until they answer."""
         monitors: dict[str, asyncio.Task[None]] = {}

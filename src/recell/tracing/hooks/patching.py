@@ -39,8 +39,10 @@ def call_untraced(original: Function, /, *args: Any, **kwargs: Any) -> Any:
 
 
 def _create_replacement(original: Function, wrapper: Function, is_permanent: bool) -> Function:
+    tracing_state = state  # A finalizer may call `original` after Python has cleared this module's globals.
+
     def call_function(*args: Any, **kwargs: Any) -> Any:
-        if state.view is None and not is_permanent:
+        if tracing_state.view is None and not is_permanent:
             return original(*args, **kwargs)
         return wrapper(original, *args, **kwargs)
 

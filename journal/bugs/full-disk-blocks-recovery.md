@@ -1,0 +1,16 @@
+# A full disk made reads fail after a restart
+
+**Found by** the independent test of request histories.
+
+**Trigger.** A node's disk is completely full, and it or its partner restarts.
+
+**Effect.** Lookups raised StorageFullError.
+
+**Cause.** A recovering partition commits before it reveals a key.
+
+**Fix.** Heartbeats report a failed fsync, and the controller keeps that node out of recoveries if the others can serve
+every partition.
+
+**Test.** `test_reads_continue_when_a_node_restarts_beside_a_full_disk`.
+
+**Cost.** With exactly `replicas` nodes, such reads still fail until there is space.

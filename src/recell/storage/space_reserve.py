@@ -1,0 +1,24 @@
+"""A file that holds disk space for the coordinator, because readers too must register a session there."""
+
+import contextlib
+import shutil
+from pathlib import Path
+
+RESERVE_NAME = "coordinator.reserve"
+# Twice the size at which SQLite reuses its write-ahead log.
+RESERVE_SIZE = 8 << 20
+
+_RELEASE_THRESHOLD = 1 << 20
+_CREATION_THRESHOLD = 8 * RESERVE_SIZE
+
+
+def adjust_space_reserve(directory: Path) -> None:
+    """Delete the reserve in `directory` if the disk is full, and create it if there is ample space."""
+    path = directory / RESERVE_NAME
+    with contextlib.suppress(OSError):
+        free_size = shutil.disk_usage(directory).free
+        if free_size < _RELEASE_THRESHOLD:
+            path.unlink()
+        elif free_size > _CREATION_THRESHOLD and not path.exists():
+            with open(path, "xb") as file:
+                file.write(bytes(RESERVE_SIZE))

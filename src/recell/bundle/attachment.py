@@ -8,7 +8,7 @@ from collections.abc import Awaitable, Callable
 import msgspec
 
 from recell.bundle.distribution import broadcast_request
-from recell.bundle.ingestion import confirm_contents, ingest_entries, ingest_packs
+from recell.bundle.ingestion import confirm_contents, confirm_import, ingest_entries, ingest_packs
 from recell.bundle.manifest import PackKind
 from recell.bundle.reader import BundleReader
 from recell.bundle.transfer import GET_PROGRESS, START_INGEST
@@ -44,39 +44,29 @@ async def wait_until_durable(store: StoreClient, on_progress: ProgressCallback) 
         await asyncio.sleep(PROGRESS_INTERVAL)
 
 
-class Attachment:
+async def finish_stored_import(config: ClusterConfig, coordinator: Coordinator, record: ImportRecord) -> None:
+    """Detach an import without its bundle. Raises ContentMissingError unless the store has all of it.
+
+    A backup of the coordinator may list an import as attached that finished afterwards.
+    """
+    successor = msgspec.structs.replace(record, is_attached=False, is_indexed=True)
+    await _ImportSteps(config, coordinator, record).run_step(
+        lambda store: confirm_import(store, record), successor
+    )
+
+
+class _ImportSteps:
     """Each step has its own GC session, and replaces `record` unless that session expired.
 
     A step stops if the record changes, or GC removes it because its notebooks were deleted.
     """
 
-    def __init__(
-        self, config: ClusterConfig, coordinator: Coordinator, reader: BundleReader, record: ImportRecord
-    ) -> None:
+    def __init__(self, config: ClusterConfig, coordinator: Coordinator, record: ImportRecord) -> None:
         self._config = config
         self._coordinator = coordinator
-        self._reader = reader
         self._record = record
 
-    async def index_entries(self) -> None:
-        successor = msgspec.structs.replace(self._record, is_indexed=True)
-        await self._run_step(lambda store: ingest_entries(store, self._reader), successor)
-
-    async def ingest_results(self, on_progress: ProgressCallback) -> None:
-        """Does nothing while a bundle that this one extends is still attached."""
-
-        async def copy_packs(store: StoreClient) -> None:
-            packs = [pack for pack in await self._reader.list_packs() if pack.kind is not PackKind.INPUT]
-            await ingest_packs(store, self._reader, packs, {pack.footer.name for pack in packs}, on_progress)
-            await confirm_contents(store, self._reader)
-
-        bases = [await find_import(self._coordinator, base) for base in self._reader.manifest.bases]
-        if not any(base and base.is_attached for base in bases):
-            await self._run_step(copy_packs, msgspec.structs.replace(self._record, is_attached=False))
-
-    async def _run_step(
-        self, step: Callable[[StoreClient], Awaitable[None]], successor: ImportRecord
-    ) -> None:
+    async def run_step(self, step: Callable[[StoreClient], Awaitable[None]], successor: ImportRecord) -> None:
         with contextlib.closing(await StoreClient.connect(self._config)) as store:
             catalog = CatalogClient(store)
             await catalog.open_session()
@@ -113,3 +103,29 @@ class Attachment:
             revisions = {item: snapshot.get_revision(item) for item in (key, session_key)}
             if await self._coordinator.transact(revisions, writes) is not None:
                 return
+
+
+class Attachment(_ImportSteps):
+    """The steps that read the bundle."""
+
+    def __init__(
+        self, config: ClusterConfig, coordinator: Coordinator, reader: BundleReader, record: ImportRecord
+    ) -> None:
+        super().__init__(config, coordinator, record)
+        self._reader = reader
+
+    async def index_entries(self) -> None:
+        successor = msgspec.structs.replace(self._record, is_indexed=True)
+        await self.run_step(lambda store: ingest_entries(store, self._reader), successor)
+
+    async def ingest_results(self, on_progress: ProgressCallback) -> None:
+        """Does nothing while a bundle that this one extends is still attached."""
+
+        async def copy_packs(store: StoreClient) -> None:
+            packs = [pack for pack in await self._reader.list_packs() if pack.kind is not PackKind.INPUT]
+            await ingest_packs(store, self._reader, packs, {pack.footer.name for pack in packs}, on_progress)
+            await confirm_contents(store, self._reader)
+
+        bases = [await find_import(self._coordinator, base) for base in self._reader.manifest.bases]
+        if not any(base and base.is_attached for base in bases):
+            await self.run_step(copy_packs, msgspec.structs.replace(self._record, is_attached=False))

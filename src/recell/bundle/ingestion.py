@@ -1,12 +1,13 @@
 """Copying a bundle's packs and entries into the store, and confirming that no referenced blob is missing."""
 
 import functools
-from collections.abc import Callable, Container, Sequence
+from collections.abc import Callable, Container, Iterable, Sequence
 
 from recell.bundle.distribution import distribute_requests, find_replicas
 from recell.bundle.errors import InvalidBundleError
 from recell.bundle.manifest import Pack
 from recell.bundle.reader import BundleReader
+from recell.bundle.records import load_record
 from recell.bundle.staging import StagingStore, list_required_contents
 from recell.bundle.transfer import (
     INGEST_ENTRIES,
@@ -17,7 +18,14 @@ from recell.bundle.transfer import (
     ingest_pack,
 )
 from recell.bundle.writer import ProgressCallback
+from recell.cluster.catalog_messages import ImportRecord
+from recell.cluster.reachability import load_task_tables, load_unlinked_contents
 from recell.cluster.store_client import StoreClient
+from recell.cluster.variants import lookup_variants
+from recell.formats.checkpoint import Checkpoint
+from recell.formats.content import Content
+from recell.formats.entry import EntryKind, make_key
+from recell.formats.errors import ContentMissingError
 
 # Publishing is limited by the processor, not by latency.
 ENTRY_FILES_PER_NODE = 2
@@ -88,3 +96,24 @@ async def confirm_contents(store: StoreClient, reader: BundleReader) -> None:
             else ""
         )
         raise InvalidBundleError(f"The bundle is incomplete: it lacks {len(missing)} blob(s){advice}")
+
+
+async def confirm_import(store: StoreClient, record: ImportRecord) -> None:
+    """As `confirm_contents`, from the checkpoint of `record` alone. Raises ContentMissingError."""
+    walker = StagingStore(store)
+
+    async def confirm(contents: Iterable[Content]) -> None:
+        if missing := (await walker.walk_contents(contents))[1]:
+            raise ContentMissingError(f"The store lacks {len(missing)} blob(s) of {record.name}")
+
+    if not record.checkpoint:
+        raise ContentMissingError(f"The import of {record.name} does not name its checkpoint")
+    await confirm([record.checkpoint, record.details])
+    cells = (await load_record(walker.contents, record.checkpoint, Checkpoint)).cells
+    await confirm(await load_unlinked_contents(walker.contents, cells))
+    for table in await load_task_tables(walker.contents, (cell.tasks for cell in cells)):
+        keys = (make_key(EntryKind.TASK, item, record.namespace) for item in table.fingerprints)
+        entries = await lookup_variants(store, list(zip(keys, table.variants, strict=True)))
+        if not (record.is_indexed or all(entries)):
+            raise ContentMissingError(f"The index lacks tasks of {record.name}")
+        await confirm(content for entry in entries if entry for content in list_required_contents(entry))

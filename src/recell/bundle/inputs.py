@@ -15,13 +15,16 @@ from recell.cluster.catalog_client import CatalogClient
 from recell.cluster.catalog_messages import Run
 from recell.cluster.content_client import ContentClient
 from recell.cluster.store_client import StoreClient
+from recell.fingerprint.files import restore_file
 from recell.formats.assumptions import find_zarr_directories
 from recell.formats.checkpoint import Checkpoint
 from recell.formats.content import Content, get_digest
 from recell.formats.digest import Digest
+from recell.formats.module_names import get_package
 from recell.formats.task_tree import TaskTable
 from recell.formats.trace import EffectKind, Effects, FileEffect, Observation, ObservationKind
-from recell.tracing.locations.paths import PathMapper, is_covered
+from recell.notebook.records import CellRecord, ReadKind, Variable, split_part_name
+from recell.tracing.locations.paths import PathMapper, is_covered, iterate_ancestors
 
 
 async def find_earlier_outputs(
@@ -71,6 +74,39 @@ def list_unread_chunks(inputs: Sequence[Observation], mapper: PathMapper) -> lis
         for directory, _, names in os.walk(path):
             found.update(root + os.path.join(directory, name).removeprefix(path) for name in names)
     return [Observation(ObservationKind.FILE, subject, b"") for subject in sorted(found - subjects)]
+
+
+def select_store_files(subjects: Collection[str], selected: Collection[str]) -> set[str]:
+    """Return the `subjects` in each Zarr store that has one of `selected`."""
+    ancestors = {ancestor for subject in selected for ancestor in iterate_ancestors(subject)}
+    roots = _find_zarr_stores(subjects) & ancestors
+    return {subject for subject in subjects if is_covered(subject, roots)}
+
+
+def find_file_openers(cells: Sequence[CellRecord], positions: Iterable[int]) -> set[int]:
+    """Return the positions of the cells that made the file-backed variables which those at `positions` read.
+
+    Loading such a variable, as a memory map, needs its file. A Dask collection has saved blocks instead.
+    """
+    openers, pending = set[int](), list(positions)
+    while pending:
+        cell = cells[position := pending.pop()]
+        parts = (split_part_name(name)[0] for name in cell.list_reads(ReadKind.PART))
+        names = {*cell.list_reads(ReadKind.VALUE), *parts}
+        for earlier in reversed(range(position)):
+            for group in cells[earlier].groups:
+                if names.isdisjoint(group.variables):
+                    continue
+                names -= group.variables.keys()
+                if earlier not in openers and any(map(_is_file_backed, group.variables.values())):
+                    openers.add(earlier)
+                    pending.append(earlier)
+    return openers
+
+
+def _is_file_backed(variable: Variable) -> bool:
+    is_lazy = "dask" in map(get_package, variable.modules)
+    return restore_file.__module__ in variable.modules and not is_lazy and not variable.error
 
 
 def _find_zarr_stores(subjects: Iterable[str]) -> set[str]:

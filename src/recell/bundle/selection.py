@@ -9,7 +9,13 @@ from msgspec.structs import replace
 
 from recell.bundle.assumptions import AssumptionSelector
 from recell.bundle.exclusions import Exclusions
-from recell.bundle.inputs import find_earlier_outputs, find_summarized_tasks, list_unread_chunks
+from recell.bundle.inputs import (
+    find_earlier_outputs,
+    find_file_openers,
+    find_summarized_tasks,
+    list_unread_chunks,
+    select_store_files,
+)
 from recell.bundle.records import CheckpointRecords, load_checkpoint_records, load_records
 from recell.bundle.staging import StagingStore, estimate_root_size, list_required_contents
 from recell.client.dask.summaries.records import SUMMARY_TABLE_NAME
@@ -218,8 +224,9 @@ class Selection:
         return [item for item in files if is_inside_root(item.subject) and item.subject not in written]
 
     async def _select_editable_inputs(self, first_cell: int) -> None:
-        cells, positions = self.records.checkpoint.cells, self.records.source.cell_positions
-        cells = cells if positions is None else [cells[position] for position in positions]
+        all_cells, positions = self.records.checkpoint.cells, self.records.source.cell_positions
+        positions = list(range(len(all_cells))) if positions is None else positions
+        cells = [all_cells[position] for position in positions]
         if not 1 <= first_cell <= len(cells):
             raise InvalidInputError(
                 f"{self._run.name} has no cell {first_cell}; its checkpoint has {len(cells)} code cells"
@@ -239,6 +246,10 @@ class Selection:
                 self._editable_subjects |= await self._list_read_files(
                     entry for task, entry in entries.items() if task[:2] not in summarized
                 )
+        openers = find_file_openers(self.records.cells, positions[first_cell - 1 :])
+        self._editable_subjects |= await self._list_read_files(all_cells[position] for position in openers)
+        subjects = {item.subject for item in self._observations}
+        self._editable_subjects |= select_store_files(subjects, self._editable_subjects)
 
     async def _list_read_files(self, entries: Iterable[Entry]) -> set[str]:
         records = await load_records(

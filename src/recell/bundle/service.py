@@ -7,7 +7,8 @@ import functools
 import logging
 
 from recell.bundle import transfer
-from recell.bundle.attachment import Attachment, find_import
+from recell.bundle.attachment import Attachment, find_import, finish_stored_import
+from recell.bundle.errors import BundleAccessError, InvalidBundleError
 from recell.bundle.location import BundleLocation, run_request
 from recell.bundle.manifest import MARKER_NAME
 from recell.bundle.packs import WrittenPack
@@ -29,7 +30,13 @@ from recell.cluster.imports import (
 from recell.formats.batches import split_by_size
 from recell.formats.blob import Blob
 from recell.formats.digest import Digest
-from recell.formats.errors import ClusterError, ClusterUnavailableError, RecellError, SessionExpiredError
+from recell.formats.errors import (
+    ClusterError,
+    ClusterUnavailableError,
+    ContentMissingError,
+    RecellError,
+    SessionExpiredError,
+)
 from recell.formats.merkle import CHUNK_SIZE
 from recell.rpc.connection import Connection
 from recell.rpc.server import Server
@@ -192,6 +199,16 @@ class BundleService:
         async with self._clients.borrow_client() as router:
             if router.get_primary(get_driver_name(namespace)) != self._address:
                 return
+        try:
+            await self._ingest_import(namespace)
+        except (BundleAccessError, InvalidBundleError) as error:
+            if record := await find_import(self._coordinator, namespace):
+                try:
+                    await finish_stored_import(self._config, self._coordinator, record)
+                except ContentMissingError:
+                    raise error from None
+
+    async def _ingest_import(self, namespace: str) -> None:
         await self._index_import(namespace)
         if (
             (record := await find_import(self._coordinator, namespace))

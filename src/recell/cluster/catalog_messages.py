@@ -55,6 +55,8 @@ class Run(msgspec.Struct, frozen=True):
     committed_at: float = 0.0
     required_imports: tuple[str, ...] = ()
     """The namespaces of the imports whose bundles, while attached, may hold blobs of the checkpoint."""
+    is_restored: bool = False
+    """Whether the record comes from a backup, since which the run may have been pruned and collected."""
 
 
 class NotebookRef(msgspec.Struct, frozen=True):

@@ -14,6 +14,7 @@ from pathlib import Path
 
 import msgspec
 
+from recell.cluster.catalog_messages import Run
 from recell.cluster.catalog_tables import AUDIT_EVENTS, IMPORTS, NOTEBOOKS, RUNS
 from recell.cluster.config import ClusterConfig
 from recell.cluster.coordinator import Coordinator
@@ -116,6 +117,9 @@ async def restore_records(coordinator: Coordinator, config: ClusterConfig, recor
             and key not in snapshot.records
             and not key.startswith(current_histories)
         )
+        if key.startswith(RUNS.prefix):
+            run = msgspec.msgpack.decode(value, type=Run)
+            value = msgspec.msgpack.encode(msgspec.structs.replace(run, is_restored=True))
         if is_missing and await coordinator.transact({key: 0}, {key: value}):
             notebook_count += key.startswith(NOTEBOOKS.prefix)
     previous_number = max(

@@ -172,16 +172,22 @@ class Collector:
 
 
 async def _find_damaged_notebooks(client: StoreClient, roots: Roots) -> list[str]:
-    """Return the notebooks with a checkpoint whose manifest or task tree is lost, hiding intact results."""
+    """Return the notebooks with a checkpoint whose manifest or task tree is lost, hiding intact results.
+
+    A restored run without a manifest counts as pruned once its notebook has a later run.
+    """
     contents = ContentClient(client)
+    heads = {run.name: run for run in sorted(roots.runs, key=lambda run: run.committed_at)}
     names = set()
     for run in roots.runs:
         if run.name not in names and roots.attached_namespaces.isdisjoint(roots.find_required_imports(run)):
+            checkpoint = None
             try:
                 (checkpoint,) = await contents.load_records([run.checkpoint], Checkpoint)
                 await load_task_tables(contents, [cell.tasks for cell in checkpoint.cells])
             except ContentMissingError:
-                names.add(run.name)
+                if checkpoint or not run.is_restored or run == heads[run.name]:
+                    names.add(run.name)
     return sorted(names)
 
 

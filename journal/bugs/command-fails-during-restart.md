@@ -1,15 +1,15 @@
-# A command failed after 3 s while all store nodes restarted
+# Open: a command fails after 3 s while all store nodes restart
 
 **Found by** the review of the known limits.
 
 **Trigger.** Every store node refuses connections when a command starts.
 
-**Effect.** The command failed.
+**Effect.** The command fails with "The cluster is unreachable", and has changed nothing.
 
-**Cause.** Discovery had a shorter timeout for refused connections.
+**Cause.** Discovery has a shorter timeout for refused connections.
 
-**Fix.** Discovery always lasts 20 s.
+**Fix.** None. Deleting that timeout made the script pass, but failed
+`test_stopped_cluster_is_reported_quickly_and_close_ends_retries`. A client cannot tell a stopped cluster from a
+restarting one, so only one of the two can hold.
 
-**Test.** `test_client_that_starts_while_all_nodes_restart_connects`.
-
-**Cost.** A command against a stopped cluster fails after 20 s instead of 3 s.
+**Test.** `history/known_command_fails_during_restart.py`, expected to fail.

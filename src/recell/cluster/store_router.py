@@ -16,13 +16,15 @@ from recell.cluster.placement import ObjectName, RoutingTable, get_partition_ind
 from recell.cluster.store_messages import WATCH_ROUTES, WatchRequest
 from recell.formats.errors import ClusterError, ClusterUnavailableError, RecellError
 from recell.rpc.connection import DEFAULT_TIMEOUT
-from recell.rpc.errors import raise_if_all_foreign
+from recell.rpc.errors import ConnectionLostError, raise_if_all_foreign
 from recell.rpc.method import Method, Request, Response
 from recell.rpc.pool import ConnectionPool
 
 RETRY_TIMEOUT = 120.0
 MAX_RETRY_DELAY = 0.5
 DISCOVERY_TIMEOUT = 20.0
+# Discovery ends this early if no address accepts a connection.
+REFUSAL_TIMEOUT = 3.0
 # A long poll for the routing table lasts this long, so that a failed node is replaced within a failover.
 WATCH_DURATION = 1.0
 REDUNDANT_WATCH_DURATION = 15.0
@@ -98,7 +100,9 @@ class StoreRouter:
                     if failure is not None:
                         raise failure
                 raise_if_all_foreign([errors.get(seed) for seed in seeds])
-                if not self.routes.version and loop.time() - start_time >= timeout:
+                is_refused = all(isinstance(errors.get(seed), ConnectionLostError) for seed in seeds)
+                limit = min(timeout, REFUSAL_TIMEOUT) if is_refused else timeout
+                if not self.routes.version and loop.time() - start_time >= limit:
                     cause = next(iter(errors.values()), f"{seeds[0]}: no response")
                     raise ClusterUnavailableError(
                         f"The cluster is unreachable ({cause}); check it with `recell cluster status`"

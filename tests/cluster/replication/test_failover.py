@@ -163,17 +163,6 @@ async def test_controller_that_is_cut_off_from_a_replica_set_is_replaced(store_c
 
 
 @simulated
-async def test_client_that_starts_while_all_nodes_restart_connects():
-    async with SimulatedCluster() as cluster:
-        for node in cluster.nodes.values():
-            node.crash()
-        connection = asyncio.ensure_future(cluster.connect_client())
-        await asyncio.sleep(10)
-        await cluster.recover()
-        await StoredData(cluster, await connection).write()
-
-
-@simulated
 async def test_last_live_node_serves_its_blobs_and_reports_no_absence():
     async with SimulatedCluster(store_count=2) as cluster:
         client = await cluster.connect_client()

@@ -1,0 +1,23 @@
+"""A command that starts while every store node restarts fails after 3 s instead of retrying for 120 s.
+
+Trigger: all store nodes are down for 10 s.
+Cause: `cluster/store_router.py::StoreRouter.discover_routes` gives up after REFUSAL_TIMEOUT.
+Control: the command starts after the restart.
+"""
+
+import time
+
+from harness import Cluster, get_last_line, run_scenario
+
+
+def check_command(root, is_control):
+    cluster = Cluster(root).start_cluster()
+    cluster.kill_nodes(*cluster.list_nodes("store"))
+    client = None if is_control else cluster.start_client("recell", "list")
+    time.sleep(10)
+    cluster.start_cluster()
+    result = cluster.finish_client(client or cluster.start_client("recell", "list"))
+    return result.returncode == 0, "status 0", f"status {result.returncode} {get_last_line(result)}"
+
+
+run_scenario(check_command)

@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.fuzzing.campaign import create_project
 from tests.notebook.test_jupyter_kernel import open_kernel, run_cells, save_notebook
 from tests.support.notebooks import Project
 
@@ -86,6 +87,31 @@ def test_module_that_patches_a_library_is_imported_once(project):
         assert kernel.execute_cell("json.count").text == "1"
     project.write_file("level.txt", "2")
     project.check(cells)
+
+
+@pytest.mark.parametrize("edited_import", ["import sensors", "import os, sensors, sensors_patch"])
+def test_patch_of_an_installed_package_outlives_an_update_but_reaches_no_run(
+    cluster, tmp_path, edited_import
+):
+    (directory := tmp_path / "libraries").mkdir()
+    project, reader = create_project(directory), "print(getattr(sensors.Probe, 'bias', None))"
+    save_notebook(project, [edited_import, reader])
+    with open_kernel(project) as kernel:
+        run_cells(kernel, project, ["import sensors, sensors_patch"])
+        assert ("restart the kernel" in kernel.execute_cell("%recell update").text) == (
+            "os," not in edited_import
+        )
+    project.check([edited_import, reader])
+    project.check(["import sensors", reader])
+
+
+def test_update_after_an_added_import_keeps_the_users_of_a_patched_library(cluster, tmp_path):
+    (directory := tmp_path / "libraries").mkdir()
+    project, cells = create_project(directory), ["import sensors, sensors_patch", "print(sensors.Probe.bias)"]
+    save_notebook(project, [cells[0] + ", os", cells[1]])
+    with open_kernel(project) as kernel:
+        run_cells(kernel, project, cells)
+        assert "[2/2] restored" in kernel.execute_cell("%recell update").text
 
 
 def test_user_of_a_reloaded_module_is_saved_only_if_its_source_is_unchanged_or_after_an_update(project):

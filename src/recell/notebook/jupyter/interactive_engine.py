@@ -21,6 +21,7 @@ from recell.notebook.engine import Engine, Step, explain_execution
 from recell.notebook.executor import Executor, RunningCell
 from recell.notebook.interrupts import defer_first_interrupt, ignore_first_interrupt
 from recell.notebook.jupyter.checkpoint_names import choose_name
+from recell.notebook.jupyter.discarded_patches import DiscardedPatches
 from recell.notebook.jupyter.early_reads import EarlyReads
 from recell.notebook.jupyter.execution_order import describe_order_hazards, describe_outdated_inputs
 from recell.notebook.jupyter.idle_code import IdleCode
@@ -102,6 +103,7 @@ class InteractiveEngine:
         self._guarded_files = GuardedFiles(self.engine)
         self._races = LostRaces(self.engine)
         self._stale_modules = StaleModules(self.executor.runtime, startup_code.module_names)
+        self._patches = DiscardedPatches(self.executor.runtime.libraries)
         self._startup_variables = startup_code.variables
         self._shell = shell
         self._request: CellRequest | None = None
@@ -187,12 +189,12 @@ class InteractiveEngine:
             self.continuation.close()
             self.continuation = None
         self.engine.truncate_steps(0)
-        self._stale_modules.discard_steps(steps, self.engine.state)
+        self._account_for_discarded(steps)
 
     def discard_last_step(self) -> None:
         steps = self.engine.steps[-1:]
         self.engine.truncate_steps(len(self.engine.steps) - 1)
-        self._stale_modules.discard_steps(steps, self.engine.state)
+        self._account_for_discarded(steps)
 
     def bind_startup_variables(self) -> None:
         """Make the variables of the startup code the first step, whose index is 0."""
@@ -219,6 +221,10 @@ class InteractiveEngine:
         self._commit_saved_steps()
         if self._idle_execution is None:
             self._idle_execution = self.executor.begin_idle_period()
+
+    def _account_for_discarded(self, steps: list[Step]) -> None:
+        self._patches.discard_steps(steps)
+        self._stale_modules.discard_steps(steps, self.engine.state)
 
     def _identify_source(self, request: CellRequest) -> CellSource:
         """A front end without cell ids, such as papermill, runs a cell again only at once."""
@@ -295,6 +301,7 @@ class InteractiveEngine:
         capture.record.volatile_reasons += self._stale_modules.list_volatile_reasons(
             capture.record, self.engine.steps, capture.initial_state
         )
+        self._patches.correct_record(capture.record, capture.initial_state)
         if early_reads.has_observed_progress():
             capture.record.volatile_reasons.append("saw unfinished tasks of an earlier cell")
         request.report.status = "executed" if error is None else "failed"

@@ -24,6 +24,10 @@ _UNSET = b"-"
 _DIGEST_TAG = b"#"
 
 
+def is_variable_setting(name: str) -> bool:
+    return name.startswith(_ENVIRONMENT_PREFIX)
+
+
 def list_unsaved_variables(settings: Iterable[tuple[str, bytes]]) -> list[str]:
     """Return the names of those of `settings` that hold only the digest of an environment variable."""
     return sorted(

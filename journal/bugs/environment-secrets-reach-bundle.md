@@ -15,4 +15,8 @@ cell is volatile. The options of Dask and fsspec need their text in the source t
 **Test.** `test_secret_is_neither_saved_nor_exported` in `tests/bundle/test_secrets.py` searches the decompressed store and bundle for each
 route.
 
-**Cost.** A cell that computes a variable, as in `os.environ["PATH"] += ...`, runs every time. Later cells are still reused.
+**Cost.** A cell that sets a variable to other text runs every time. Later cells are still reused.
+
+**Regression.** The first version required the whole value in the source, so `os.environ["PYTHONHASHSEED"] = str(seed)` made a training cell run
+every time, as the independent test of files found. `known_text.py` now also accepts existing paths, words of the assigning code, and up to ten
+digits or five characters, which the saved digest would reveal anyway. `test_cell_that_computes_a_harmless_value_is_saved` shows it.

@@ -83,14 +83,18 @@ def test_secret_is_neither_saved_nor_exported(cluster, tmp_path, name):
     if name == "fsspec_open_file":
         configuration["https"] = {"headers": {"Authorization": secret}}
     project.write_file("../config/fsspec/keys.json", json.dumps(configuration))
-    project.write_file(".env", secret)
+    project.write_file(".env", file_secret := f"f{os.urandom(16).hex()}")
     with run_http_server(
         {f"/t?token={secret}": b"data", f"/t?k={secret}": b"data", "/public": b"data"}
     ) as url:
         project.run([f"import fsspec, os, recell\nURL = {url!r}\nmarker = {marker!r} * 5000", SOURCES[name]])
     project.run_command("export", project.name, tmp_path / "bundle")
     for data in (read_bundle(tmp_path / "bundle"), read_stores(cluster)):
-        assert (marker.encode() * 5000 in data, secret.encode() in data) == (True, False)
+        assert [text.encode() in data for text in (marker * 5000, secret, file_secret)] == [
+            True,
+            False,
+            False,
+        ]
 
 
 def test_variable_that_is_not_saved_keeps_later_cells_reusable(cluster, tmp_path):
@@ -100,9 +104,34 @@ def test_variable_that_is_not_saved_keeps_later_cells_reusable(cluster, tmp_path
         "os.environ['DB'] = open('.env').read()",
         "print(len(os.environ['DB']), os.environ['LEVEL'])",
     ]
-    for content, expected_indexes in (("a1", [1, 2, 3]), ("a1", [2]), ("b22", [2, 3])):
+    for content, expected_indexes in (
+        ("lab:hunter", [1, 2, 3]),
+        ("lab:hunter", [2]),
+        ("lab:gatherer", [2, 3]),
+    ):
         project.write_file(".env", content)
         project.check(cells, executed=expected_indexes)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "set_seed(SEED)",
+        "os.environ['THREADS'] = str(len(DIRECTORY))",
+        "os.environ['INPUT'] = os.path.join(DIRECTORY, 'tas.txt')",
+        "os.environ['OUTPUT'] = f'results/member_{SEED % 7}.nc'",
+    ],
+)
+def test_cell_that_computes_a_harmless_value_is_saved(cluster, tmp_path, statement):
+    project = Project(tmp_path)
+    project.write_file("data/tas.txt", "")
+    definitions = (
+        "import os\nSEED, DIRECTORY = 20240101, 'data'\n"
+        "def set_seed(seed): os.environ['RUN'] = f'seed={seed}'"
+    )
+    reader = "print(*map(os.getenv, ['RUN', 'THREADS', 'INPUT', 'OUTPUT']), {})"
+    project.check([definitions, statement, reader.format(1)])
+    project.check([definitions, statement, reader.format(2)], executed=[3])
 
 
 READ_TASK = "read = recell.task(lambda count: open('private.csv').read() * count)"

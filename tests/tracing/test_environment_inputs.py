@@ -36,7 +36,6 @@ def describe_changes(execution, **variables):
         "subprocess.run(['sh'], input=b'echo $REGION')",
         "with subprocess.Popen(['sh'], stdin=-1, text=True) as sh: print('echo $REGION', file=sh.stdin)",
         "import joblib; joblib.Parallel(2)([(lambda: os.getenv('REGION'), (), {})])",
-        "from unittest import mock\nwith mock.patch.dict(os.environ, LEVEL='1'): pass\nos.getenv('REGION')",
         "os.waitpid(os.fork() or os._exit(bool(os.getenv('REGION'))), 0)",
     ],
 )

@@ -21,6 +21,7 @@ from recell.formats.trace import Observation, ObservationKind
 from recell.libraries.import_hooks import call_after_import
 from recell.libraries.option_stores import OPTION_STORES, Options, copy_containers, is_equal, subtract_options
 from recell.notebook.dependencies import resolve_reads
+from recell.notebook.process.known_text import is_known_text
 from recell.notebook.records import CellRecord, Read, ReadKind
 from recell.notebook.state import State
 from recell.notebook.variables.packed_values import pack_values, unpack_values
@@ -189,8 +190,8 @@ class LibraryOptions:
     def _check_secrets(self, package: str, option: Options, source: str) -> None:
         """Raise SerializationError if `option` has text that neither `source` nor its saved value has."""
         for key, value in option.items() if package in _PUBLIC_KEYS else ():
-            known_data = source.encode() + self._list_applied_values(package).get(key, b"")
-            if not _PUBLIC_KEYS[package].fullmatch(key) and not _has_only_known_text(value, known_data):
+            known_source = f"{source} {os.fsdecode(self._list_applied_values(package).get(key, b''))}"
+            if not _PUBLIC_KEYS[package].fullmatch(key) and not _has_only_known_text(value, known_source):
                 raise SerializationError(f"the value of {key!r} is not in its source, and may be a secret")
 
     def _set_options(self, package: str, options: Options) -> None:
@@ -218,13 +219,13 @@ class LibraryOptions:
         self._snapshots[package] = copy_containers(OPTION_STORES[package].find_storage())
 
 
-def _has_only_known_text(value: object, known_data: bytes) -> bool:
+def _has_only_known_text(value: object, known_source: str) -> bool:
     if isinstance(value, str | bytes | os.PathLike):
-        return os.fsencode(value) in known_data
+        return is_known_text(os.fsdecode(value), known_source)
     if isinstance(value, dict):
         value = list(dict.items(value))
     if isinstance(value, list | tuple | set | frozenset):
-        return all(_has_only_known_text(item, known_data) for item in value)
+        return all(_has_only_known_text(item, known_source) for item in value)
     return value is None or isinstance(value, numbers.Number)
 
 

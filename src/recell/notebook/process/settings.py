@@ -13,7 +13,8 @@ from collections.abc import Callable, Iterable, Iterator
 
 from recell.fingerprint.environment import get_library_directories
 from recell.formats.digest import hash_parts
-from recell.tracing.environment.variables import copy_environ, is_session_variable, public_values
+from recell.notebook.process.known_text import is_known_text
+from recell.tracing.environment.variables import copy_environ, is_session_variable
 
 WORKING_DIRECTORY = "working directory"
 MODULE_PATH = "sys.path"
@@ -176,8 +177,7 @@ class ProcessSettings:
         )
 
     def _redact_value(self, value: bytes, source: str) -> bytes:
-        """Any value may be a secret, unless it is part of the cell `source` or of an installed library."""
-        if (text := os.fsdecode(value[1:])) in source or text in public_values:
+        if is_known_text(os.fsdecode(value[1:]), source):
             return value
         self._redacted_values[digest := _DIGEST_TAG + hash_parts(value)] = value
         return digest

@@ -29,7 +29,7 @@ _SESSION_VARIABLE = re.compile(
     r"|VISUALIZATION|YARN)__\w*"
 )
 
-# Values of variables that are known to be no secrets, such as the constants that libraries have assigned.
+# Texts that are no secrets, such as the constants of library and notebook code that has set a variable.
 public_values: set[str] = set()
 
 

@@ -101,8 +101,8 @@ def _set_variable(original: Function, environ: Any, key: Any, value: Any) -> Non
     else:
         state.replaced_variables.pop(name, None)
         frame = _find_accessing_frame()
-        if frame and type(value) is str and is_library_code(frame.f_code) and value in frame.f_code.co_consts:
-            public_values.add(value)
+        if frame and (is_library_code(frame.f_code) or dict.get(frame.f_globals, "__name__") == "__main__"):
+            public_values.update(item for item in frame.f_code.co_consts if type(item) is str)
     # Later reads of the work's own value are not reported. It may also have put the original value back.
     if state.view and state.view.environ.get(name) == os.fsdecode(value):
         state.sent_notes.discard(Note(NoteKind.VARIABLE, name))

@@ -20,3 +20,7 @@ route.
 **Regression.** The first version required the whole value in the source, so `os.environ["PYTHONHASHSEED"] = str(seed)` made a training cell run
 every time, as the independent test of files found. `known_text.py` now also accepts existing paths, words of the assigning code, and up to ten
 digits or five characters, which the saved digest would reveal anyway. `test_cell_that_computes_a_harmless_value_is_saved` shows it.
+
+Such a cell's changes to libraries also got a new identity in each run, so `import config` with a `.env` file reran the users of `config`. They are
+now identified by the cell's inputs, and a deferred import that the assignment completes no longer counts as code of the module.
+A partner must supply such a file, and `export` warns of that. `local_module_sets_a_secret` in `tests/reruns/cases/settings.toml` shows it.

@@ -19,3 +19,6 @@ differs from the view's. The login patterns no longer end in wildcards. A name t
 
 **Cost.** Work with a subprocess reads its text inputs once more. A script that names `$HOME`, `~/`, `$USER` or `$PATH` is not shared
 between users.
+
+**Regression.** At first, `~/` in a comment or a data file made `HOME` an input, as the independent test of files found. Login variables now count
+only in the code of a script. `test_comments_and_data_make_no_session_variable_or_time_an_input` shows it.

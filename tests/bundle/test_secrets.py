@@ -111,6 +111,9 @@ def test_variable_that_is_not_saved_keeps_later_cells_reusable(cluster, tmp_path
     ):
         project.write_file(".env", content)
         project.check(cells, executed=expected_indexes)
+    assert (
+        "possible secrets: cell 2" in project.run_command("export", project.name, tmp_path / "bundle").stderr
+    )
 
 
 @pytest.mark.parametrize(

@@ -66,6 +66,14 @@ def test_variable_that_resembles_a_session_variable_is_an_input(process, directo
     assert describe_changes(process.execute(source), **{name: "/changed"})
 
 
+def test_comments_and_data_make_no_session_variable_or_time_an_input(process, directory):
+    (directory / "count.sh").write_text("# Run ~/count.sh as $USER; see getmtime\nwc -l < notes.csv")
+    (directory / "notes.csv").write_text("~/raw,$USER")
+    execution = process.execute("os.system('sh count.sh')")
+    os.utime(directory / "notes.csv", (1, 1))
+    assert describe_changes(execution, HOME="/elsewhere", USER="colleague") == []
+
+
 def test_restored_variable_is_an_input(directory):
     source = (
         "value = os.environb._data[b'REGION']; os.environb[b'REGION'] = b'1'; os.environb[b'REGION'] = value"

@@ -33,6 +33,7 @@ from recell.formats.entry import DIGEST_ONLY, SHARED_NAMESPACE, Entry, EntryKind
 from recell.formats.errors import ContentMissingError, InvalidInputError
 from recell.formats.trace import FileEffect, Observation, ObservationKind
 from recell.notebook.dependencies import join_phrases
+from recell.notebook.process.settings import UNSAVED_VALUE
 from recell.tracing.environment.library_inputs import LIBRARY_KINDS
 from recell.tracing.locations.paths import PathMapper, is_inside_root
 
@@ -272,6 +273,11 @@ class Selection:
             ),
             "Inputs outside the notebook's directory and the data roots are left out": outside_inputs,
             "The notebook's source or outputs still show the value of": self._visible_names,
+            "The partner runs these cells again, and needs their inputs, because they set possible secrets": [
+                f"cell {index}"
+                for index, cell in enumerate(self.records.cells, 1)
+                if any(reason.endswith(UNSAVED_VALUE) for reason in cell.volatile_reasons)
+            ],
         }
         warnings = [f"{text}: {join_phrases(items)}" for text, items in lists.items() if items]
         if self._lost_result_count:

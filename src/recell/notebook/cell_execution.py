@@ -22,7 +22,7 @@ from recell.notebook.libraries.held_objects import capture_library_objects
 from recell.notebook.libraries.imports import CellImports
 from recell.notebook.libraries.pending_imports import expand_library_imports
 from recell.notebook.process.random_state import take_unseeded_draws
-from recell.notebook.process.settings import list_unsaved_variables
+from recell.notebook.process.settings import UNSAVED_VALUE, list_unsaved_variables
 from recell.notebook.records import STARTUP_CODE, CellRecord, Message, Read, ReadKind
 from recell.notebook.replay.interrupted_cell import InterruptedCell
 from recell.notebook.replay.lineage import MAX_CHEAP_DURATION
@@ -198,7 +198,7 @@ class CellExecution:
         ]
         import_settings = [setting for item in record.imports for setting in item.environment]
         record.volatile_reasons += [
-            f"set the {name} to a value that is not in its source, and may be a secret"
+            f"set the {name} {UNSAVED_VALUE}"
             for name in list_unsaved_variables([*settings.items(), *import_settings])
         ]
         record.volatile_reasons += [

@@ -35,6 +35,7 @@ from recell.notebook.libraries.early_imports import EarlyImports
 from recell.notebook.libraries.local_modules import adopt_edited_sources
 from recell.notebook.outputs import has_live_widgets, has_timings, hash_printed_text
 from recell.notebook.process.library_options import add_task_options
+from recell.notebook.process.settings import UNSAVED_VALUE, list_unsaved_variables
 from recell.notebook.read_handles import observe_handles
 from recell.notebook.records import RAISED_EXCEPTION, compute_cell_fingerprint
 from recell.notebook.replay.decision import is_reproduction
@@ -210,10 +211,9 @@ class Executor:
         )
         if error is not None or any(message.type == "error" for message in messages):
             capture.record.volatile_reasons.insert(0, RAISED_EXCEPTION)
-        if (
-            capture.record.volatile_reasons == [RAISED_EXCEPTION]
-            and not cell.tasks.batches
-            and isinstance(error, Exception)
+        reasons = [item for item in capture.record.volatile_reasons if not item.endswith(UNSAVED_VALUE)]
+        if (reasons == [RAISED_EXCEPTION] and isinstance(error, Exception) and not cell.tasks.batches) or (
+            capture.record.volatile_reasons and not reasons and not cell.tasks.batches
         ):
             _identify_changes_by_inputs(capture)
         self.runtime.replayer.add_execution(capture.initial_state, capture.record)
@@ -411,11 +411,12 @@ class Executor:
 
 
 def _identify_changes_by_inputs(capture: CellCapture) -> None:
-    """Keep a cell that raises in every run from invalidating the later users of its libraries each time."""
+    """Keep a cell that raises, or sets a secret, from invalidating the users of its libraries in each run."""
     record = capture.record
     # Which defaults and absent files a library looks at depends on whether the process has used it before.
     identity = compute_cell_fingerprint(record.code, (item for item in record.dependencies if item.state))
     identity += compute_variant(item for item in capture.trace.observations if item.state)
+    identity += b"".join(record.settings[name] for name in list_unsaved_variables(record.settings.items()))
     record.settings |= extend_lineages(capture.initial_state.settings, record.library_changes, identity)
 
 

@@ -16,7 +16,7 @@ _WORD = re.compile(r"[^\W_]+")
 
 
 def is_known_text(text: str, known_source: str) -> bool:
-    """Return whether `text` has only existing paths, a few characters, and words of `known_source` or of code."""
+    """Return whether `text` has only existing paths, a few characters, and words of known source code."""
     if text in known_source or text in public_values:
         return True
     with suspend_tracing():

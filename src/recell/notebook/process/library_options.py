@@ -16,6 +16,7 @@ import sys
 from collections.abc import Callable, Iterable, Iterator, Set
 from typing import Any
 
+from recell.client.refs import Ref, RefList
 from recell.formats.errors import SerializationError
 from recell.formats.trace import Observation, ObservationKind
 from recell.libraries.import_hooks import call_after_import
@@ -226,7 +227,8 @@ def _has_only_known_text(value: object, known_source: str) -> bool:
         value = list(dict.items(value))
     if isinstance(value, list | tuple | set | frozenset):
         return all(_has_only_known_text(item, known_source) for item in value)
-    return value is None or isinstance(value, numbers.Number)
+    # The content of a Ref is already in the store.
+    return value is None or isinstance(value, numbers.Number | Ref | RefList)
 
 
 def _find_mutable_objects(value: object) -> dict[int, object]:

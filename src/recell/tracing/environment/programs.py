@@ -29,7 +29,8 @@ _TIME_COMMAND = re.compile(
     r"|find .*-(\w?newer|[acm](time|min)|printf|ls)|.* -[no]t ",
     re.DOTALL,
 )
-_TIME_REFERENCE = re.compile(r"\b(get|st_)?[mc]time(_ns)?\b|\bfile\.info\b|\bdatenum\b")
+_TIME_REFERENCE = re.compile(r"\b(get|st_|file\.)[mc]time|\b[mc]time\b(?!\()|\bfile\.info\b|\bdatenum\b")
+_COMMENT_LINE = re.compile(r"^[ \t]*#.*", re.MULTILINE)
 _FILE_TEST = re.compile(r"\[ .* -[no]t ")
 _SHELL_REFERENCE = re.compile(rb"\$[{(]?[#!]?([A-Za-z_]\w*)")
 _ARITHMETIC = re.compile(rb"\(\(([^\n]{1,256}?)\)\)")
@@ -60,7 +61,11 @@ def uses_file_times(commands: Sequence[list[str]], read_paths: Iterable[str]) ->
         return True
     arguments = {argument for command in commands for argument in command}
     paths = (path for path in read_paths if path.endswith(_SCRIPT_SUFFIXES) or path in arguments)
-    texts = [*arguments, *map(_read_script, filter(os.path.isfile, paths))] if commands else []
+    texts = (
+        [*arguments, *(_COMMENT_LINE.sub("", _read_script(path)) for path in filter(os.path.isfile, paths))]
+        if commands
+        else []
+    )
     return any(_TIME_REFERENCE.search(text) or _FILE_TEST.search(text) for text in texts)
 
 
@@ -68,28 +73,33 @@ def find_variable_subjects(commands: Sequence[list[str]], read_paths: Iterable[s
     """Return the environment variables that `commands` may read, as `getenv` is not a system call.
 
     They are the ones that the arguments refer to, or a text file among `read_paths`, any of which may be a
-    script, and those prefixed by a program's name. Session variables do not count for an installed script.
+    script, and those prefixed by a program's name. A session variable counts only in an argument, or in
+    the code of a file that is known to be the user's script.
     """
     if not commands:
         return set()
     subjects = find_referenced_variables(
         " ".join(command[1:]).encode(errors="replace") for command in commands
     )
+    programs, read_paths = {command[0] for command in commands}, set(read_paths)
+    shell_arguments = {
+        os.path.basename(item) for command in commands if command[0].endswith("sh") for item in command[2:3]
+    }
     subjects |= find_referenced_variables(
-        block for path in set(read_paths) for block in _read_text_blocks(path)
+        _COMMENT_LINE.sub("", _read_script(path, os.path.basename(path) in shell_arguments)).encode()
+        for path in read_paths
     )
-    programs = {command[0] for command in commands}
-    installed_subjects = find_referenced_variables(
-        block for path in programs for block in _read_text_blocks(path)
+    other_subjects = find_referenced_variables(
+        block for path in programs | read_paths for block in _read_text_blocks(path)
     )
     for program, *arguments in commands:
         name = os.path.basename(program)
         prints_environment = name in ("env", "printenv") and len(arguments) < 2
-        installed_subjects.add("*" if prints_environment else f"{name.upper()}_*")
+        other_subjects.add("*" if prints_environment else f"{name.upper()}_*")
     uses_locale = any(os.path.basename(program) in _LOCALIZED_PROGRAMS for program in programs)
     return {
         *subjects,
-        *(subject for subject in installed_subjects if not is_session_variable(subject)),
+        *(subject for subject in other_subjects if not is_session_variable(subject)),
         *LOCALE_VARIABLES * uses_locale,
     }
 
@@ -122,11 +132,11 @@ def _read_text_blocks(path: str) -> Iterator[bytes]:
                     block = b""
 
 
-def _read_script(path: str) -> str:
-    """Return the text of `path` if its name or its first line says that it is a script, or else ""."""
+def _read_script(path: str, is_script: bool = False) -> str:
+    """Return the text of `path` if `is_script`, or if its name or first line shows a script, or else ""."""
     try:
         with open(path, "rb") as stream:
-            is_script = path.endswith(_SCRIPT_SUFFIXES) or stream.read(2) == b"#!"
+            is_script = is_script or path.endswith(_SCRIPT_SUFFIXES) or stream.read(2) == b"#!"
             return stream.read().decode(errors="replace") if is_script else ""
     except OSError:
         return ""

@@ -6,8 +6,9 @@ They travel in the view, by group, as differences from the defaults. A task obse
 import functools
 import itertools
 import re
+import sys
 from collections.abc import Mapping
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 
@@ -45,6 +46,19 @@ class UnavailableOption(NamedTuple):
     """Stands for the value of an option that could not be serialized for `reason`."""
 
     reason: str
+
+
+class AddedColormap(NamedTuple):
+    """Stands for the `name` of a default colormap that the client has registered, as seaborn's themes do."""
+
+    name: str
+    colormap: Any
+
+    def register_name(self) -> str:
+        colormaps = sys.modules["matplotlib"].colormaps
+        colormaps.unregister(self.name)
+        colormaps.register(self.colormap, name=self.name)
+        return self.name
 
 
 def capture_options(task_view: View | None = None) -> dict[str, PackedOptions]:
@@ -99,7 +113,7 @@ class TaskOptions:
                 if type(value) is UnavailableOption:
                     _errors_by_group[group] = f"The task needs the {package} option {key!r}. {value.reason}"
                 else:
-                    values[key] = value
+                    values[key] = value.register_name() if type(value) is AddedColormap else value
         if (replaced := self._replaced.pop(package, {})) or values:
             initial = store.list_options(storage) | replaced
             self._replaced[package] = {key: initial.get(key) for key in values}
@@ -130,6 +144,10 @@ def _pack_changes(package: str, configuration: str, storage: Options) -> dict[st
     options = store.list_options(storage)
     defaults = _list_defaults(package, configuration, frozenset(options))
     changes = subtract_options(dict.fromkeys(defaults) | options, defaults)
+    if package == "matplotlib" and type(name := changes.get("image.cmap")) is str:
+        colormaps = sys.modules["matplotlib"].colormaps
+        if name in colormaps and name not in colormaps._builtin_cmaps:
+            changes["image.cmap"] = AddedColormap(name, colormaps[name])
     keys = sorted(itertools.filterfalse(re.compile(store.client_pattern).match, changes))
     # A run that restores every cell has no changed option, and no other use for the serializer's modules.
     packed = _pack_options(store, {key: changes[key] for key in keys}) if keys else {}

@@ -13,4 +13,5 @@ any command that refers to the working directory. A relative path depends on the
 
 **Test.** `tests/tracing/test_name_resolution.py`.
 
-**Cost.** Copies and imports rerun such work. Edits do not.
+**Cost.** Copies and imports rerun such work, also where the bytecode cannot be followed, as in a loop over `resolve().glob(...)`.
+Edits do not.

@@ -1,12 +1,18 @@
-# A listed file that nothing reads fails a partner's edit (open)
+# A listed file that nothing reads failed a partner's edit
 
 **Found by** the independent test of the fixes to bundles.
 
-**How it showed.** After `export --with-inputs`, a threshold edit fails with `AbsentInputError` in work that calls `os.listdir`, if the author's directory
-also had a README or an output of an earlier threshold. The error recommends `--with-inputs`, which the author had used.
+**Trigger.** After `export --with-inputs`, a threshold edit of work that calls `os.listdir`, if the author's directory also had a README or an output
+of an earlier threshold.
+
+**Effect.** `AbsentInputError`, which recommended the option that the author had used.
 
 **Cause.** Every listed name counts as an input, but `--with-inputs` includes only files that were read.
 
-**Fix.** None was attempted. Ignoring such names would give a wrong answer to work that counts them. The author can list with a narrow `glob` pattern, or the partner can provide the named file.
+**Fix.** Under the import, the supervisor adds such names to the listings of their directory, and checks compare the same names. Opening or probing
+one still fails. Ignoring the names would give a wrong count, and including the files would export what the notebook never read. Beyond 4,096 such
+entries the error remains.
 
-**Test.** `tests/bundle/test_unread_inputs.py`, expected to fail.
+**Test.** `tests/bundle/test_unread_inputs.py`.
+
+**Cost.** Each task under such an import carries those names.

@@ -1,6 +1,7 @@
 """Decides which observations of a checkpoint an import may assume."""
 
 import contextlib
+import os
 from collections.abc import Callable, Iterable, Sequence
 
 from recell.bundle.environment import LOCK_FILE_NAME
@@ -89,9 +90,10 @@ class AssumptionSelector:
             for path in sorted(input_paths | listed_paths)
             if _contains_path(changed_names, path) or is_covered(path, deleted_trees)
         ]
+        unread_paths = sorted(listed_paths.difference(input_paths, extracted))
         return FileLayout(
             listings,
-            sorted(listed_paths.difference(input_paths, extracted)),
+            unread_paths,
             output_paths,
             sorted(self._absent_paths),
             output_listings=[
@@ -99,6 +101,7 @@ class AssumptionSelector:
                 for item in listings
                 if _select_names(changed_names, subject := item.observation.subject)
             ],
+            listed_directories=[path for path in unread_paths if os.path.isdir(mapper.require_path(path))],
         )
 
     def _add_observations(self, observations: list[Observation], outputs: dict[str, set[str]]) -> None:

@@ -45,7 +45,7 @@ from recell.tracing.observations.validation import Validator
 from recell.tracing.options.configuration import latest_configuration
 from recell.tracing.options.error_modes import capture_error_modes
 from recell.tracing.options.tasks import capture_options
-from recell.tracing.scope import share_staged_writes, suspend_tracing
+from recell.tracing.scope import share_staged_writes, state, suspend_tracing
 from recell.tracing.view import capture_view
 
 if TYPE_CHECKING:
@@ -154,6 +154,7 @@ class Session:
         details = self.store.run(load_import_details(self.catalog, self.store.contents, namespace))
         self.assumed_inputs, self.site_inputs = details.assumed_inputs, details.site_inputs
         self.assumptions = Assumptions(details.assumed_inputs, details.layout)
+        state.assumed_entries = self.assumptions.find_assumed_entries(PathMapper(self._cached_view[0]))
         from recell.client.recorded_inputs import AssumedInputs
 
         set_process_binding(AssumedInputs(self._cached_view[0], self.assumed_inputs))

@@ -26,6 +26,7 @@ class FileLayout(msgspec.Struct, omit_defaults=True):
     also changed. The run found `absent_paths` absent. `omitted_outputs` have the digests of written files
     that the bundle leaves out. `root_directories` are the author's data roots, whose paths the code may name.
     `output_listings` select a file that the run changed.
+    `listed_directories` are those of `listed_paths` that are directories.
     """
 
     listings: list[ListingNames] = []
@@ -35,6 +36,7 @@ class FileLayout(msgspec.Struct, omit_defaults=True):
     omitted_outputs: list[Observation] = []
     root_directories: list[dict[str, str]] = []
     output_listings: list[str] = []
+    listed_directories: list[str] = []
 
 
 def find_zarr_directories(paths: Iterable[str]) -> set[str]:

@@ -54,6 +54,8 @@ class View(msgspec.Struct, frozen=True):
     `replaced_variables` has the previous value of each variable that a library set while it was imported.
     `options` has the changed options of libraries, by package. `namespace` is that of the import in use.
     `staging_directory`, if set, is where tasks stage their files instead of the worker's TMPDIR.
+    `assumed_entries` are the absent entries that listings show under an import, by directory and name, each
+    with whether it is a directory.
     `configuration` has, by package, the JSON form of its configuration files. `options` are relative to it.
     """
 
@@ -70,6 +72,7 @@ class View(msgspec.Struct, frozen=True):
     staging_directory: str = ""
     sandbox: Sandbox | None = None
     namespace: str = ""
+    assumed_entries: dict[str, dict[str, bool]] = {}
     configuration: dict[str, str] = {}
 
 

@@ -52,6 +52,7 @@ class TracingState:
         self.staging_directory = ""
         self.change_feed_path = ""
         self.sandbox: Sandbox | None = None
+        self.assumed_entries: dict[str, dict[str, bool]] = {}
         # See path_origins.py. The first are those of the latest observation, the others those of values.
         self.path_origins: dict[str, str] = {}
         self.value_origins: dict[str, str] = {}

@@ -1,5 +1,6 @@
 """Hooks on the functions that search for paths or make them absolute."""
 
+import fnmatch
 import functools
 import os
 import re
@@ -55,7 +56,7 @@ def install_path_hooks() -> None:
 def _match_names(
     original: Function, directory: Any, pattern: Any, dir_fd: Any, *args: Any, **kwargs: Any
 ) -> Any:
-    if dir_fd is not None or not is_recording():
+    if dir_fd is not None or not is_recording() or _matches_assumed_entry(directory, pattern):
         return original(directory, pattern, dir_fd, *args, **kwargs)
     _record_glob(directory, pattern)
     return _hide_files_in_transit(call_untraced(original, directory, pattern, dir_fd, *args, **kwargs))
@@ -63,11 +64,19 @@ def _match_names(
 
 def _match_paths(original: Function, directory: Any, pattern: Any, **kwargs: Any) -> Iterator[Any]:
     is_simple = isinstance(pattern, str) and "*" in pattern and "/" not in pattern and "**" not in pattern
-    if kwargs or not is_simple or not is_recording():
+    if kwargs or not is_simple or not is_recording() or _matches_assumed_entry(directory, pattern):
         yield from original(directory, pattern, **kwargs)
     else:
         _record_glob(directory, pattern)
         yield from call_untraced(lambda: _hide_files_in_transit(original(directory, pattern)))
+
+
+def _matches_assumed_entry(directory: Any, pattern: Any) -> bool:
+    """The supervisor shows such an entry only in the listings that it records."""
+    if not (state.view and state.view.assumed_entries):
+        return False
+    names = state.view.assumed_entries.get(os.path.normpath(make_absolute(directory)), ())
+    return bool(fnmatch.filter(names, os.fsdecode(pattern)))
 
 
 def _hide_files_in_transit(paths: Iterable[Any]) -> list[Any]:

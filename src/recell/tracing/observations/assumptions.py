@@ -26,6 +26,8 @@ from recell.tracing.locations.paths import (
 from recell.tracing.scope import suspend_tracing
 
 PATH_KINDS = (ObservationKind.FILE, ObservationKind.PROBE, ObservationKind.LINK, ObservationKind.METADATA)
+# Every task carries the assumed entries.
+MAX_ASSUMED_ENTRY_COUNT = 4096
 _MODULE_SUFFIXES = (".py", ".pyc", ".so")
 
 
@@ -72,6 +74,32 @@ class Assumptions:
             if names.difference(item.other_names) == set(item.output_names)
         ]
 
+    def find_assumed_entries(self, mapper: PathMapper) -> dict[str, dict[str, bool]]:
+        """Return `View.assumed_entries`: what the author's run only listed, in the directories that exist.
+
+        A name that only a narrower pattern than "*" matched counts as an input.
+        """
+        layout, entries = self._layout, dict[str, dict[str, bool]]()
+        directories = set(layout.listed_directories)
+        used_names = group_by_directory(subject for kind, subject in self._states if kind in PATH_KINDS)
+        subjects = set[str]()
+        for listing in layout.listings:
+            parent, pattern, _ = split_listing_subject(listing.observation.subject)
+            subjects.update(f"{parent.rstrip('/')}/{name}" for name in listing.other_names if pattern == "*")
+        for subject in subjects.intersection(layout.listed_paths).difference(layout.output_paths):
+            parent, _, name = subject.rpartition("/")
+            if name not in used_names.get(parent, ()) and (directory := mapper.to_path(parent + "/")):
+                entries.setdefault(directory, {})[name] = subject in directories
+        absent_entries, count = {}, 0
+        with suspend_tracing():
+            for directory in sorted(
+                filter(os.path.isdir, entries), key=lambda item: (len(entries[item]), item)
+            ):
+                names = entries[directory].keys() - list_directory(directory).keys()
+                if names and (count := count + len(names)) <= MAX_ASSUMED_ENTRY_COUNT:
+                    absent_entries[directory] = {name: entries[directory][name] for name in sorted(names)}
+        return absent_entries
+
     def is_absent_output(self, observation: Observation, present_state: bytes) -> bool:
         identity = (observation.kind, observation.subject, observation.state)
         return present_state == ABSENT and identity in self._omitted_outputs
@@ -100,7 +128,7 @@ class Assumptions:
                     if path and self._is_moved_root(path, view):
                         continue
                 elif item.kind is ObservationKind.LISTING and not self._is_assumed(item):
-                    path = paths.find_unlisted_input(item, mapper)
+                    path = paths.find_unlisted_input(item, mapper, view)
                 if path:
                     missed[item] = path
         return missed
@@ -155,13 +183,15 @@ class _InputPaths:
         )
         return path if is_input and not os.path.exists(path) else None
 
-    def find_unlisted_input(self, listing: Observation, site_mapper: PathMapper) -> str | None:
+    def find_unlisted_input(self, listing: Observation, site_mapper: PathMapper, view: View) -> str | None:
         directory, pattern, excluded_names = split_listing_subject(listing.subject)
         directory = site_mapper.to_path(directory) or ""
         names = select_listed_names(self._names.get(directory, ()), pattern, excluded_names)
         if pattern == MODULE_SEARCH_PATTERN:
             names = {name for name in names if self._is_module(f"{directory}/{name}")}
-        missing = names and names.difference(list_directory(directory))
+        missing = names and names.difference(
+            list_directory(directory), view.assumed_entries.get(directory, ())
+        )
         if missing:
             return os.path.join(directory, min(missing))
         # A bundle may have only the digest of a listing, which still shows that it was not empty.

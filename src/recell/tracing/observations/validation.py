@@ -211,7 +211,12 @@ class Validator:
         paths, reader = {}, StatusReader()
         for item in listings:
             subject, pattern, excluded_names = split_listing_subject(item.subject)
-            if (directory := self._mapper.to_path(subject)) and reader.locate_directory(directory)[1]:
+            directory = self._mapper.to_path(subject)
+            if (
+                directory
+                and directory not in self._view.assumed_entries
+                and reader.locate_directory(directory)[1]
+            ):
                 paths[item] = make_listing_path(directory, pattern, excluded_names)
         stamps = self._files.check_listings(list(paths.values()))
         return {item: stamps[path] for item, path in paths.items()}
@@ -277,9 +282,10 @@ class Validator:
                     directory, pattern, excluded_names = split_listing_subject(subject)
                     path = self._mapper.require_path(directory)
                     signature = get_directory_signature(path, self._reader)
-                    if signature and signature == observation.signature:
+                    assumed_entries = self._view.assumed_entries.get(path, {})
+                    if signature and not assumed_entries and signature == observation.signature:
                         return observation.state
-                    return hash_listing(list_directory(path), pattern, excluded_names)
+                    return hash_listing(assumed_entries | list_directory(path), pattern, excluded_names)
                 case ObservationKind.LINK:
                     return read_link(self._mapper.require_path(subject))
                 case ObservationKind.ENVIRONMENT_VARIABLE:

@@ -130,6 +130,8 @@ class InputSet:
         except OSError as error:
             self._log.mark_volatile(f"could not list {path}: {error.strerror}")
             return
+        if assumed_entries := self._policy.assumed_entries.get(path):
+            entries, signature = assumed_entries | entries, b""
         self._listings[path, pattern] = _observe_listing(
             path, entries, pattern, self._outputs.get_names(path), signature
         )

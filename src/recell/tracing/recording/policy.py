@@ -71,7 +71,7 @@ class PathPolicy(msgspec.Struct, frozen=True):
     `application_prefixes`, such as ~/.config, the files of installed libraries are ignored, except data.
     Below `cache_prefixes`, which are among them, only those of listed applications are.
     `file_cache_prefixes` hold the copies of received Files, to which work must add no entry.
-    `account` and `staging_directory` are those of the view.
+    `account`, `staging_directory` and `assumed_entries` are those of the view.
     """
 
     change_feed_path: str
@@ -87,6 +87,7 @@ class PathPolicy(msgspec.Struct, frozen=True):
     account: Account | None = None
     staging_directory: str = ""
     has_sandbox: bool = False
+    assumed_entries: dict[str, dict[str, bool]] = {}
     file_cache_prefixes: tuple[str, ...] = ()
     cache_prefixes: tuple[str, ...] = ()
 
@@ -180,6 +181,7 @@ def create_policy(view: View, internal_directories: Sequence[str]) -> PathPolicy
         library_prefixes=tuple(_make_prefixes(list(internal_directories))),
         account=view.account,
         staging_directory=view.staging_directory,
+        assumed_entries=view.assumed_entries,
         has_sandbox=view.sandbox is not None,
         file_cache_prefixes=tuple(_make_prefixes([os.path.join(recell_home, "files")])),
         cache_prefixes=tuple(_make_prefixes(list(filter(None, user_caches)))),

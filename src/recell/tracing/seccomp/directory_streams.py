@@ -1,8 +1,9 @@
-"""Emulation of getdents64 for directories that have staged entries."""
+"""Emulation of getdents64 for directories that have staged or assumed entries."""
 
 import collections
 import os
 import struct
+from collections.abc import Mapping
 
 from recell.tracing.outputs.overlay import Overlay
 from recell.tracing.seccomp.call import Call, memory
@@ -10,7 +11,7 @@ from recell.tracing.seccomp.kernel import MAX_STRING_SIZE, read_process_fields
 from recell.tracing.seccomp.transport import Transport
 
 _ENTRY_HEADER = struct.Struct("<QqHB")  # inode, offset, record size, type
-_DT_UNKNOWN, _DT_DIR = 0, 4
+_DT_UNKNOWN, _DT_DIR, _DT_REG = 0, 4, 8
 
 
 class DirectoryStreams:
@@ -23,7 +24,7 @@ class DirectoryStreams:
         self.emulated_directories: set[str] = set()
         self._records: dict[tuple[int, int, str], collections.deque[bytes]] = {}
 
-    def read_entries(self, call: Call, directory: str) -> int | None:
+    def read_entries(self, call: Call, directory: str, assumed_entries: Mapping[str, bool]) -> int | None:
         """Fill the caller's buffer and return its size, or None if the kernel began this listing."""
         descriptor = call.arguments[0] & 0xFFFFFFFF
         key = (call.get_process_id(), descriptor, directory)
@@ -31,7 +32,9 @@ class DirectoryStreams:
         if offset == 0:
             entries = {".": True, "..": True, **self._overlay.list_directory(directory)}
             self.emulated_directories.add(directory)
-            self._records[key] = collections.deque(map(_pack_entry, entries, entries.values()))
+            types = {name: _DT_DIR if item else _DT_REG for name, item in assumed_entries.items()}
+            types |= {name: _DT_DIR if item else _DT_UNKNOWN for name, item in entries.items()}
+            self._records[key] = collections.deque(map(_pack_entry, types, types.values()))
             self._transport.seek_directory(call.notification_id, call.thread_id, descriptor, 1)
         elif offset != 1 or key not in self._records:
             return None
@@ -43,8 +46,8 @@ class DirectoryStreams:
         return len(data)
 
 
-def _pack_entry(name: str, is_directory: bool) -> bytes:
+def _pack_entry(name: str, entry_type: int) -> bytes:
     encoded_name = os.fsencode(name)
     size = (_ENTRY_HEADER.size + len(encoded_name) + 8) & ~7
-    header = _ENTRY_HEADER.pack(1, 1, size, _DT_DIR if is_directory else _DT_UNKNOWN)
+    header = _ENTRY_HEADER.pack(1, 1, size, entry_type)
     return (header + encoded_name).ljust(size, b"\0")

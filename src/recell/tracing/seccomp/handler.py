@@ -239,6 +239,10 @@ class SyscallHandler:
         if path and Tolerance.TREE not in self.recorder.inputs.caller.tolerance:
             is_search = self._module_searches.is_searching(call.thread_id)
             self.recorder.record_listing(path, MODULE_SEARCH_PATTERN if is_search else "*")
+            if entries := self.recorder.policy.assumed_entries.get(path):
+                return self._streams.read_entries(
+                    call, self.recorder.outputs.resolve_directory(path), entries
+                )
         return self._list_staged(call, path)
 
     def _handle_getcwd(self, call: Call) -> None:
@@ -435,7 +439,7 @@ class SyscallHandler:
             if directory in self._streams.emulated_directories or self._overlay.has_changed_entries(
                 directory
             ):
-                return self._streams.read_entries(call, directory)
+                return self._streams.read_entries(call, directory, {})
         return None
 
     def _redirect_call(self, call: Call, path: str | None) -> int | None:

@@ -1,5 +1,7 @@
 """Variables that are saved separately load into one consistent namespace."""
 
+import random
+
 import numpy as np
 import pytest
 
@@ -116,3 +118,19 @@ def test_value_that_cannot_be_restored_is_refused(tmp_path, source):
     namespace = execute_cell(f"path = {str(tmp_path / 'file')!r}\n{source}")
     with pytest.raises(SerializationError):
         save_variables(namespace, "value")
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_restored_set_orders_later_items_as_the_original(seed):
+    generator = random.Random(seed)
+    original = set(generator.sample(range(10_000), generator.choice([0, 3, 6, 50, 2000])))
+    for item in generator.sample(sorted(original), generator.randint(0, len(original))):
+        original.discard(item) if seed % 2 else original.pop()
+    payload = serialize_variables({"items": original}, {}).payload
+    restored = deserialize_variables(copy_frames(payload), {})["items"]
+    assert type(restored) is set
+    assert serialize_variables({"items": restored}, {}).payload.frames == payload.frames
+    for item in generator.sample(range(10_000), 40):
+        original.add(item), restored.add(item)
+        assert list(restored) == list(original)
+    assert [restored.pop() for _ in range(30)] == [original.pop() for _ in range(30)]

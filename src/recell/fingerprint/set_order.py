@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, Any
 
 from recell.fingerprint.modules import is_user_module
 from recell.fingerprint.registry import Reduction, Sharing
+from recell.fingerprint.set_tables import SetTable, build_with_table, read_table
 
 if TYPE_CHECKING:
     from recell.fingerprint.encoder import Encoder
@@ -62,10 +63,14 @@ class OrderedFrozenSet(frozenset[Any]):
 def reduce_ordered_set(items: set[Any] | frozenset[Any], encoder: "Encoder") -> Reduction | None:
     """Return a reduction that keeps the order of `items`, or None if they are to be encoded sorted."""
     context = encoder.context
-    if len(items) < 2 or context.sorts_sets:
+    if context.sorts_sets:
         return None
     is_mutable, is_variable = isinstance(items, set), context.namespace is not None
     sharing = Sharing.ALIASED if is_mutable else Sharing.IGNORED
+    if is_variable and (reduction := _reduce_with_table(items, encoder)):
+        return reduction._replace(sharing=sharing)
+    if len(items) < 2:
+        return None
     if _has_reproducible_hashes(items):
         if not is_variable and list(set(encoder.sort_items(items))) == list(items):
             return None
@@ -78,6 +83,29 @@ def reduce_ordered_set(items: set[Any] | frozenset[Any], encoder: "Encoder") -> 
     if is_mutable:  # An item may refer back to the set.
         return Reduction(OrderedSet, (), tuple(items), state_setter=OrderedSet.__init__)
     return Reduction(OrderedFrozenSet, (tuple(items),), sharing=sharing)
+
+
+def _reduce_with_table(items: set[Any] | frozenset[Any], encoder: "Encoder") -> Reduction | None:
+    """Return a reduction that keeps the hash table of `items`, if a new set of them has another one.
+
+    The sets inside a library's objects keep only their order, because loading may copy them.
+    """
+    cls, is_whole_value = type(items), id(items) in encoder.context.variable_ids
+    modules = (str(holder.__module__) for holder in encoder.enclosing_types)
+    if not all(name in sys.stdlib_module_names or is_user_module(name) for name in modules):
+        return None
+    if cls not in (set, frozenset) or not (items or is_whole_value) or not _has_reproducible_hashes(items):
+        return None
+    values, table = tuple(items), read_table(items)
+    if tuple(rebuilt := cls(values)) == values and read_table(rebuilt) == table:
+        return None
+    return Reduction(restore_table, (cls, values, *table))
+
+
+def restore_table(cls: type, items: tuple[Any, ...], slots: bytes, finger: int) -> Any:
+    if (result := build_with_table(cls, items, SetTable(slots, finger))) is not None:
+        return result
+    return restore_set(*items) if cls is set else restore_frozenset(*items)
 
 
 def restore_set(*items: Any) -> Any:

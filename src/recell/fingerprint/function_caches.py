@@ -6,6 +6,7 @@ import types
 from collections.abc import Iterable
 from typing import Any
 
+from recell.fingerprint.atoms import ATOM_ENCODERS
 from recell.fingerprint.code_analysis import analyze_code
 from recell.fingerprint.modules import is_user_module
 from recell.formats.module_names import get_package
@@ -14,6 +15,14 @@ from recell.formats.module_names import get_package
 CacheEntry = tuple[tuple[Any, ...], tuple[tuple[str, Any], ...], Any]
 
 CACHED_FUNCTION_TYPE = type(functools.cache(len))
+
+# Their results depend only on their arguments. Those of a library may depend on a generator or an option.
+_PURE_MODULES = ("cmath", "math")
+_PURE_BUILTINS = frozenset(
+    {"abs", "all", "any", "bool", "divmod", "enumerate", "float", "int", "len", "list", "max", "min", "pow"}
+    | {"range", "reversed", "round", "sorted", "str", "sum", "tuple", "zip"}
+)
+_MISSING = object()
 
 
 def list_cache_entries(wrapper: Any) -> list[CacheEntry]:
@@ -41,7 +50,31 @@ def list_stateful_entries(wrapper: Any) -> list[CacheEntry]:
     """
     if not (entries := list_cache_entries(wrapper)) or _reads_outer_data(wrapper):
         return entries
-    return list(filter(is_mutable, entries))
+    if not is_user_module(wrapper.__wrapped__.__module__):
+        return list(filter(is_mutable, entries))
+    if not _is_pure(wrapper):
+        return entries
+    return [entry for entry in entries if is_mutable(entry) or not _is_plain(entry[:2])]
+
+
+def _is_plain(argument: object) -> bool:
+    """Any other argument, such as a function or a path, may lead to data outside it."""
+    return all(map(_is_plain, argument)) if type(argument) is tuple else type(argument) in ATOM_ENCODERS
+
+
+def _is_pure(wrapper: Any) -> bool:
+    """Return whether the function uses only its arguments, itself, _PURE_MODULES and _PURE_BUILTINS."""
+    function = wrapper.__wrapped__
+    references = analyze_code(function.__code__)
+    for name in references.global_names:
+        value = dict.get(function.__globals__, name, _MISSING)
+        origin = value.__name__ if type(value) is types.ModuleType else getattr(value, "__module__", None)
+        if not (
+            value is wrapper or origin in _PURE_MODULES or (value is _MISSING and name in _PURE_BUILTINS)
+        ):
+            return False
+    defaults = (*(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values())
+    return _is_plain(defaults) and all(item.module_name in _PURE_MODULES for item in references.imports)
 
 
 def is_mutable(value: object) -> bool:

@@ -1,5 +1,7 @@
 """A replay engine for notebooks whose cells fan out large distributed computations."""
 
+from recell.libraries.import_hooks import call_after_import as _call_after_import
+
 # `recell run` imports this module twice, so it avoids even the import of `typing`.
 TYPE_CHECKING = False
 
@@ -49,3 +51,13 @@ def __getattr__(name: str) -> "Any":
 
 def __dir__() -> list[str]:
     return __all__
+
+
+def _observe_numba(module: object) -> None:
+    """A script may compile a function before its first task, which needs the globals of that time."""
+    from recell.tracing.hooks.numba_compiler import install_numba_hooks
+
+    install_numba_hooks()
+
+
+_call_after_import("numba", _observe_numba)

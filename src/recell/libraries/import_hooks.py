@@ -1,10 +1,17 @@
 """Callbacks that run when a module has been imported, so that adapting a library never imports it."""
 
+from __future__ import annotations
+
 import sys
-from collections.abc import Callable, Sequence
-from importlib.machinery import ModuleSpec
-from types import ModuleType
-from typing import Any
+
+# `import recell` imports this module, so it avoids even the import of `typing`.
+TYPE_CHECKING = False
+
+if TYPE_CHECKING:
+    from collections.abc import Callable, Sequence
+    from importlib.machinery import ModuleSpec
+    from types import ModuleType
+    from typing import Any
 
 _callbacks: dict[str, list[Callable[[ModuleType], object]]] = {}
 

@@ -18,6 +18,7 @@ _compilations: dict[object, Any] = {}
 _loops: dict[int, dict[object, Any]] = {}
 
 
+@functools.cache
 def install_numba_hooks() -> None:
     wrap_permanently("numba.core.dispatcher", "ObjModeLiftedWith.__init__", _create_object_mode_block)
     wrap_permanently("numba.core.compiler", "compile_extra", _compile_function)

@@ -11,6 +11,7 @@ import pytest
 from recell.fingerprint.snapshot import load_function, snapshot_function
 from recell.fingerprint.values import deserialize, serialize, set_shared_scopes
 from recell.formats.errors import SerializationError
+from recell.libraries.formulas import FORMULA_FUNCTIONS
 from tests.support.serialization import copy_frames, execute_cell
 
 
@@ -285,3 +286,12 @@ def test_function_argument_from_another_time_keeps_its_globals():
     source = "slope = {}\ndef predict(): return slope\ndef run(function): return slope, function()"
     fitted_function = execute_cell(source.format(2))["predict"]
     assert call_snapshot(snapshot_cell(source.format(None)), 1, [fitted_function]) == [(None, 2)]
+
+
+@pytest.mark.optional_libraries
+@pytest.mark.parametrize(
+    ("module_name", "attribute"), [("formulaic.transforms", "TRANSFORMS"), ("patsy.builtins", "__all__")]
+)
+def test_formula_functions_are_those_of_the_library(module_name, attribute):
+    names = getattr(pytest.importorskip(module_name), attribute)
+    assert set(names) <= FORMULA_FUNCTIONS[module_name.partition(".")[0]]

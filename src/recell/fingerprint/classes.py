@@ -15,6 +15,7 @@ from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.functions import reduce_importable
 from recell.fingerprint.modules import is_user_module
 from recell.fingerprint.registry import Reduction, Reference, Sharing, Unaliased, make_call, register_reducer
+from recell.fingerprint.scopes import capture_subclasses
 from recell.formats.class_keys import make_class_key
 from recell.formats.digest import Digest, hash_parts
 from recell.formats.errors import SerializationError
@@ -46,6 +47,7 @@ def _reduce_class(cls: type, encoder: Encoder) -> Reduction | Reference:
         raise SerializationError(f"Cannot serialize the extension type {cls.__module__}.{cls.__qualname__}")
     findings = encoder.findings
     findings.classes.append(cls)
+    capture_subclasses(cls, encoder)
     if type(cls) not in (type, abc.ABCMeta, enum.EnumType):
         findings.unfamiliar_types.add(cls)
     structure_key = b""

@@ -13,6 +13,9 @@ import msgspec
 
 AttributePath: TypeAlias = tuple[str, ...]
 
+# Among global names, it marks code that can reach any class.
+SUBCLASSES = "__subclasses__"
+
 _GLOBAL_LOADS = {"LOAD_GLOBAL", "LOAD_NAME", "LOAD_FROM_DICT_OR_GLOBALS"}
 _ATTRIBUTE_LOADS = {"LOAD_ATTR", "LOAD_METHOD"}
 _DYNAMIC_BUILTINS = {"eval", "exec", "globals"}
@@ -48,6 +51,10 @@ class CodeReferences(msgspec.Struct):
     reads_all_globals: bool = False
     writes_outer_state: bool = False
 
+    def lists_subclasses(self) -> bool:
+        strings = (item for item in self.constants if type(item) is str)
+        return SUBCLASSES in self.attribute_names or SUBCLASSES in strings
+
     def has_query(self) -> bool:
         return not _QUERY_FUNCTIONS.isdisjoint(self.attribute_names)
 
@@ -78,7 +85,7 @@ def analyze_code(code: types.CodeType) -> CodeReferences:
 
 
 def list_global_names(function: types.FunctionType) -> set[str]:
-    """Return the globals that `function` uses. `sys.modules` reaches any library, so it adds `__import__`."""
+    """Return the globals that `function` uses, with SUBCLASSES and, for `sys.modules`, `__import__`."""
     references = analyze_code(function.__code__)
     values = [dict.get(function.__globals__, name) for name in references.global_names]
     values += gc.get_referents(function.__defaults__, function.__kwdefaults__, *function.__closure__ or ())
@@ -87,7 +94,8 @@ def list_global_names(function: types.FunctionType) -> set[str]:
     names = references.attribute_names.union(strings, *(item.imported_names for item in imports))
     value_ids = set(map(id, values))
     has_lookup = id(sys.modules) in value_ids or ("modules" in names and (imports or id(sys) in value_ids))
-    return references.global_names | {"__import__"} if has_lookup else references.global_names
+    markers = {"__import__": has_lookup, SUBCLASSES: references.lists_subclasses()}
+    return references.global_names | {name for name, is_set in markers.items() if is_set}
 
 
 def _analyze_instructions(code: types.CodeType, references: CodeReferences) -> None:

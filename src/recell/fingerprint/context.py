@@ -29,6 +29,8 @@ class EncodingContext(msgspec.Struct):
     is_digest_only: bool = False
     # Functions leave out their globals, which are compared separately.
     omits_globals: bool = False
+    # The globals that every function reaches if they are callable, because a formula may name them.
+    shadowing_names: frozenset[str] = frozenset()
     # The iteration order of sets is left out.
     sorts_sets: bool = False
     # File-backed values carry only their paths, because the reads of whoever loads them are observed.
@@ -45,7 +47,7 @@ class EncodingContext(msgspec.Struct):
     # The unfamiliar types that a trial has loaded.
     loadable_types: set[type] = set()
     # Caches by id. Each entry holds its object, so that the id is not reused.
-    digests: dict[int, tuple[Digest, set[str], object]] = {}
+    digests: dict[int, tuple[Digest, "Findings", object]] = {}
     probes: dict[int, tuple[bool, object]] = {}
     scopes: dict[int, object] = {}
     reducers: dict[type, Any] = {}
@@ -121,6 +123,8 @@ class DecodingContext(msgspec.Struct):
     # The existing modules by name, and functions by index in `functions`, that stand for the payload's.
     shared_modules: dict[str, types.ModuleType] = {}
     shared_functions: dict[int, Any] = {}
+    # Classes that only `__subclasses__` reaches.
+    subclasses: list[type] = []
     # ids of live definitions that were reused and must keep their attributes.
     reused_ids: set[int] = set()
     resolved_tokens: set[Digest] = set()

@@ -7,6 +7,7 @@ import sys
 import types
 from typing import Any
 
+from recell.fingerprint.code_analysis import SUBCLASSES
 from recell.fingerprint.context import EncodingContext
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.registry import Reduction, make_call
@@ -23,9 +24,11 @@ def hash_definition(value: object, encoder: Encoder, namespace: dict[str, Any] |
             EncodingContext(namespace, is_digest_only=True, probes=context.probes)
         )
         sibling.encode(value)
-        context.digests[id(value)] = (sibling.compute_digest(), sibling.findings.modules, value)
-    digest, modules, _ = context.digests[id(value)]
-    encoder.findings.modules |= modules
+        context.digests[id(value)] = (sibling.compute_digest(), sibling.findings, value)
+    digest, findings, _ = context.digests[id(value)]
+    encoder.findings.modules |= findings.modules
+    if context.namespace is not None:
+        encoder.findings.global_names |= findings.global_names & {SUBCLASSES}
     return digest
 
 

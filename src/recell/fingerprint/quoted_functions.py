@@ -12,7 +12,6 @@ import itertools
 import re
 import sys
 from collections.abc import Callable, Iterable, Sequence
-from types import FunctionType
 from typing import Any, NoReturn
 
 import msgspec
@@ -42,7 +41,7 @@ class _QuotingString(msgspec.Struct):
 def find_called_names(values: Iterable[object], scope: dict[str, Any]) -> set[str]:
     """Return the names of the functions in `scope` that the strings among `values` call."""
     text = " ".join(item for item in values if type(item) is str and "(" in item)
-    return {name for name in set(_CALL.findall(text)) if type(scope.get(name)) is FunctionType}
+    return {name for name in set(_CALL.findall(text)) if callable(scope.get(name))}
 
 
 def attach_functions(
@@ -54,17 +53,17 @@ def attach_functions(
         return values
 
     @functools.cache
-    def replace_unserializable(function: FunctionType) -> object:
+    def replace_unserializable(scope_index: int, name: str) -> object:
         try:
-            check_serializable(function)
+            check_serializable(function := scopes[scope_index][name])
         except SerializationError as error:  # The string may be only a label.
-            return functools.partial(raise_unavailable, f"The task needs {function.__name__}. {error}")
+            return functools.partial(raise_unavailable, f"The task needs {name}. {error}")
         return function
 
     def convert_string(text: str) -> object:
         functions = tuple(
-            (scope["__name__"], name, replace_unserializable(scope[name]))
-            for scope in scopes
+            (scope["__name__"], name, replace_unserializable(index, name))
+            for index, scope in enumerate(scopes)
             for name in sorted(find_called_names([text], scope))
         )
         return _QuotingString(text, functions) if functions else text

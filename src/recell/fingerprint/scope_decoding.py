@@ -32,6 +32,19 @@ def create_scope(name: str, is_importable: bool, is_package: bool) -> types.Modu
     return module
 
 
+def retain_subclasses(cls: type, subclasses: tuple[type, ...]) -> None:
+    """Make `cls.__subclasses__()` give `subclasses` in order, although a base references them weakly."""
+    context = get_decoding_context()
+    context.subclasses += subclasses
+
+    def sort_subclasses() -> None:
+        if type.__subclasses__(cls) != list(subclasses) and id(cls) not in context.reused_ids:
+            for subclass in subclasses:  # The assignment moves it to the end of its bases' lists.
+                type.__setattr__(subclass, "__bases__", subclass.__bases__)
+
+    context.finalizers.append(sort_subclasses)
+
+
 def evaluate_global(scope: types.ModuleType, package: str | None, source: str, name: str) -> None:
     """Bind an unserializable global of a local module by running the module's saved `source`."""
     context = get_decoding_context()

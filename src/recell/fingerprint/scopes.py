@@ -16,7 +16,13 @@ from typing import Any
 import msgspec
 
 from recell.fingerprint.atoms import ATOM_ENCODERS
-from recell.fingerprint.code_analysis import AttributePath, Import, analyze_code, list_global_names
+from recell.fingerprint.code_analysis import (
+    SUBCLASSES,
+    AttributePath,
+    Import,
+    analyze_code,
+    list_global_names,
+)
 from recell.fingerprint.context import EncodingContext
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.library_references import (
@@ -36,10 +42,11 @@ from recell.fingerprint.modules import (
     MAIN_MODULE,
     ModuleSnapshot,
     is_local_module,
+    is_user_module,
 )
 from recell.fingerprint.quoted_functions import find_called_names
 from recell.fingerprint.registry import Reduction, Sharing, make_call, register_reducer
-from recell.fingerprint.scope_decoding import create_scope, evaluate_global, get_namespace
+from recell.fingerprint.scope_decoding import create_scope, evaluate_global, get_namespace, retain_subclasses
 from recell.fingerprint.task_patches import find_colormaps, register_colormap
 from recell.formats.errors import SerializationError
 
@@ -81,6 +88,13 @@ def capture_references(function: types.FunctionType, encoder: Encoder) -> None:
         findings.global_names |= list_global_names(function)
         findings.modules.update(item.module_name for item in references.imports if not item.level)
         return
+    if references.lists_subclasses() and SUBCLASSES not in findings.global_names:
+        findings.global_names.add(SUBCLASSES)
+        for cls in findings.classes:
+            capture_subclasses(cls, encoder)
+    for name in sorted(encoder.context.shadowing_names):
+        if callable(scope.get(name)):
+            _capture_global(scope, name, [()], encoder)
     findings.has_mutable_code_state |= references.writes_outer_state or references.reads_all_globals
     for name in sorted(references.global_names - {"__name__", "__builtins__"}):
         if locator := find_global_locator(function, name, encoder):
@@ -98,6 +112,18 @@ def capture_references(function: types.FunctionType, encoder: Encoder) -> None:
     capture_accessors(references, encoder)
     for name, colormap in find_colormaps(function).items():
         encoder.defer_statement((register_colormap, name), make_call(register_colormap, name, colormap))
+
+
+def capture_subclasses(cls: type, encoder: Encoder) -> None:
+    """Make the payload cover the subclasses of `cls`, if some of its code calls `__subclasses__`.
+
+    The digest of a local module leaves out those of the notebook, which are variables.
+    """
+    if SUBCLASSES in encoder.findings.global_names and encoder.context.namespace is None:
+        is_covered = is_local_module if encoder.context.is_digest_only else is_user_module
+        candidates: list[type] = type.__subclasses__(cls)
+        subclasses = tuple(item for item in candidates if is_covered(str(item.__module__)))
+        encoder.defer_statement((SUBCLASSES, id(cls)), make_call(retain_subclasses, cls, subclasses))
 
 
 def _find_quoted_names(function: types.FunctionType) -> set[str]:

@@ -19,6 +19,7 @@ from recell.fingerprint.context import DecodingContext, EncodingContext, Finding
 from recell.fingerprint.custom_serializers import get_custom_serializers, install_serializers
 from recell.fingerprint.definitions import clear_definitions
 from recell.fingerprint.edited_packages import hash_environment_edits
+from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.environment import get_environment
 from recell.fingerprint.library_objects import list_settings
 from recell.fingerprint.locators import Locator
@@ -33,6 +34,7 @@ from recell.fingerprint.verification import encode_verified
 from recell.formats.content import Payload
 from recell.formats.digest import Buffer, Digest, hash_parts
 from recell.formats.system_calls import create_anonymous_file
+from recell.libraries.formulas import list_fallback_names
 
 # Part of every function's identity. Increment it when equal encodings stop meaning equal behaviour.
 FINGERPRINT_VERSION = 2
@@ -82,7 +84,7 @@ def snapshot_function(
 
     Globals that are locators are identified relative to `roots`.
     """
-    encoder = encode_verified(function, EncodingContext(portable_roots=roots or {}))
+    encoder = _encode_function(function, roots or {})
     findings = encoder.findings
     modules = sorted(name for name in findings.modules if not is_user_module(name))
     environment = get_environment(modules)
@@ -124,6 +126,15 @@ def snapshot_function(
         list_scopes(encoder),
         assigned_variables,
     )
+
+
+def _encode_function(function: Callable[..., Any], roots: dict[str, str]) -> Encoder:
+    """A formula may be computed, so a function that can evaluate one gets all that would shadow a default."""
+    encoder = encode_verified(function, EncodingContext(portable_roots=roots))
+    modules = [name for name in encoder.findings.modules if not is_user_module(name)]
+    if names := list_fallback_names(set(get_environment(sorted(modules)))):
+        return encode_verified(function, EncodingContext(portable_roots=roots, shadowing_names=names))
+    return encoder
 
 
 class LoadedFunction:

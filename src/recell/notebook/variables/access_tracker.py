@@ -11,6 +11,7 @@ import sys
 from collections.abc import Iterable
 from types import CodeType
 
+from recell.fingerprint.code_analysis import SUBCLASSES
 from recell.notebook.variables.bytecode import find_code_names
 from recell.notebook.variables.live_variables import LiveVariables, is_tracked_name
 from recell.notebook.variables.namespace import Namespace
@@ -130,10 +131,14 @@ class AccessTracker:
         self._variables.state.wait_until_saved(closure)
         self._variables.load_variables(closure, self.writes)
         self._variables.lend_arrays(closure)
+        if "resize" in self.attributes:
+            self._variables.copy_lent_arrays()
         self.parts.add_variables(closure)
         self.reads |= closure
         self._accessed |= closure
         self._needs_observation |= not _INTROSPECTION_NAMES.isdisjoint(closure)
+        if SUBCLASSES in closure:
+            self.read_variables(self.handle_listing())
 
     def handle_code(self, code: CodeType, has_separate_locals: bool) -> None:
         """Account for `code`, which is about to execute."""
@@ -146,7 +151,7 @@ class AccessTracker:
         self._deferred_names |= names.accessed
         self._needs_observation |= not _INTROSPECTION_ATTRIBUTES.isdisjoint(names.attributes)
         self._needs_observation |= any(name.endswith(".*") for name in names.imports)
-        if "__subclasses__" in names.attributes:
+        if SUBCLASSES in names.attributes:
             self.read_variables(self.handle_listing())
         self.resume_observing(STATEMENT_ACCESS_BUDGET)
         self._use_unobserved(

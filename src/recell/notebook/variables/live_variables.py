@@ -5,7 +5,9 @@ import functools
 import itertools
 import operator
 import re
+import sys
 import threading
+import weakref
 from collections.abc import Iterable
 from typing import Any, Protocol
 
@@ -45,6 +47,14 @@ GroupValues = dict[Binding, dict[str, Any]]
 def is_tracked_name(name: object) -> bool:
     """Return whether `name` can be a notebook variable. Python, IPython and pandas own the others."""
     return isinstance(name, str) and not (name.startswith("_") and _INTERPRETER_NAMES.fullmatch(name))
+
+
+def _is_buffer_view(value: Any) -> bool:
+    return (
+        type(value) is getattr(sys.modules.get("numpy"), "ndarray", None)
+        and value.flags.forc
+        and not value.flags.owndata
+    )
 
 
 def list_rebound_names(earlier: dict[str, Any], later: dict[str, Any]) -> list[str]:
@@ -97,6 +107,8 @@ class LiveVariables:
         self._digests: dict[Binding, dict[str, bytes]] = {}
         # The id of each array that only the namespace references.
         self._lent_ids: dict[str, int] = {}
+        # By id, the loaded arrays that use the fetched buffer of their group, in which they are alone.
+        self._uncopied_arrays = weakref.WeakValueDictionary[int, Any]()
         self._incomplete_groups: set[Binding] = set()
         # With the namespace's written names, these are all whose loaded and present objects may differ.
         self._unsettled_names: set[str] = set()
@@ -171,6 +183,17 @@ class LiveVariables:
                 self._lent_ids[name] = id(members.pop(name))
                 self._unsettled_names.add(name)
                 self._incomplete_groups.add(self.state.bindings[name])
+
+    def copy_lent_arrays(self) -> None:
+        """Give each lent array memory of its own, which `resize` needs, unless it has another holder."""
+        for name, key in list(self._lent_ids.items()):
+            array = self._uncopied_arrays.get(key)
+            # The namespace, `array` and the argument reference it.
+            if array is not None and self.namespace.get(name) is array and sys.getrefcount(array) == 3:
+                copy = array.copy("A")
+                copy.flags.writeable = array.flags.writeable
+                self.namespace.update({name: copy})
+                self._lent_ids[name] = id(copy)
 
     def reclaim_arrays(self, names: Iterable[str] | None = None) -> None:
         """Undo `lend_arrays` for `names`, by default for all, unless they were rebound unobserved."""
@@ -305,6 +328,11 @@ class LiveVariables:
                         values = deserialize_group(binding.group, frames, self.namespace.globals)
                 except SerializationError:
                     values = self._restorer.rebuild_group(self.state, binding)
+                else:
+                    if not is_small and len(values) == 1:
+                        self._uncopied_arrays.update(
+                            {id(item): item for item in values.values() if _is_buffer_view(item)}
+                        )
                 self.install_values(binding, values, overwritten_names)
 
     def install_values(

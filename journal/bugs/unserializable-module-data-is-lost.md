@@ -8,7 +8,8 @@
 
 **Cause.** Module data that could not be serialized was left out of the state, as if the import had created it.
 
-**Fix.** Only the very object that the import created is left out. Any other is an unsaved variable, whose cells are
+**Fix.** It is left out only while it equals what the import created, with locks and the like compared by id.
+ Any other is an unsaved variable, whose cells are
 replayed.
 
 **Test.** `connection_is_assigned_after_import` and `generator_is_added_to_table` in

@@ -16,11 +16,13 @@ from recell.fingerprint.registry import (
     Reference,
     Sharing,
     Unaliased,
+    is_adapted_package,
     make_call,
     reduce_by_protocol,
     reduce_with_state,
     register_reducer,
 )
+from recell.formats.module_names import get_package
 
 _INVALID = vars(TransformNode())["_invalid"]
 # The attributes that an invalidated transform computes again.
@@ -178,9 +180,16 @@ def _reduce_path(path: Any, encoder: Encoder) -> Reduction:
         state["_codes"] = state["_codes"].view()
     reduction = reduce_with_state(path, Unaliased(state), Sharing.PRESERVED)
     if len(path) and not path.readonly:
-        return reduction
+        return reduce_with_state(path, state) if _is_given_path(encoder) else reduction
     key = tuple(item.tobytes() if hasattr(item, "tobytes") else item for item in state.values())
     return make_call(select_first, encoder.context.constants.setdefault(key, _SharedValue(reduction)))
+
+
+def _is_given_path(encoder: Encoder) -> bool:
+    """Return whether a path in this position comes from user code, which may give it to other holders too."""
+    holder = encoder.enclosing_types[-1] if encoder.enclosing_types else object
+    is_library_holder = is_adapted_package(get_package(holder.__module__))
+    return not is_library_holder or holder.__qualname__ in ("PathCollection", "PathPatch")
 
 
 class _SharedValue:

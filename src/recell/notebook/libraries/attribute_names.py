@@ -5,7 +5,7 @@ import functools
 from dataclasses import dataclass, field
 from types import CodeType
 
-from recell.fingerprint.code_analysis import iterate_code
+from recell.fingerprint.code_analysis import analyze_code, iterate_code
 
 # With these, code can access an attribute whose name it computes.
 _REFLECTIVE_NAMES = frozenset(
@@ -19,10 +19,12 @@ class AttributeNames:
 
     accessed: set[str] = field(default_factory=set)
     stored: set[str] = field(default_factory=set)
+    global_names: set[str] = field(default_factory=set)
 
     def add_names(self, other: "AttributeNames") -> None:
         self.accessed |= other.accessed
         self.stored |= other.stored
+        self.global_names |= other.global_names
 
     def is_reflective(self) -> bool:
         return not _REFLECTIVE_NAMES.isdisjoint(self.accessed)
@@ -31,7 +33,7 @@ class AttributeNames:
 @functools.lru_cache(maxsize=1024)
 def find_attribute_names(code: CodeType) -> AttributeNames:
     """Analyze `code` and the code nested in it. The result is cached and must not be modified."""
-    names = AttributeNames()
+    names = AttributeNames(global_names=analyze_code(code).global_names)
     for nested in iterate_code(code):
         previous_argument: object = None
         for instruction in dis.get_instructions(nested):

@@ -9,9 +9,10 @@ to all of them, but it first has to reach them, and each way of doing so is obse
   is the cell's own code, and every function of the notebook or of a local module that this process has.
 - A call may return a cached instance, so cache entries are compared in the attributes that the code assigns.
 - A variable that holds such a part is not saved (see `list_held_objects`), and the part stays observed.
+- A function may return a cached object with native state, so naming such a function counts as a change.
 
-A changed function, row or standard stream is a seen change. A changed cache may be the library's own work, so
-it is only a suspected change, which counts in cheap cells (see replay/lineage.py).
+Each difference is a seen change, although that of a cache may be the library's own work. Running while a
+standard stream is replaced is a suspected change (see replay/lineage.py).
 """
 
 import contextlib
@@ -32,6 +33,7 @@ from recell.libraries.import_hooks import call_after_import
 from recell.libraries.option_stores import OPTION_STORES
 from recell.libraries.packages import ENGINE_PACKAGES
 from recell.notebook.libraries.attribute_names import AttributeNames, find_attribute_names
+from recell.notebook.libraries.library_functions import has_native_state, list_caller_names, list_dispatchers
 from recell.tracing.library_state.containers import get_attribute_dict
 from recell.tracing.library_state.nodes import ATOM_TYPES
 from recell.tracing.library_state.owners import find_defining_package, get_class_package
@@ -72,6 +74,7 @@ class InternalWrites:
         self.changed_packages: set[str] = set()
         self.suspected_packages: set[str] = set()
         shell_streams.update({name: get_shell_stream(name) for name in STREAM_NAMES})
+        self._reported_packages: set[str] = set()
         self._replaced_streams: list[object] = []
         # The names that any cell may access, and those that the running one may.
         self._persistent_names, self._names = AttributeNames(), AttributeNames()
@@ -84,9 +87,14 @@ class InternalWrites:
 
     def begin_cell(self) -> None:
         self._names, self._initial_modules, self._snapshots = AttributeNames(), None, {}
+        self._reported_packages = set()
         self._names.add_names(self._persistent_names)
         self._add_snapshot("streams", "sys", _list_streams, is_certain=True)
         self.take_snapshots()
+
+    def report_change(self, package: str) -> None:
+        """Record that the running cell changed `package` where no snapshot can see it."""
+        self._reported_packages.add(package)
 
     def add_function(self, function: FunctionType) -> None:
         """Is called before user code accesses one of the FUNCTION_FIELDS of `function`."""
@@ -115,6 +123,10 @@ class InternalWrites:
                 is_reached = name in names.accessed or key in watch.nodes or name[0] != "_"
                 if is_reached and key not in self._snapshots and not watch.is_tracked_elsewhere(part):
                     self._add_part(key, package, part, is_named=name in names.accessed)
+        if "register" in names.accessed:
+            for package, function in list_dispatchers(len(sys.modules)):
+                reader = partial(_read_registry, function)
+                self._add_snapshot((function, "registry"), package, reader, is_certain=True)
         for package, values in list(self._default_options.items()):
             self._add_snapshot(package, package, partial(_read_deeply, values))
         for name in names.accessed:
@@ -155,12 +167,12 @@ class InternalWrites:
         ]
         for stream in self._replaced_streams:
             _remove_shell_attributes(stream)
-        self.changed_packages = self._compare_snapshots(is_certain=True)
-        self.suspected_packages = self._compare_snapshots(is_certain=False)
+        self.changed_packages = {item.package for item in self._snapshots.values() if item.has_changed()}
+        self.changed_packages |= self._reported_packages | self._find_exposed_caches()
         if self._has_assigned_modules():
             self.changed_packages.add("sys")
-        if self._replaced_streams:  # Any code may have read or written them.
-            self.suspected_packages.add("sys")
+        # Any code may have read or written a replaced stream.
+        self.suspected_packages = {"sys"} if self._replaced_streams else set()
 
     def list_changed_packages(self, is_cheap: bool) -> set[str]:
         """Only the suspicions about a cheap cell count, so an expensive one has changed a replaced stream."""
@@ -170,9 +182,16 @@ class InternalWrites:
         values = filter(is_mutable, OPTION_STORES[package].read_live_options().values())
         self._default_options[package] = [value for value in values if type(value) not in (dict, list, set)]
 
-    def _compare_snapshots(self, is_certain: bool) -> set[str]:
-        snapshots = [item for item in self._snapshots.values() if item.is_certain == is_certain]
-        return {item.package for item in snapshots if item.has_changed()}
+    def _find_exposed_caches(self) -> set[str]:
+        """Return the packages with a cache of native objects that a function which the cell names calls."""
+        names = self._names.accessed | self._names.global_names
+        return {
+            package
+            for package, cache in list(self._watch.caches.values())
+            if type(cache) is CACHED_FUNCTION_TYPE
+            and not names.isdisjoint(list_caller_names(cache))
+            and any(map(has_native_state, _list_mutable_entries(cache)))
+        }
 
     def _add_part(self, key: int, package: str, part: Any, is_named: bool) -> None:
         if key in self._watch.nodes or type(part) is list:
@@ -226,6 +245,10 @@ def _remove_shell_attributes(stream: Any) -> None:
 def _read_function(function: FunctionType) -> list[Any]:
     keyword_defaults = function.__kwdefaults__ or {}
     return _read_rows([function.__code__, *(function.__defaults__ or ()), *keyword_defaults.values()])
+
+
+def _read_registry(dispatcher: Any) -> list[Any]:
+    return _list_items(dict(dispatcher.registry))
 
 
 def _read_rows(table: object) -> list[Any]:

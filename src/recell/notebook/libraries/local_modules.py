@@ -16,6 +16,7 @@ from recell.fingerprint.files import get_logical_path
 from recell.fingerprint.modules import is_local_module
 from recell.formats.digest import hash_parts
 from recell.formats.module_names import get_package
+from recell.notebook.libraries.module_lookups import has_foreign_lookup
 from recell.tracing.scope import record_read, suspend_tracing
 
 # Path -> the bytes that this process executed, which a later edit on disk does not change.
@@ -127,8 +128,10 @@ def expand_local_imports(names: Iterable[str]) -> set[str]:
 
 
 def can_look_up_modules(name: str) -> bool:
-    """Return whether the local module `name`, or one that it imports, can get a module by a computed name."""
+    """Return whether module `name`, or a local one that it imports, can get a module without importing it."""
     with suspend_tracing():
+        if not is_local_module(name):
+            return has_foreign_lookup(get_package(name))
         paths = filter(None, map(find_source_path, find_import_closure(filter(is_local_module, [name]))))
         return any(_has_module_lookup(read_source(path)) for path in paths)
 

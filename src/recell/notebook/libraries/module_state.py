@@ -23,7 +23,7 @@ from recell.notebook.variables.external_variables import (
     install_external_values,
 )
 from recell.notebook.variables.packed_values import pack_values, unpack_values
-from recell.notebook.variables.value_description import describe_value
+from recell.notebook.variables.value_description import describe_value, hash_with_resources
 from recell.tracing.hooks.patching import wrap_function
 from recell.tracing.library_state.exemptions import BOOKKEEPING_NAMES
 from recell.tracing.library_state.watch import LibraryWatch
@@ -40,14 +40,14 @@ class ModuleState:
     """Follows the local modules of this process.
 
     `initial_digests` has the digest that each external variable had after its module's import, and
-    `initial_resources` the values that could not be serialized then.
+    `initial_resources` each value that could not be serialized then, after its `hash_with_resources`.
     `loaded_names` and `reloaded_names` list the modules that executed since they were last cleared.
     `edited_names` were reloaded from another source, so other modules and variables may hold their old code.
     """
 
     def __init__(self, namespace: dict[str, Any], directory: str) -> None:
         self.initial_digests: dict[str, bytes] = {}
-        self.initial_resources: dict[str, object] = {}
+        self.initial_resources: dict[str, tuple[bytes, object]] = {}
         self.import_digests: dict[str, bytes] = {}
         self.loaded_names: list[str] = []
         self.reloaded_names: list[str] = []
@@ -116,7 +116,7 @@ class ModuleState:
             description = describe_value(value, self._namespace)
             self.initial_digests[name] = digest = description.variable.digest
             if description.variable.error:
-                self.initial_resources[name] = value
+                self.initial_resources[name] = hash_with_resources(value, self._namespace), value
             else:
                 self._initial_data[name] = pack_values({name: value}, self._namespace)
                 pickle = bytes(description.pickle)

@@ -2,9 +2,12 @@
 
 import contextlib
 import itertools
+import os
+import stat
 import sys
 from collections.abc import Callable, Collection, Iterable, Iterator
 from importlib.machinery import ModuleSpec
+from pathlib import PurePath
 from types import CodeType, FrameType
 from typing import Any, Protocol
 
@@ -46,6 +49,7 @@ from recell.tracing.scope import suspend_tracing
 # These reach any package by its name.
 _REFLECTIVE_PACKAGES = frozenset({"sys", "unittest"})
 _DESCRIPTOR_WRITERS = ("ftruncate", "pwrite", "pwritev", "write", "writev")
+_DATASET_WRITERS = (("rasterio", "open"), ("pyogrio.raw", "write"), ("pyogrio.raw", "write_arrow"))
 _WATCH_PACKAGE = "recell.tracing.library_state"
 _IMPORT_MACHINERY = (
     *("_frozen_importlib", "contextlib", "importlib"),
@@ -113,6 +117,8 @@ class LibraryTracker:
         observe_entry_points(record_plugins)
         for name in _DESCRIPTOR_WRITERS:
             wrap_function("os", name, self._write_descriptor)
+        for module_name, name in _DATASET_WRITERS:
+            wrap_function(module_name, name, self._open_dataset)
         self.watch.add_probe("IPython", read_standard_library_settings)
 
     def watch_modules(self, module_names: Iterable[str]) -> None:
@@ -240,8 +246,20 @@ class LibraryTracker:
 
     def _write_descriptor(self, original: Function, /, *arguments: Any) -> Any:
         caller = get_package(dict.get(sys._getframe(2).f_globals, "__name__"))
-        self.has_written_descriptor |= not is_audited(caller)
+        if not is_audited(caller):
+            self.has_written_descriptor = True
+            if arguments and not is_user_module(caller) and _is_unnamed_file(arguments[0]):
+                self.internal_writes.report_change(caller)
         return original(*arguments)
+
+    def _open_dataset(self, original: Function, /, *arguments: Any, **keywords: Any) -> Any:
+        """GDAL keeps the files below /vsimem/ in its own memory, and makes no system call for them."""
+        texts = [str(item) for item in (*arguments, *keywords.values()) if isinstance(item, str | PurePath)]
+        package = get_package(original.__module__)
+        is_write = package != "rasterio" or not {"r+", "w", "w+"}.isdisjoint(texts)
+        if is_write and any("/vsimem/" in text for text in texts):
+            self.internal_writes.report_change(package)
+        return original(*arguments, **keywords)
 
     def _find_plugins(self, packages: set[str]) -> set[str]:
         """Return the unaudited packages whose code the libraries that `packages` reach may call."""
@@ -391,6 +409,13 @@ class LibraryTracker:
                 with suspend_tracing():
                     self.watch.add_packages([] if any(map(is_audited, self._library_imports)) else [package])
             self._library_imports.pop()
+
+
+def _is_unnamed_file(descriptor: int) -> bool:
+    """Return whether `descriptor` has data that no path leads to, so that no read of it is an input."""
+    with suspend_tracing():
+        status = os.fstat(descriptor)
+    return descriptor > 2 and (stat.S_ISFIFO(status.st_mode) or not status.st_nlink)
 
 
 def _find_importer() -> str:

@@ -8,7 +8,7 @@ Each library has two settings, which are hash chains over its lineage:
 - `state of L` covers the cells in which a change was seen, or that used L although it cannot be inspected.
   Every cell that can reach L depends on it.
 - `use of L` covers the cheap cells that used L outside the core, whether or not a change was seen. In the
-  core, it covers the cheap cells with a suspected change (see libraries/internal_writes.py). Only cheap cells
+  core, it covers the cheap cells that ran while a standard stream was replaced. Only cheap cells
   depend on it, so a doubt never reruns or replays expensive work.
 
 A random fit is a cell that draws unseeded numbers and saves an object of a library that the watch sees
@@ -38,7 +38,7 @@ class LibraryUsage:
 
     `seen_changes` has the digest of each change that the watch found. The cell ran code of `opaque`, whose
     state cannot be inspected, and of `untrusted`, which are outside the core, those that it named first.
-    `trusted` are the `reachable` libraries in the core. It may have written to a cache of `suspected`.
+    `trusted` are the `reachable` libraries in the core. It may have used a stream of `suspected`.
     """
 
     reachable: set[str]

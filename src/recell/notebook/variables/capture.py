@@ -24,6 +24,7 @@ from recell.notebook.variables.value_description import (
     describe_unserializable,
     describe_value,
     describe_values,
+    hash_with_resources,
 )
 
 HELD_BY_LIBRARY = "a library holds one of its objects"
@@ -85,7 +86,7 @@ def capture_variables(
     written_names: set[str],
     external_values: dict[str, Any],
     initial_digests: dict[str, bytes],
-    initial_resources: dict[str, object],
+    initial_resources: dict[str, tuple[bytes, object]],
     held_objects: dict[int, object] | None,
 ) -> VariableChanges:
     """Compare the namespace with `variables.state`, after a cell accessed `read_names` and `written_names`.
@@ -109,9 +110,10 @@ def capture_variables(
     candidates = rebound | inherited | external_values.keys()
     descriptions = describe_values({name: present[name] for name in present if name in candidates}, namespace)
     for name, value in external_values.items():
-        is_initial = name == OPEN_FIGURES or initial_resources.get(name, _MISSING) is value
-        if descriptions[name].variable.error and is_initial and name not in inherited:
-            del descriptions[name]
+        if descriptions[name].variable.error and name not in inherited:
+            digest, _ = initial_resources.get(name, (b"", None))
+            if name == OPEN_FIGURES or digest == hash_with_resources(value, namespace):
+                del descriptions[name]
     _link_native_holders(descriptions, [previous, present, external_values, variables])
     for name in link_borrowing_values(descriptions, present):
         _require_replay(descriptions[name], "it uses the memory of a numpy array")

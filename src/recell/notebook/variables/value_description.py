@@ -2,6 +2,7 @@
 
 import builtins
 import datetime
+import functools
 import gc
 import os
 import pathlib
@@ -14,7 +15,9 @@ import msgspec
 
 from recell.fingerprint.code_analysis import list_global_names
 from recell.fingerprint.context import EncodingContext
-from recell.fingerprint.objects import encode_value
+from recell.fingerprint.encoder import Encoder
+from recell.fingerprint.objects import encode_value, reduce_object
+from recell.fingerprint.registry import Reduction, Reference, make_call
 from recell.formats.content import get_digest, get_size
 from recell.formats.digest import DIGEST_SIZE, Buffer, hash_parts
 from recell.formats.errors import SerializationError
@@ -149,6 +152,23 @@ def _hash_partial_content(values: list[object], namespace: dict[str, Any]) -> by
         return encode_value(values, EncodingContext(namespace)).compute_digest()
     except (RuntimeError, SerializationError):
         return b""
+
+
+def hash_with_resources(value: object, namespace: dict[str, Any]) -> bytes:
+    """Return a digest for this process, in which each unserializable part of `value` counts by its id."""
+
+    def reduce_part(part: object, encoder: Encoder) -> Reduction | Reference:
+        try:
+            return reduce_object(part, encoder)
+        except SerializationError:
+            return make_call(int, id(part))
+
+    create_encoder = functools.partial(Encoder, reduce_part)
+    context = EncodingContext(namespace, is_digest_only=True)
+    try:
+        return encode_value(value, context, create_encoder, create_encoder).compute_digest()
+    except (RuntimeError, SerializationError):
+        return b"%d" % id(value)
 
 
 def _find_figure(value: Any) -> object:

@@ -14,6 +14,7 @@ from collections.abc import Iterable
 from types import CodeType, FunctionType
 from typing import Any
 
+from recell.fingerprint.code_analysis import analyze_code, iterate_code
 from recell.fingerprint.modules import is_user_module
 from recell.formats.module_names import get_package
 from recell.libraries.packages import is_audited
@@ -47,7 +48,7 @@ def record_plugins(host: str, values: Iterable[object], are_attributes: bool = F
     for value in values:
         packages = map(find_defining_package, value if type(value) in (list, tuple) else [value])
         for package in filter(_can_be_plugin, set(packages)):
-            plugins_by_host.setdefault(host, set()).add(package)
+            plugins_by_host.setdefault(ANY_HOST if host == "encodings" else host, set()).add(package)
             if not (are_attributes and type(value) is FunctionType):
                 _uncounted_plugins.add(package)
         for function in _unwrap_descriptor(value) if are_attributes else ():
@@ -111,8 +112,28 @@ def _can_be_plugin(package: str) -> bool:
 
 
 def _count_calls(plugin: Plugin, function: FunctionType) -> None:
+    """Also count the calls of the code that `function` can return, which its caller may keep."""
     get_call_count(function.__code__)
-    _patch_code.setdefault(plugin, {})[id(function.__code__)] = function.__code__
+    codes = _patch_code.setdefault(plugin, {})
+    codes[id(function.__code__)] = function.__code__
+    codes.update((id(code), code) for code in _list_reachable_code(function) if get_call_count(code))
+
+
+def _list_reachable_code(function: FunctionType) -> list[CodeType]:
+    """Return the code of `function` and, transitively, of the unaudited definitions that it names."""
+    codes, pending, visited_ids = list[CodeType](), list[Any]([function]), set[int]()
+    while pending:
+        if id(value := pending.pop()) in visited_ids:
+            continue
+        visited_ids.add(id(value))
+        if type(value) is FunctionType and is_unaudited_code(value):
+            codes += iterate_code(value.__code__)
+            pending += (
+                dict.get(value.__globals__, name) for name in analyze_code(value.__code__).global_names
+            )
+        elif issubclass(type(value), type) and is_unaudited_code(value):
+            pending += itertools.chain.from_iterable(map(_unwrap_descriptor, vars(value).values()))
+    return codes
 
 
 def _unwrap_descriptor(value: Any) -> list[Any]:

@@ -1,0 +1,14 @@
+# Restored figures no longer shared a matplotlib Path
+
+**Found by** the review of the manual's limits.
+
+**Trigger.** Two figures draw one outline, and an edited cell scales its vertices.
+
+**Effect.** The other figure kept the old ones.
+
+**Cause.** All paths were unaliased, because all figures share those of markers.
+
+**Fix.** A writable path is aliased if a variable, a user's object, a `PathPatch` or a `PathCollection` holds it.
+
+**Test.** `path_shared_by_variable_and_figure` in `tests/reruns/cases/hidden_state.toml`, and
+`known/known_restored_figures_lose_shared_path.py`.

@@ -26,9 +26,8 @@ Entries that the cell's lookup had rejected are not rivals, so a rerun after a c
 
 ## What remains
 
-- Two executions with different sets of read variables have different keys. Each kernel checks the other sets before it publishes,
-  and the earlier sets afterwards. If a kernel does all of that between the other's check and publish, both keep their result,
-  each under its own fingerprint. Closing that interval needs a further write to a shared key in every save.
+- Two executions with different sets of read variables have different keys. They agree through a [verdict](bugs/racing-cells-kept-two-results.md),
+  but the loser's entry is visible until it is withdrawn.
 - The Jupyter kernel appends the winner as if the user had run the cell again. Dropping the cells that ran meanwhile, as `recell run` does,
   would discard interactive work, and waiting for the tasks would block the kernel for hours.
 

@@ -1,0 +1,53 @@
+"""Two executions of a cell that read different variables agree on a winner in any order of requests."""
+
+import os
+
+import pytest
+
+from recell.client.session import get_session
+from recell.formats.entry import Entry
+from recell.formats.merkle import build_tree
+from recell.notebook.cell_index import CellIndex, SavedCell, build_reads_tree
+from recell.notebook.dependencies import resolve_reads
+from recell.notebook.process.settings import ProcessSettings
+from recell.notebook.records import CellRecord, Read, ReadKind
+from recell.notebook.saving.cell_publication import CellPublication
+from recell.notebook.state import State
+
+REQUEST_METHODS = ("fetch_reads_variants", "list_candidates", "publish_entries")
+
+
+def prepare_save(code, read_name, state):
+    """Return the index and the publication of an execution of `code` that read the setting `read_name`."""
+    session = get_session()
+    index = CellIndex(session)
+    index.find_cell(code, state)
+    record = CellRecord(code, resolve_reads(state, [Read(ReadKind.SETTING, read_name)]))
+    tree = build_tree(record.encode())
+    cell = SavedCell(record, Entry(b"", tree.content), unsaved_trees=[tree, build_reads_tree(record)])
+    return index, CellPublication(session, index, ProcessSettings(session.directory), cell, None)
+
+
+@pytest.mark.parametrize("request_count", range(7))
+@pytest.mark.parametrize("names", [("left", "right"), ("right", "left")])
+def test_both_executions_and_later_lookups_have_one_winner(cluster, monkeypatch, names, request_count):
+    code, state, winners, requests = os.urandom(32), State(), [], []
+    prepare_save(code, "left", State(settings={"left": b"other"}))[1].save_cell()
+    (index, delayed), (_, rival) = (prepare_save(code, name, state) for name in names)
+
+    def delay_request(method):
+        def send_request(*arguments):
+            if len(requests) == request_count:
+                winners.append(rival.save_cell())
+            requests.append(method)
+            return method(*arguments)
+
+        return send_request
+
+    for name in REQUEST_METHODS:
+        monkeypatch.setattr(index, name, delay_request(getattr(index, name)))
+    winners.append(delayed.save_cell())
+    if len(winners) == 1:
+        winners.append(rival.save_cell())
+    winners.append(CellIndex(get_session()).find_cell(code, state))
+    assert len({winner.entry for winner in winners}) == 1

@@ -137,3 +137,15 @@ dask.delayed(update_total)(persisted.to_delayed()[0]).compute()
     result = project.run([IMPORTS, cell], exit_code=exit_code)
     assert path.read_text() == expected
     assert ("already changed total.txt" in result.process.stderr) == bool(exit_code)
+
+
+@pytest.mark.parametrize(
+    ("container", "method", "expected"),
+    [("list)(range(2)", "reverse()", "[1, 0]"), ("dict)(", "update(a=1)", "{'a': 1}")],
+)
+def test_mutation_reaches_a_delayed_container(project, container, method, expected):
+    cell = f"""
+container = dask.delayed({container})
+print(dask.compute(dask.delayed(lambda value: value.{method})(container), container)[1])
+"""
+    assert project.run([IMPORTS, cell]).texts[1] == expected + "\n"

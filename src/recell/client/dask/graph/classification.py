@@ -17,6 +17,8 @@ def create_node(key: Any, operation: Operation, operands: tuple[Node, ...], size
     if size and _is_plain_array_step(operation, operands):
         return Node(key, operation, operands, operation.profile.kind, size, True)
     kind = Kind.LITERAL if operation.is_data else _classify_call(operation, operands)
+    if kind is Kind.LITERAL and type(key) is str and _creates_container(operation):
+        kind = Kind.OPAQUE  # Its consumers share one object, as in `delayed(list)()`, and may mutate it.
     is_block = bool(size) or kind is Kind.READ or operation.profile.is_reader
     if kind is Kind.SLICE:
         size = max(size, 0)
@@ -31,6 +33,11 @@ def create_node(key: Any, operation: Operation, operands: tuple[Node, ...], size
         if not is_block:
             kind = Kind.OPAQUE  # An operator of an arbitrary object runs arbitrary code.
     return Node(key, operation, operands, kind, size, is_block)
+
+
+def _creates_container(operation: Operation) -> bool:
+    functions = () if operation.is_data else operation.constants[-1:]  # The function follows its arguments.
+    return any(function.embedded is cls for function in functions for cls in (dict, list, set))
 
 
 def _is_plain_array_step(operation: Operation, operands: tuple[Node, ...]) -> bool:

@@ -15,3 +15,6 @@ library is not recognized.
 **Test.** `test_import_in_a_task_follows_the_variable_that_it_set` in `tests/execution/test_task_isolation.py`.
 
 **Cost.** Each call of such a task imports its libraries again.
+
+**Regression.** At first the task could not find such a module in a directory that the client had added to `sys.path`, as the independent test of
+files found. The task now gets that directory, and a module that does not name the variable is shipped as before.

@@ -16,3 +16,6 @@ whole map serial and volatile.
 **Test.** `task_adopts_a_literal_in_a_library` and the two cases after it in `tests/reruns/cases/settings.toml`.
 
 **Cost.** Each submission in a notebook compares the state of the libraries that the function names.
+
+The settings travel in the task group, which is never stored, because one may be an API key. The first version stored them with the function;
+the `library_attribute` route in `tests/bundle/test_secrets.py` shows that.

@@ -37,6 +37,10 @@ SOURCES = {
     "dask_variable": (
         "import dask\ndask.config.set({'archive.region': 'eu'})\nlen(dask.config.get('archive.pin'))"
     ),
+    "library_attribute": (
+        "import netCDF4\nnetCDF4.default_fillvals['S1'] = open('.env').read()\n"
+        "assert recell.task(lambda: COUNT('') and netCDF4.default_fillvals['S1'][0] == 'f').submit().result()"
+    ),
     "fsspec_option": (
         "fsspec.config.conf['s3'] = {'key': open('.env').read()}\nstore = fsspec.filesystem('s3')"
     ),

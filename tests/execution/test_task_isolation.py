@@ -345,6 +345,7 @@ def test_import_in_a_task_follows_the_variable_that_it_set(cluster, tmp_path):
     project = Project(tmp_path)
     script = """
         import os, recell
+        sys.path.append("src")
         def read_limits(limit):
             os.environ.update(LIMIT=limit, DASK_STUDY__LIMIT=limit)
             import dask, limits
@@ -353,5 +354,5 @@ def test_import_in_a_task_follows_the_variable_that_it_set(cluster, tmp_path):
         print(recell.task(read_limits).map("234").result())
     """
     for factor in (1, 10):
-        project.write_file("limits.py", f"import os\nLIMIT = {factor} * int(os.getenv('LIMIT', 0))")
+        project.write_file("src/limits.py", f"import os\nLIMIT = {factor} * int(os.getenv('LIMIT', 0))")
         assert run_script(project, script) == f"{[factor * limit**2 for limit in (2, 3, 4)]}"

@@ -65,6 +65,7 @@ def capture_definition(task: "Task[Any, Any]", session: "Session") -> CapturedDe
         retries=task.retries,
         timeout=task.timeout,
         cache=task.cache and not view.sandbox,
+        library_settings=snapshot.settings,
         needs_fresh_imports=not all(map(is_session_variable, snapshot.assigned_variables)),
     )
     identity = hash_parts(snapshot.identity, task.version.encode(), hash_settings(view))

@@ -21,6 +21,7 @@ class TaskGroup(msgspec.Struct, frozen=True, omit_defaults=True):
     `call_keywords` are the names under which the last arguments of each call are passed.
     `worker_owner` is that of EncodedGroup. If it `is_unstaged`, its tasks change the real files.
     If it `needs_fresh_imports`, a task may set a variable for one, so each gets a process with no library.
+    `library_settings` are those of the FunctionSnapshot.
     """
 
     name: str
@@ -36,6 +37,7 @@ class TaskGroup(msgspec.Struct, frozen=True, omit_defaults=True):
     worker_owner: str = ""
     is_unstaged: bool = False
     needs_fresh_imports: bool = False
+    library_settings: bytes = b""
 
 
 class Ancestor(msgspec.Struct, array_like=True, frozen=True, gc=False):

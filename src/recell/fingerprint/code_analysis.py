@@ -134,10 +134,14 @@ def _find_assigned_variables(following: list[dis.Instruction]) -> list[str]:
     """`following` are the two instructions after one that loads `os.environ`."""
     first, *others = following
     if first.opname in _ATTRIBUTE_LOADS:
-        return [""] if first.argval in ("clear", "pop", "setdefault", "update") else []
-    if others and others[0].opname in ("STORE_SUBSCR", "DELETE_SUBSCR"):
-        return [first.argval if first.opname == "LOAD_CONST" and type(first.argval) is str else ""]
-    return []
+        if first.argval not in ("pop", "setdefault"):
+            return [""] if first.argval in ("clear", "update") else []
+        key = others[0]
+    elif others and others[0].opname in ("STORE_SUBSCR", "DELETE_SUBSCR"):
+        key = first
+    else:
+        return []
+    return [key.argval if key.opname == "LOAD_CONST" and type(key.argval) is str else ""]
 
 
 def _analyze_strings(code: types.CodeType, references: CodeReferences) -> None:

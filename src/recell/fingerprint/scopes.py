@@ -6,6 +6,7 @@ import gc
 import importlib
 import importlib.machinery
 import importlib.util
+import os
 import re
 import sys
 import types
@@ -25,6 +26,7 @@ from recell.fingerprint.code_analysis import (
 )
 from recell.fingerprint.context import EncodingContext
 from recell.fingerprint.encoder import Encoder
+from recell.fingerprint.files import reduce_path
 from recell.fingerprint.library_references import (
     capture_accessors,
     find_submodules,
@@ -47,7 +49,7 @@ from recell.fingerprint.modules import (
 from recell.fingerprint.quoted_functions import find_called_names
 from recell.fingerprint.registry import Reduction, Sharing, make_call, register_reducer
 from recell.fingerprint.scope_decoding import create_scope, evaluate_global, get_namespace, retain_subclasses
-from recell.fingerprint.task_patches import find_colormaps, register_colormap
+from recell.fingerprint.task_patches import extend_module_path, find_colormaps, register_colormap
 from recell.formats.errors import SerializationError
 
 _SHELL_NAMES = re.compile(r"In|Out|exit|quit|get_ipython|_+|_i+|_i?\d+|_[iod]h|_exit_code")
@@ -107,7 +109,11 @@ def capture_references(function: types.FunctionType, encoder: Encoder) -> None:
     if references.reads_all_globals:
         _capture_all_globals(scope, encoder)
     for statement in references.imports:
-        if not (references.assigned_variables and _awaits_variables(statement)):
+        if directory := _find_late_module(statement, references.assigned_variables):
+            encoder.defer_statement(
+                (extend_module_path, directory), make_call(extend_module_path, reduce_path(directory))
+            )
+        else:
             _capture_import(statement, scope, encoder)
     capture_accessors(references, encoder)
     for name, colormap in find_colormaps(function).items():
@@ -263,17 +269,28 @@ def _reduce_to_source(scope: dict[str, Any], name: str, encoder: Encoder) -> Red
     return make_call(evaluate_global, get_scope(scope, encoder), scope.get("__package__"), source, name)
 
 
-def _awaits_variables(statement: Import) -> bool:
-    """Return whether `statement` is the first import of a local module that reads environment variables.
+def _find_late_module(statement: Import, variable_names: set[str]) -> str:
+    """Return the directory of a local module that `statement` first imports, if it may read the variables.
 
-    A task that sets one imports such a module itself, from the file, which is then one of its inputs.
+    A task that sets the variable imports the module itself, from the file, which is then one of its inputs.
     """
     name = statement.module_name
-    if statement.level or "." in name or name in sys.modules or not is_local_module(name):
-        return False
-    spec = importlib.util.find_spec(name)
-    source = spec and isinstance(spec.loader, SourceFileLoader) and spec.loader.get_source(name)
-    return bool(source and re.search(r"\b(environ|getenv)\b", source))
+    if (
+        not variable_names
+        or statement.level
+        or "." in name
+        or name in sys.modules
+        or not is_local_module(name)
+    ):
+        return ""
+    loader = getattr(importlib.util.find_spec(name), "loader", None)
+    if not isinstance(loader, SourceFileLoader):
+        return ""
+    source = loader.get_source(name) or ""
+    if not (re.search(r"\b(environ|getenv)\b", source) and any(item in source for item in variable_names)):
+        return ""
+    directory = os.path.dirname(os.path.abspath(loader.path))
+    return os.path.dirname(directory) if loader.is_package(name) else directory
 
 
 def _capture_import(statement: Import, scope: dict[str, Any], encoder: Encoder) -> None:

@@ -49,6 +49,7 @@ class FunctionSnapshot(msgspec.Struct, frozen=True):
     source positions. `components` has a digest per global and function, to explain a changed identity.
     `modules` are the libraries that the callable uses, and `scopes` the live globals of its user code.
     `assigned_variables` are those of CodeReferences, if the code also has an import statement.
+    `settings` is a pickled list of Setting, or empty. It is no part of `payload`, as one may be a secret.
     """
 
     identity: Digest
@@ -59,6 +60,7 @@ class FunctionSnapshot(msgspec.Struct, frozen=True):
     locators: list[Locator]
     scopes: list[dict[str, Any]]
     assigned_variables: set[str]
+    settings: bytes
 
 
 class _Trailer(msgspec.Struct, array_like=True):
@@ -69,8 +71,6 @@ class _Trailer(msgspec.Struct, array_like=True):
     serializers: list[list[bytes]]
     # All that a call can change is lists, dicts and sets.
     has_plain_state: bool = False
-    # A pickled list of Setting, which is part of the identity.
-    settings: bytes = b""
     # Makes a worker load the function anew, and so examine its libraries, after one of them was edited.
     edits: bytes = b""
 
@@ -103,7 +103,6 @@ def snapshot_function(
         or findings.indexes
     )
     trailer = _Trailer(is_stateful, encode_sidecar(findings, []), get_custom_serializers(), has_plain_state)
-    trailer.settings = pickle.dumps(settings) if settings else b""
     trailer.edits = hash_environment_edits(tuple(environment))
     trailer_data = msgspec.msgpack.encode(trailer)
     if previous and (previous.identity, previous.payload.frames[-1]) == (identity, trailer_data):
@@ -125,6 +124,7 @@ def snapshot_function(
         locators,
         list_scopes(encoder),
         assigned_variables,
+        pickle.dumps(settings) if settings else b"",
     )
 
 
@@ -146,8 +146,6 @@ class LoadedFunction:
         self._pickle = bytes(frames[0])
         self._buffer_factories = [_create_buffer_factory(frame) for frame in frames[1:-1]]
         self._scopes: SharedScopes | None = None  # Those of the last call.
-        for setting in pickle.loads(self._trailer.settings) if self._trailer.settings else ():
-            adopt_setting(setting)
         self._load_function()
 
     def prepare_call(self) -> Callable[..., Any]:
@@ -187,9 +185,11 @@ _active_context: DecodingContext | None = None
 _displaced_modules: dict[str, types.ModuleType | None] = {}
 
 
-def load_function(frames: Sequence[Buffer]) -> LoadedFunction:
+def load_function(frames: Sequence[Buffer], settings: bytes = b"") -> LoadedFunction:
     """Load the frames of `FunctionSnapshot.payload`. This imports the libraries that it uses."""
     revert_patches()
+    for setting in pickle.loads(settings) if settings else ():
+        adopt_setting(setting)
     return LoadedFunction(frames)
 
 

@@ -48,6 +48,15 @@ def _set_item(owner: Any, key: Any, value: Any) -> None:
     (dict.__setitem__ if isinstance(owner, dict) else setattr)(owner, key, value)
 
 
+def extend_module_path(directory: str) -> None:
+    def remove_directory() -> None:
+        sys.path[:] = [entry for entry in sys.path if entry is not directory]
+
+    if directory not in sys.path:
+        sys.path.insert(0, directory)
+        _reverters[extend_module_path, directory] = remove_directory
+
+
 def find_colormaps(function: types.FunctionType) -> dict[str, Any]:
     """Return the added colormaps whose names are constants, defaults or globals of `function`."""
     registry = vars(sys.modules.get("matplotlib.cm", sys)).get("_colormaps")

@@ -142,7 +142,7 @@ class TaskRunner:
                 if group.is_unstaged:
                     add_note(NoteKind.UNSTAGE, _UNSTAGED_REASON)
                 if self._function is None:
-                    self._function = load_function(inputs.get_frames(group.function))
+                    self._function = load_function(inputs.get_frames(group.function), group.library_settings)
                 function = self._function.prepare_call()
                 if group.view.error_modes:
                     function = functools.partial(call_with_error_modes, group.view.error_modes, function)

@@ -5,6 +5,7 @@ import itertools
 import os
 import stat
 import sys
+import threading
 from collections.abc import Callable, Collection, Iterable, Iterator
 from importlib.machinery import ModuleSpec
 from pathlib import PurePath
@@ -109,6 +110,7 @@ class LibraryTracker:
         self._named_packages: set[str] = set()
         self._patch_links: dict[str, set[str]] = {}
         self._library_imports: list[str] = []
+        self._importing_thread_id = 0
         self._local_imports: list[str] = []
         self._watches_nested_imports = False
         set_object_directory(self.objects)
@@ -137,7 +139,9 @@ class LibraryTracker:
             self.internal_writes.add_code(code, is_persistent)
 
     def is_importing_local_module(self) -> bool:
-        return bool(self._local_imports) and not self._library_imports
+        """A deferred import that the module causes runs on another thread, and is no part of it."""
+        is_importing = bool(self._local_imports) and not self._library_imports
+        return is_importing and threading.get_ident() == self._importing_thread_id
 
     def has_used_unaudited_package(self) -> bool:
         return not all(map(is_audited, self._used_packages))
@@ -350,6 +354,7 @@ class LibraryTracker:
         if not self._local_imports:
             self._commit_changes()
         self._local_imports.append(name)
+        self._importing_thread_id = threading.get_ident()
         try:
             yield
         finally:

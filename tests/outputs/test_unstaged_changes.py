@@ -4,7 +4,9 @@ import os
 import sqlite3
 import subprocess
 import sys
+import tempfile
 import textwrap
+from pathlib import Path
 
 import pytest
 
@@ -102,15 +104,33 @@ def test_task_that_moved_files_in_place_is_not_retried(run_map, tmp_path):
     assert read_tree(tmp_path) == {"previous": b"current", "current": b"next", "link": b"next"}
 
 
-def test_open_output_on_another_file_system_keeps_later_writes(run_map, tmp_path):
-    directory = f"/dev/shm/recell-test-{os.urandom(8).hex()}"
-    os.mkdir(directory)
-    try:
-        run_map(f"with open('{directory}/out', 'w') as file: os.symlink('a', 'link'); file.write('1')")
-        with open(f"{directory}/out") as file:
-            assert file.read() == "1"
-    finally:
-        subprocess.run(["rm", "-r", directory], check=True)
+@pytest.fixture
+def other_volume():
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as name:
+        yield Path(name)
+
+
+def test_open_output_on_another_file_system_keeps_later_writes(run_map, other_volume):
+    run_map(f"with open('{other_volume}/out', 'w') as file: os.symlink('a', 'link'); file.write('1')")
+    assert read_tree(other_volume) == {"out": b"1"}
+
+
+def test_parent_keeps_an_output_open_while_its_tasks_append(run_map, tmp_path, other_volume):
+    body = f"""
+@recell.task
+def log_and_read(path):
+    with open("log", "a") as file:
+        file.write("1")
+    return path and Path(path).read_text()
+
+log_and_read.submit("").result()
+Path("closed").write_text("2")
+with open("{other_volume}/out", "w") as file:
+    file.write(log_and_read.submit("closed").result())
+"""
+    run_map(body)
+    assert read_tree(tmp_path) == {"log": b"11", "closed": b"2"}
+    assert read_tree(other_volume) == {"out": b"2"}
 
 
 def test_tasks_query_one_database_in_wal_mode(run_map, tmp_path):
@@ -182,3 +202,35 @@ def test_directory_with_an_entry_that_cannot_be_copied_is_moved_whole(run_map, t
     destination = tmp_path / "out"
     assert {path.relative_to(destination): path.stat().st_ino for path in destination.rglob("*")} == expected
     assert not source.exists()
+
+
+@pytest.mark.parametrize("acquire", ["open(lock, 'x').close()", "os.mkdir(lock)"])
+def test_task_with_a_lock_in_an_ignored_directory_is_not_restarted(run_map, tmp_path, monkeypatch, acquire):
+    (locks := tmp_path / "locks").mkdir()
+    monkeypatch.setenv("RECELL_IGNORE_PATHS", str(locks))
+    run_map(f"lock = '{locks}/lock'; {acquire}; os.mkdir('out'); open('out/log', 'a').write('1')")
+    assert (tmp_path / "out/log").read_text() == "1"
+
+
+def test_reader_under_a_lock_sees_no_partial_update(run_map, tmp_path):
+    (tmp_path / "pair").write_text("00")
+    update = """
+with open("pair", "r+b" if index % 2 else "rb", buffering=0) as file:
+    values = []
+    for position in range(2):
+        values.append(int(os.pread(file.fileno(), 1, position)))
+        if index % 2:
+            os.pwrite(file.fileno(), b"%d" % (values[-1] + 1), position)
+        time.sleep(0.15 if index % 2 else 0.1)
+"""
+    assert run_map(LOCKS["lockf"].format(update=update) + "\nreturn values[0] - values[1]", count=16) == str(
+        [0] * 16
+    )
+
+
+@pytest.mark.parametrize(
+    "source", ["open('lock', 'x').close(); os.unlink('lock')", "os.mkdir('lock'); os.rmdir('lock')"]
+)
+def test_released_lock_is_not_deleted_again_by_the_client(tmp_path, source):
+    with TracedProcess(tmp_path) as process:
+        assert process.execute(source, stage_writes=True).trace.writes == []

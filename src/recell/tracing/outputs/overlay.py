@@ -227,23 +227,20 @@ class Overlay:
                 )
                 self._remove_location(path)
 
-    def can_move_open_entries(self, open_paths: Collection[str]) -> bool:
-        """Return whether the descriptors of the physical `open_paths` survive `materialize_all`."""
+    def list_pinned_paths(self, open_locations: Collection[str]) -> set[str]:
+        """Return the staged paths whose descriptors would not survive `materialize_all`."""
         directory = os.path.realpath(self.directory)
-        for path, location in self._locations.items():
-            if directory + location.removeprefix(self.directory) not in open_paths:
-                continue
-            if (status := get_status(path)) and must_overwrite_in_place(path, status):
-                return False
-            try:  # This fails for a directory, and on another file system.
-                os.link(location, temporary_path := _make_temporary_path(find_existing_parent(path)))
-            except OSError:
-                return False
-            os.unlink(temporary_path)
-        return True
+        return {
+            path
+            for path, location in self._locations.items()
+            if directory + location.removeprefix(self.directory) in open_locations
+            and not _can_link(location, path)
+        }
 
-    def materialize_all(self, consumed_paths: Sequence[str], created_paths: Collection[str]) -> None:
-        """Apply every staged change to the real file system.
+    def materialize_all(
+        self, consumed_paths: Sequence[str], created_paths: Collection[str], kept_paths: Collection[str]
+    ) -> None:
+        """Apply every staged change, except the files at `kept_paths`, to the real file system.
 
         The work may have copied the files at `consumed_paths`, so they are replaced after the others, in that
         order, and deletions come last. After an error, the changes that were not applied remain staged.
@@ -252,7 +249,7 @@ class Overlay:
         self.check_files()
         self.is_writing = False
         ranks = {path: rank for rank, path in enumerate(consumed_paths, 1)}
-        paths = self._locations.keys() - self._deleted_paths
+        paths = self._locations.keys() - self._deleted_paths - set(kept_paths)
         obstacles = []
         for path in sorted(paths, key=lambda path: (path in self._leaf_paths, ranks.get(path, 0), path)):
             status = get_status(path, follow_symlinks=False)
@@ -267,7 +264,7 @@ class Overlay:
             self._remove_location(path)
         for _, path in obstacles:
             _remove_real_entry(path)
-        for table in (self._changed_names, self._creation_modes):
+        for table in () if kept_paths else (self._changed_names, self._creation_modes):
             table.clear()
 
     def discard(self) -> None:
@@ -353,6 +350,17 @@ def _get_directory_signature(directory: str) -> bytes:
 def _make_temporary_path(directory: str) -> str:
     """A client removes the files with its own prefix, which it takes for those of a killed client."""
     return f"{directory}/{TEMPORARY_PREFIX}task-{os.urandom(8).hex()}"
+
+
+def _can_link(location: str, path: str) -> bool:
+    if (status := get_status(path)) and must_overwrite_in_place(path, status):
+        return False
+    try:  # This fails for a directory, and on another file system.
+        os.link(location, temporary_path := _make_temporary_path(find_existing_parent(path)))
+    except OSError:
+        return False
+    os.unlink(temporary_path)
+    return True
 
 
 def _remove_real_entry(path: str) -> None:

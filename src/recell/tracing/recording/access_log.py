@@ -76,7 +76,7 @@ class AccessLog(msgspec.Struct, omit_defaults=True):
     that ends in "/" covers a tree. `commands` holds each executed program's path and arguments.
     `modified_in_place` lists files that were appended to or updated: repeating the work is unsafe.
     `versions_before_update` has their earlier signature and, if it was computed, their digest.
-    `transient_paths` held no data when they were opened for update with O_CREAT, as lock files do.
+    `transient_paths` may be locks: they were opened with O_CREAT and no data, or created and removed again.
     `logged_texts` were written to log files that earlier work left open (outputs/log_files.py).
     `literal_paths` are in the notebook's directory, and were not seen to be derived from its location.
     If `knows_location`, they may have been. `derived_paths` has the roots of those that were.

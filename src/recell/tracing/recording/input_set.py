@@ -160,6 +160,9 @@ class InputSet:
         probe = self._inputs.get((ObservationKind.PROBE, path))
         return probe is not None and probe.state == ABSENT and not self._outputs.is_determined(path)
 
+    def list_read_paths(self) -> list[str]:
+        return [path for kind, path in self._inputs if kind == ObservationKind.FILE]
+
     def list_absent_paths(self) -> list[str]:
         probes = (item for item in self._inputs.values() if item.kind == ObservationKind.PROBE)
         return [item.subject for item in probes if item.state == ABSENT]

@@ -72,6 +72,7 @@ class PathPolicy(msgspec.Struct, frozen=True):
     Below `cache_prefixes`, which are among them, only those of listed applications are.
     `file_cache_prefixes` hold the copies of received Files, to which work must add no entry.
     `account`, `staging_directory` and `assumed_entries` are those of the view.
+    `user_ignored_prefixes` are those of RECELL_IGNORE_PATHS.
     """
 
     change_feed_path: str
@@ -89,6 +90,7 @@ class PathPolicy(msgspec.Struct, frozen=True):
     has_sandbox: bool = False
     assumed_entries: dict[str, dict[str, bool]] = {}
     file_cache_prefixes: tuple[str, ...] = ()
+    user_ignored_prefixes: tuple[str, ...] = ()
     cache_prefixes: tuple[str, ...] = ()
 
     def is_tracked(self, path: str) -> bool:
@@ -179,6 +181,7 @@ def create_policy(view: View, internal_directories: Sequence[str]) -> PathPolicy
         ),
         application_prefixes=tuple(_make_prefixes(list(filter(None, application_directories)))),
         library_prefixes=tuple(_make_prefixes(list(internal_directories))),
+        user_ignored_prefixes=tuple(_make_prefixes(view.ignored_paths)),
         account=view.account,
         staging_directory=view.staging_directory,
         assumed_entries=view.assumed_entries,

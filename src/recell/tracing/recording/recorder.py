@@ -416,6 +416,15 @@ class Recorder:
         self._classify_updates()
         log = self.log
         log.writes = self.outputs.list_writes(self.list_consumed_paths())
+        if self.overlay.directory and log.transient_paths:
+            # Such a deletion could only remove a lock that another process has taken since.
+            created_paths = self.outputs.list_created_paths()
+            paths = {
+                path for path in log.transient_paths if self.outputs.resolve_parents(path) in created_paths
+            }
+            log.writes = [
+                item for item in log.writes if item.kind != EffectKind.DELETE or item.path not in paths
+            ]
         self._check_staged_files() if self.overlay.directory else self._check_files_in_place()
         if not self.overlay.directory and not self.paths.has_made_symlinks:
             log.new_paths = self.outputs.list_new_paths()

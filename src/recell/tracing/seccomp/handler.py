@@ -75,6 +75,7 @@ class SyscallHandler:
         self._overlay.is_writing = call.syscall.operation == "mkdir"
         caller = LIBRARY_CALLERS.get(call.mode) or self._command_callers.get(call.thread_id, STRICT_CALLER)
         self.recorder.inputs.caller = caller
+        self._boundary.thread_id = call.thread_id
         self._boundary.open_files.thread_ids.add(call.thread_id)
         self.recorder.paths.is_suspended = call.mode == Mode.SUSPENDED
         try:
@@ -193,7 +194,7 @@ class SyscallHandler:
             self._stop_staging(note.subject)
         elif note.kind == NoteKind.SUBMISSION:
             if self._boundary.is_staging and self.recorder.outputs.has_visible_changes():
-                self._stop_staging("wrote files before it submitted tasks")
+                self._boundary.stop_staging("wrote files before it submitted tasks", can_keep_open=True)
             self._boundary.has_submitted_tasks = True
         else:
             self.recorder.record_note(note)
@@ -274,6 +275,8 @@ class SyscallHandler:
 
     def _handle_mkdir(self, call: Call) -> int | None:
         if not (path := self._read_path(call)):
+            if Tolerance.DIRECTORY not in self.recorder.inputs.caller.tolerance:
+                self._boundary.add_ignored_creation(self._read_any_path(call, 0))
             self._handle_mknod(call)
             return None
         if self._lacks_parent(path):
@@ -300,7 +303,7 @@ class SyscallHandler:
             # Lock files and journals are shared with other processes, so their removal is too.
             self.recorder.record_transient_removal(path)
             return None
-        self._boundary.prepare_change(path)
+        self._boundary.prepare_removal(path)
         self.recorder.record_removal(path, is_directory)
         return self._stage_change(
             lambda: self._overlay.remove_entry(self._resolve_parents(path), is_directory)
@@ -345,15 +348,15 @@ class SyscallHandler:
             self._materialize_parent(self._read_any_path(call, 0))
 
     def _handle_lock(self, call: Call) -> None:
-        if self.has_staged_entries() and self.recorder.signatures_before_update:
-            with contextlib.suppress(FileNotFoundError):  # The kernel reports a bad descriptor.
-                descriptor = call.arguments[0] & 0xFFFFFFFF
-                flags = int(read_process_fields(call.thread_id, f"fdinfo/{descriptor}")["flags"], 8)
-                # HDF5 locks every file that it writes.
-                if not self._tentative_opens.may_be_tentative(
-                    call.thread_id, flags & (os.O_ACCMODE | os.O_CLOEXEC)
-                ):
-                    self._boundary.prepare_lock(call.get_descriptor_path(descriptor))
+        if not self.has_staged_entries():
+            return
+        with contextlib.suppress(FileNotFoundError):  # The kernel reports a bad descriptor.
+            location = call.get_descriptor_path(descriptor := call.arguments[0] & 0xFFFFFFFF)
+            flags = int(read_process_fields(call.thread_id, f"fdinfo/{descriptor}")["flags"], 8)
+            is_hdf5 = self._tentative_opens.may_be_tentative(
+                call.thread_id, flags & (os.O_ACCMODE | os.O_CLOEXEC)
+            )
+            self._boundary.prepare_lock(location, is_hdf5)
 
     def _handle_bind(self, call: Call) -> None:
         address, _ = call.read_socket_address()
@@ -372,6 +375,8 @@ class SyscallHandler:
         if self._command_callers and (raw_path := call.read_path(0)[0]).endswith(".pyc"):
             self.recorder.inputs.add_bytecode_read(raw_path)
         if not (path := self._read_path(call)):
+            if flags & os.O_EXCL:
+                self._boundary.add_ignored_creation(self._read_any_path(call, 0))
             if flags & os.O_CREAT:
                 self._handle_mknod(call)
             return None

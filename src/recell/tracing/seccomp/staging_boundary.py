@@ -7,11 +7,13 @@ change that finds its file modified or locked, or when the attempt ends.
 """
 
 import os
+from collections.abc import Collection
 
 from recell.tracing.files.states import ABSENT, get_signature, get_status
 from recell.tracing.outputs.accounts import is_foreign
 from recell.tracing.outputs.update_gate import UpdateRequest, is_write_only_update
 from recell.tracing.recording.recorder import Recorder
+from recell.tracing.seccomp.kernel import read_process_fields
 from recell.tracing.seccomp.open_files import OpenFiles
 
 _UPDATE_REASON = "changed other files while it updated {} in place"
@@ -27,6 +29,10 @@ class StagingBoundary:
         self.is_staging = bool(recorder.overlay.directory)
         self.is_tentative_open = False
         self.has_submitted_tasks = False
+        self._has_used_lock = False
+        self._partial_reason = ""  # Why the changes were applied, while some open files are still staged.
+        self.thread_id = 0  # That of the present call.
+        self._write_count = ""  # That of the thread which made the last staged change.
         self.open_files = OpenFiles()
         self._recorder, self._overlay, self._log = recorder, recorder.overlay, recorder.log
         self._updates = recorder.signatures_before_update
@@ -37,23 +43,35 @@ class StagingBoundary:
         # Physical paths. An exclusive creation may be a lock, and a staged link to a real file is a copy.
         self._exclusive_paths: set[str] = set()
         self._linked_paths: set[str] = set()
+        self._ignored_creations: set[str] = set()
 
-    def stop_staging(self, reason: str, can_postpone: bool = False) -> None:
-        """Continue on the real file system. If `can_postpone`, the present call also works with staging."""
+    def stop_staging(self, reason: str, can_postpone: bool = False, can_keep_open: bool = False) -> None:
+        """Continue on the real file system.
+
+        If `can_postpone`, the present call also works with staging. If `can_keep_open`, it needs only the
+        closed files, so an open one that cannot be moved stays staged until a later change finds it closed.
+        """
         self._log.mark_volatile(reason)
         if not self.is_staging:
             return
         self._recorder.check_unstaging()
         if self._recorder.gate and self._overlay.has_changes():
             has_changed_files = any(map(self._is_modified, self._updates))
-            is_pinned = not self._overlay.can_move_open_entries(self.open_files.list_open_paths())
-            if not has_changed_files and self._needs_restart(is_pinned, can_postpone):
-                self._recorder.request_permission(UpdateRequest.RESTART)
-            if is_pinned and can_postpone:
+            pinned_paths = self._overlay.list_pinned_paths(self.open_files.list_open_paths())
+            can_keep_open &= all(os.path.isfile(self._overlay.locate(path)) for path in pinned_paths)
+            is_pinned = bool(pinned_paths) and not (can_keep_open and self.has_submitted_tasks)
+            if not (has_changed_files or self._partial_reason) and self._needs_restart(
+                is_pinned, can_postpone
+            ):
+                self._request_restart()
+            if pinned_paths and can_postpone:
                 return
-            if is_pinned:
+            if pinned_paths and not can_keep_open:
                 self._recorder.request_permission(UpdateRequest.FAIL)
-        self._apply_changes()
+            self._partial_reason = reason if pinned_paths else ""
+            self._apply_changes(pinned_paths)
+        else:
+            self._apply_changes()
 
     def can_stage_creation(self, path: str, flags: int) -> bool:
         """Return whether the absent `path` is private, although the open would have kept its content."""
@@ -96,6 +114,8 @@ class StagingBoundary:
         if path in self._tentative_paths and path in self._updates:
             self._tentative_paths.remove(path)
             self.is_tentative_open = False
+            # HDF5 has written nothing yet, so a change since the open is another process's.
+            self._updates[path] = _read_signature(path)
             self.prepare_update(path, os.O_RDWR)
 
     def prepare_open(self, path: str, flags: int) -> None:
@@ -113,7 +133,10 @@ class StagingBoundary:
         """A call is about to change the file system, and to remove or replace the trees at `paths`."""
         if not self._is_enabled():
             return
+        if self.is_staging and self._partial_reason:
+            self.stop_staging(self._partial_reason, can_postpone=True)
         if self.is_staging and self._updates:
+            self._write_count = self._count_writes() if self._read_write_paths else ""
             if path := self._find_updated_path(paths):
                 self.stop_staging(_UPDATE_REASON.format(path))
             elif path := self._find_active_update():
@@ -122,6 +145,13 @@ class StagingBoundary:
             has_read = self._recorder.inputs.has_read
             if path := self._find_updated_path(paths) or next(filter(has_read, paths), ""):
                 self._recorder.record_irreversible_change(path)
+
+    def prepare_removal(self, path: str) -> None:
+        """`path` is about to be unlinked, which releases it if it is a lock."""
+        self.prepare_change(path)
+        if self._exclusive_paths and self._recorder.outputs.resolve_parents(path) in self._exclusive_paths:
+            self._has_used_lock = True
+            self._log.transient_paths.add(path)
 
     def prepare_rename(self, source: str, destination: str) -> None:
         self.prepare_change(source, destination)
@@ -134,13 +164,30 @@ class StagingBoundary:
         physical_path = self._recorder.outputs.resolve_parents(path)
         tree = self._recorder.outputs.find_temporary_tree(physical_path)
         if self.is_staging and (tree is None or (tree == physical_path and not is_owner_only)):
+            if self._is_enabled() and (updated_path := self._find_open_update()):  # The lock may guard it.
+                self.stop_staging(_UPDATE_REASON.format(updated_path), can_postpone=True)
             self._exclusive_paths.add(physical_path)
-            self._restart_if_updating()
 
-    def prepare_lock(self, location: str) -> None:
-        """The file at the physical `location` is about to be locked."""
-        if self._overlay.has_changes() and location.startswith(self._get_prefixes()):
-            self._restart_if_updating()
+    def add_ignored_creation(self, path: str) -> None:
+        """The untracked `path` is about to be created exclusively."""
+        if path.startswith(self._recorder.policy.user_ignored_prefixes) and not os.path.lexists(path):
+            self._ignored_creations.add(path)
+
+    def prepare_lock(self, location: str, is_hdf5: bool) -> None:
+        """The physical `location` is about to be locked. HDF5 locks every file that it goes on to use."""
+        if not (self._overlay.has_changes() and self._is_enabled()):
+            return
+        if not location.startswith(self._get_prefixes()):
+            for path in list(self._tentative_paths):
+                if self._recorder.outputs.resolve_parents(path) == location:
+                    self.add_probe(path)
+        elif not is_hdf5:
+            self._has_used_lock = True
+            if self._recorder.gate and self._find_open_update():
+                is_own_change = self._count_writes() != self._write_count
+                if is_own_change and any(map(self._is_modified, self._updates)):
+                    self._recorder.request_permission(UpdateRequest.FAIL)
+                self._request_restart()
 
     def add_link(self, source: str, destination: str) -> None:
         """The physical `destination` is about to be a hard link to the physical `source`."""
@@ -151,7 +198,15 @@ class StagingBoundary:
                 self.add_exclusive_creation(destination)
 
     def finish_attempt(self) -> None:
-        """Apply the staged changes of an attempt that has changed a real file, whether or not it failed."""
+        """Apply the staged changes of an attempt that has changed a real file, whether or not it failed.
+
+        An attempt starts again if it needed the lock that it held privately.
+        """
+        if self.is_staging and self._partial_reason:
+            self._apply_changes()
+        can_restart = self.is_staging and self._recorder.gate and self._is_enabled()
+        if self._has_used_lock and can_restart and self._has_unguarded_input():
+            self._request_restart()
         if not (self.is_staging and self._updates and self._is_enabled()) or self._must_stay_staged():
             return
         if path := next(filter(self._is_modified, self._updates), ""):
@@ -162,13 +217,23 @@ class StagingBoundary:
                 self._log.mark_volatile(f"created {path} in place")
                 self._apply_changes()
 
-    def _restart_if_updating(self) -> None:
-        """The attempt is taking a private lock. That must not guard a real file that it already has open."""
-        if not (self._read_write_paths and self._recorder.gate) or self._must_stay_staged():
-            return
-        is_updating = not self._read_write_paths.isdisjoint(self.open_files.list_open_paths())
-        if is_updating and not any(map(self._is_modified, self._updates)):
+    def _request_restart(self) -> None:
+        """Return only if the attempt must continue. The next one could not take a real lock that it holds."""
+        if not any(map(os.path.lexists, self._ignored_creations)):
             self._recorder.request_permission(UpdateRequest.RESTART)
+
+    def _find_open_update(self) -> str:
+        """Return a real file that the attempt has open for reading and writing, which a lock may guard."""
+        if not self._read_write_paths or self._must_stay_staged():
+            return ""
+        return min(self._read_write_paths.intersection(self.open_files.list_open_paths()), default="")
+
+    def _count_writes(self) -> str:
+        """Return the present thread's number of writes, or "" if the kernel does not count them."""
+        try:
+            return read_process_fields(self.thread_id, f"task/{self.thread_id}/io")["syscw"]
+        except OSError:
+            return ""
 
     def _needs_restart(self, is_pinned: bool, is_update: bool) -> bool:
         """If `is_pinned`, an open entry cannot be moved. A restart repeats requests and nested tasks."""
@@ -180,15 +245,24 @@ class StagingBoundary:
             return self._holds_staged_lock()
         return is_pinned or any(map(os.path.lexists, self._list_exclusive_entries()))
 
-    def _apply_changes(self) -> None:
+    def _apply_changes(self, kept_paths: Collection[str] = ()) -> None:
         recorder = self._recorder
         if path := self._find_consumed_path():
             recorder.record_irreversible_change(path)
         else:
             recorder.request_permission(UpdateRequest.CHANGE)
-        self._overlay.materialize_all(recorder.list_consumed_paths(), recorder.outputs.list_created_paths())
-        self.is_staging, self._log.is_unstaged = False, True
+        self._overlay.materialize_all(
+            recorder.list_consumed_paths(), recorder.outputs.list_created_paths(), kept_paths
+        )
+        self.is_staging, self._log.is_unstaged = bool(kept_paths), not kept_paths
         recorder.outputs.discard_tree_removals()
+
+    def _has_unguarded_input(self) -> bool:
+        """Return whether an input has changed, or the client would change one without holding the lock."""
+        inputs = self._recorder.inputs
+        if self._log.connections or any(map(self._is_modified, self._updates)):
+            return False
+        return bool(self._find_consumed_path()) or any(map(inputs.is_outdated, inputs.list_read_paths()))
 
     def _has_lost_race(self) -> bool:
         """Return whether another process has changed a file that the attempt read, and would replace."""
@@ -236,8 +310,7 @@ class StagingBoundary:
         return min(active_paths.intersection(paths), default="")
 
     def _is_modified(self, path: str) -> bool:
-        status = get_status(path)
-        return (get_signature(status) if status else ABSENT) != self._updates[path]
+        return _read_signature(path) != self._updates[path]
 
     def _get_prefixes(self) -> tuple[str, ...]:
         """Return the prefixes of the physical locations of staged entries."""
@@ -256,3 +329,8 @@ class StagingBoundary:
     def _list_exclusive_entries(self) -> list[str]:
         paths = (path for path in self._exclusive_paths if path in self._overlay)
         return [path for path in paths if os.path.lexists(self._overlay.locate(path))]
+
+
+def _read_signature(path: str) -> bytes:
+    status = get_status(path)
+    return get_signature(status) if status else ABSENT

@@ -177,8 +177,16 @@ class _Tracee:
     def _needs_handler(self, notification: Notification, mode: int) -> bool:
         """Work that only uses untracked paths needs no recorder, and no round trip to collect a log."""
         if self._handler is None:
-            return mode != Mode.SUSPENDED and notification not in self._untracked_calls
+            return mode != Mode.SUSPENDED and (
+                notification not in self._untracked_calls or self._may_create_ignored_lock(notification)
+            )
         return mode != Mode.SUSPENDED or self._handler.has_staged_entries()
+
+    def _may_create_ignored_lock(self, notification: Notification) -> bool:
+        if not (self._gate and self._configuration.policy.user_ignored_prefixes):
+            return False
+        call = Call(notification, Mode.RECORD)
+        return call.syscall.operation == "open" and bool(call.options[0] & os.O_EXCL)
 
     def _get_handler(self, observation_number: int) -> SyscallHandler:
         # A background thread's call can start a handler just as its observation ends uncollected.

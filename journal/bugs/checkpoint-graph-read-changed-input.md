@@ -19,5 +19,4 @@ local modules was edited.
 **Cost.** A change to an unrelated file that a Dask cell read also refuses a dataframe, or an unsaved block of a user
 function.
 
-**Left.** A file that appears in a directory which a user function lists is not noticed, nor is a change after a
-dataframe has been loaded.
+**Left.** A dataframe, bag or delayed object is checked when it loads, so a later change is not noticed.

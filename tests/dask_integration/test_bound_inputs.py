@@ -207,3 +207,11 @@ def test_handle_with_a_relative_path_is_bound(project):
     assert evaluate_in_checkpoint(project, "state['manager'].acquire().read()") == "850"
     project.write_file("levels.txt", "500")
     assert "levels.txt" in evaluate_in_checkpoint(project, "state['manager'].acquire().read()", exit_code=1)
+
+
+def test_new_file_beside_its_sources_does_not_refuse_an_unsaved_array(project):
+    write_netcdf_files(project.directory)
+    project.run([IMPORTS, OPEN_NETCDF, SMOOTH])
+    path = next(project.directory.rglob("*.nc"))
+    shutil.copy(path, path.with_name(f"new{path.name}"))
+    assert evaluate_in_checkpoint(project, "int(state['smoothed'].count())") == str(48 * 64 * 96)

@@ -127,3 +127,17 @@ def test_collection_while_a_store_flaps(start_run, defect):
             user.collect_garbage("0s")
         flapping.result()
     check_rules(run, defect, {"gc-progress"})
+
+
+@pytest.mark.parametrize("mode", ["zarr", "tiles"])
+def test_lazy_values_load_from_a_nearly_full_store(start_run, mode):
+    run = start_run(None)
+    files = run.workload.create_file_user("admin")
+    results = [files.read_inputs(NAME, mode, 0), files.read_inputs(NAME, mode, 1)]
+    files.rewrite_inputs()
+    results.append(files.read_inputs(NAME, mode, 2))
+    files.rewrite_inputs()
+    with run.injector.record_fault("fill-disk store"), disks.fill_store(run.cluster, "store-0"):
+        for result in results:
+            files.user.load_checkpoint(NAME, result["checkpoint"])
+    check_rules(run, None, set())

@@ -4,6 +4,7 @@ import types
 
 import pytest
 
+from recell.formats.errors import StorageFullError
 from recell.formats.trace import Observation, ObservationKind
 from recell.tracing.files.delegation import MIN_LARGE_FILE_SIZE
 from recell.tracing.files.digests import MIN_SHARED_BYTES, FileDigests
@@ -79,3 +80,11 @@ def test_assumed_digest_applies_only_to_an_absent_file(path, directory):
     assert validator.find_changes([observation]) == []
     assert validator.used_assumptions == {observation}
     assert ViewFileResolver(view, FileDigests(), [observation]).get_file_states([path]) == [observation.state]
+
+
+def test_digest_that_a_full_store_refuses_is_still_returned(path):
+    class FullIndex(MemoryIndex):
+        def publish(self, pairs):
+            raise StorageFullError("full")
+
+    assert FileDigests(FullIndex()).get_versions([path]) == FileDigests().get_versions([path])

@@ -28,7 +28,7 @@ from recell.formats.records import load_record
 from recell.formats.task_tree import TaskTable
 from recell.formats.trace import EffectKind, Effects, FileEffect, Observation, ObservationKind, View
 from recell.tracing.files.states import ABSENT, get_status, list_directory
-from recell.tracing.locations.paths import PathMapper, is_covered, iterate_ancestors
+from recell.tracing.locations.paths import PathMapper, is_covered, iterate_ancestors, strip_selector
 from recell.tracing.scope import make_absolute, mark_volatile, suspend_tracing
 
 if TYPE_CHECKING:
@@ -62,7 +62,8 @@ class _RecordedDirectory:
             version = _Version(ABSENT)
         if version is None:
             if all(
-                self._predates_commit(os.path.join(root, item)) for item in (name, *iterate_ancestors(name))
+                _predates_commit(os.path.join(root, item), self.commit_time)
+                for item in (name, *iterate_ancestors(name))
             ):
                 return None
             raise InputChangedError(path)
@@ -72,15 +73,6 @@ class _RecordedDirectory:
             raise InputChangedError(path)
         mark_volatile(f"read a saved version of {root}")
         return bytes(get_process_store().get([version.content])[0][0]) if version.content else b""
-
-    def _predates_commit(self, path: str) -> bool:
-        """An absent path does, because its removal would have changed the directory above it."""
-        with suspend_tracing():
-            status = get_status(path)
-        if status is None:
-            return bool(self.commit_time)
-        is_rounded = status.st_ctime_ns % _NANOSECONDS == 0
-        return status.st_ctime_ns / _NANOSECONDS + is_rounded < self.commit_time
 
 
 class CheckpointInputs:
@@ -93,7 +85,7 @@ class CheckpointInputs:
 
     def __init__(self, session: "Session", run: Run, cells: Sequence[Entry]) -> None:
         self._store, self._mapper = session.store, PathMapper(session.get_view())
-        self.namespace = run.namespace
+        self.namespace, self._create_validator = run.namespace, session.create_validator
         session.protect_checkpoint(run)
         later_cells = load_record(session.store, run.checkpoint, Checkpoint).cells
         self._cells, self._cell_count = (
@@ -193,24 +185,43 @@ class LoadedInputs(CheckpointInputs):
     def list_changed_files(self) -> list[str]:
         """Return the files that cells read while they used Dask, and that are not as recorded.
 
-        An import is expected to lack files, whose readers then fail by themselves.
+        An import is expected to lack files, whose readers then fail by themselves. The listed directories
+        with other entries follow, each with a trailing slash.
         """
+        files = [item for item in self._dask_observations if item.kind is ObservationKind.FILE]
         with suspend_tracing():
-            pairs = zip(self._dask_inputs, get_file_states(self._dask_inputs), strict=True)
+            paths = sorted(_list_versions(files, self._mapper))
+            pairs = zip(paths, get_file_states(paths), strict=True)
             paths = [path for path, state in pairs if state != self._versions[path].state]
-            return list(filter(os.path.exists, paths)) if self.namespace else paths
+            return (
+                list(filter(os.path.exists, paths))
+                if self.namespace
+                else paths + self._list_changed_directories()
+            )
+
+    def _list_changed_directories(self) -> list[str]:
+        """The run's own later outputs change listings too, but not after its commit."""
+        directories = {
+            item: path
+            for item in self._dask_observations
+            if item.kind is ObservationKind.LISTING
+            and (path := self._mapper.to_path(strip_selector(item.subject)))
+            and not _predates_commit(path, self._commit_time)
+        }
+        return sorted(
+            {f"{directories[item]}/" for item in self._create_validator().find_changes(directories)}
+        )
 
     @functools.cached_property
-    def _dask_inputs(self) -> list[str]:
-        paths: set[str] = set()
+    def _dask_observations(self) -> set[Observation]:
+        found: set[Observation] = set()
         for cell in self._cells:
             observations = load_record(self._store, cell.observations, list[Observation])
             if any(
                 (item.kind, item.subject) == (ObservationKind.DISTRIBUTION, "dask") for item in observations
             ):
-                files = [item for item in observations if item.kind is ObservationKind.FILE]
-                paths.update(_list_versions(files, self._mapper))
-        return sorted(paths)
+                found.update(observations)
+        return found
 
 
 class AssumedInputs:
@@ -238,6 +249,16 @@ class AssumedInputs:
                 return None  # A store refuses an absent root, and its tasks keep their fingerprints.
         is_complete = all(os.path.join(path, name) in present for name in versions)
         return None if is_complete else _RecordedDirectory(versions, set(), 0.0)
+
+
+def _predates_commit(path: str, commit_time: float) -> bool:
+    """An absent path does, because its removal would have changed the directory above it."""
+    with suspend_tracing():
+        status = get_status(path)
+    if status is None:
+        return bool(commit_time)
+    is_rounded = status.st_ctime_ns % _NANOSECONDS == 0
+    return status.st_ctime_ns / _NANOSECONDS + is_rounded < commit_time
 
 
 def refuse_file(path: str) -> None:

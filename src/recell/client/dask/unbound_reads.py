@@ -21,25 +21,33 @@ from recell.client.dask.layers.segments import LayerRecord, SavedLayer, Segment
 from recell.client.recorded_inputs import LoadedInputs, refuse_file
 from recell.fingerprint.input_binding import bind_inputs
 from recell.formats.errors import InputChangedError
-from recell.tracing.locations.paths import is_covered
+from recell.tracing.locations.paths import is_covered, iterate_ancestors
 from recell.tracing.scope import suspend_tracing
 
 
-def check_collection(value: Any, paths: list[str]) -> None:
-    """Raise InputChangedError if `value` is a collection that may read one of the changed `paths`.
+def check_collections(objects: Iterable[Any], inputs: LoadedInputs) -> None:
+    """Raise InputChangedError if one of `objects` is a collection that may read a changed file.
 
     An array that is saved by layer is checked only when it needs a block that is not saved.
     """
-    if not issubclass(type(value), DaskMethodsMixin):
-        return
-    layers = getattr(value.dask, "layers", {}) if type(value).__name__ == "Array" else {}
-    if not any(type(layer) is SavedLayer for layer in layers.values()):
+    collections = [
+        item for item in objects if issubclass(type(item), DaskMethodsMixin) and not _has_saved_layers(item)
+    ]
+    paths = inputs.list_changed_files() if collections else []
+    for collection in collections if paths else ():
         try:
-            constants = list_constants(value)
+            constants = list_constants(collection)
         except OSError:  # A dataframe inspects its files to build its graph.
             raise InputChangedError(paths[0]) from None
-        if any(map(_may_read_files, constants)) and (path := _find_unbound_path(paths, constants)):
+        can_list = any(map(is_opaque_function, filter(callable, constants)))
+        relevant_paths = [path for path in paths if can_list or not path.endswith("/")]
+        if any(map(_may_read_files, constants)) and (path := _find_unbound_path(relevant_paths, constants)):
             raise InputChangedError(path)
+
+
+def _has_saved_layers(collection: Any) -> bool:
+    layers = getattr(collection.dask, "layers", {}) if type(collection).__name__ == "Array" else {}
+    return any(type(layer) is SavedLayer for layer in layers.values())
 
 
 def check_layer(layer: SavedLayer, changed_paths: dict[Segment, str]) -> None:
@@ -85,7 +93,14 @@ def _may_read_files(value: Any) -> bool:
 
 
 def _find_unbound_path(paths: list[str], objects: Iterable[Any]) -> str:
-    """Return the first of `paths` that none of `objects` checks by itself, or ""."""
+    """Return the first of `paths` that none of `objects` checks by itself, or "".
+
+    The listing of a directory above such a source is taken to be the search that found it.
+    """
     bound_paths = set(map(str, filter(None, map(locate_container, objects if paths else ()))))
+    directories = {ancestor for path in bound_paths for ancestor in iterate_ancestors(path)}
     with suspend_tracing():
-        return next((path for path in paths if not is_covered(os.path.realpath(path), bound_paths)), "")
+        pairs = [(path, os.path.realpath(path)) for path in paths]
+    return next(
+        (path for path, real in pairs if not (is_covered(real, bound_paths) or real in directories)), ""
+    )

@@ -10,6 +10,7 @@ from typing import Protocol
 from recell.formats.content import INLINE_TAG
 from recell.formats.digest import Buffer, Digest, hash_parts
 from recell.formats.entry import Entry, EntryKind, Key, make_key
+from recell.formats.errors import StorageFullError
 from recell.formats.records import decode_record
 from recell.formats.trace import Observation, ObservationKind
 from recell.tracing.files.activity import report_activity
@@ -140,12 +141,13 @@ class FileDigests:
         for path, version in settled.items():
             self._digests[path.rpartition("/")[2], version.signature] = version.digest
         if self._index is not None and should_publish and settled:
-            self._index.publish(
-                [
-                    (_make_digest_key(path, version.signature), Entry(b"", INLINE_TAG + version.digest))
-                    for path, version in settled.items()
-                ]
-            )
+            with contextlib.suppress(StorageFullError):  # The entries only spare others the hashing.
+                self._index.publish(
+                    [
+                        (_make_digest_key(path, version.signature), Entry(b"", INLINE_TAG + version.digest))
+                        for path, version in settled.items()
+                    ]
+                )
 
 
 def _make_digest_key(path: str, signature: bytes) -> Key:

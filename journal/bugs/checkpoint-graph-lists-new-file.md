@@ -1,0 +1,14 @@
+# A lazy value from `load_checkpoint` saw a file that was new in a listed directory
+
+**Found by** the review of the fix for changed inputs.
+
+**Trigger.** A delayed function summed the files of a `glob`. A file was added after the commit, and the loaded value
+included it without an error.
+
+**Cause.** Only the files that the run had read were compared.
+
+**Fix.** A listing counts if it differs and its directory changed after the commit. The run's own outputs precede that.
+
+**Test.** `dask/checkpoint_lazy_value_lists_new_file.py` in `tests/known_bugs/fixed.txt`.
+
+**Left.** The listings of an import are not compared, because the partner's directories are expected to differ.

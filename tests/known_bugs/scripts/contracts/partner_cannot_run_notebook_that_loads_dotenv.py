@@ -1,7 +1,7 @@
 """A partner cannot run an imported, unchanged notebook whose first cell loads a `.env` file.
 
 Promise: BRIEF-4. The run fails in that cell with AbsentInputError, and restores nothing. The export gives no warning.
-With `--dotenv` the cell uses python-dotenv.
+With `--dotenv` the cell uses python-dotenv. With `--secret` the file also has a password that no cell uses.
 
 Cause: notebook/process/settings.py `_redact_value` saves only digests of the values, so the cell is volatile and
 executes at the partner, who lacks the file. Regression of 9f5096b.
@@ -14,7 +14,9 @@ from harness import IS_CONTROL, run_scenario
 
 
 def run_case(workspace):
-    (workspace.directory / ".env").write_text("REGION=north")
+    (workspace.directory / ".env").write_text(
+        "DB_PASS=correct-horse-battery\n" * ("--secret" in sys.argv) + "REGION=north"
+    )
     statement = 'os.environ.update(line.split("=") for line in open(".env"))'
     if "--dotenv" in sys.argv:
         statement = "from dotenv import load_dotenv\nload_dotenv()"

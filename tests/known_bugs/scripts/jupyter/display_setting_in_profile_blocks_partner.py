@@ -3,7 +3,7 @@
 Promise: BRIEF-2 and BRIEF-4. The partner's `recell run` of the unchanged notebook executes every cell, and fails with
 AbsentInputError. No option helps, because `recell run` uses no profile.
 Trigger: `c.InlineBackend.figure_formats = {"retina"}` in ipython_kernel_config.py. The notebook has no figure. With
-`--autoreload`, the profile instead has the usual two `exec_lines` for autoreload, which docs/jupyter.md says do not count.
+`--autoreload`, the profile has the usual `exec_lines` for autoreload, which docs/jupyter.md says does not count.
 Cause: notebook/jupyter/startup_code.py hashes the whole profile into STARTUP_CODE, which every cell reads.
 """
 

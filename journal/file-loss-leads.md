@@ -24,4 +24,5 @@ Differential runs still differ from plain Python in these ways, none of which lo
 
 - Reused work creates a missing parent of its output, where the write would have failed. A partner's import depends on that.
 - A reused move or copy has the mode that its source had at first, and a rename over a file keeps that file's mode.
+- Reused work does not write through a link that the user has put at the name of its temporary file.
 - Times and hard links are not reproduced.

@@ -130,6 +130,10 @@ SCENARIOS = {
         "text = Path('in').read_text(); Path('in').touch(); Path('in').write_text(text + 'PARAMETER')",
         ["echo 0 > in", 1, 1],
     ),
+    "written file is replaced and becomes a link": (
+        "Path('out').write_text('first'); Path('new').write_text('second'); os.replace('new', 'out')",
+        [1, "echo 0 > target; ln -sf target out", 1],
+    ),
     "touch then write": ("Path('out').touch(); Path('out').write_text('PARAMETER')", [1, 2, 1, "rm out", 1]),
 }
 

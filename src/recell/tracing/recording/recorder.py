@@ -27,6 +27,7 @@ from recell.tracing.outputs.destination_space import DestinationSpace
 from recell.tracing.outputs.hidden_entries import remove_hidden_entries
 from recell.tracing.outputs.output_set import OutputSet
 from recell.tracing.outputs.overlay import Overlay
+from recell.tracing.outputs.permissions import REPLACES_ENTRY
 from recell.tracing.outputs.staging_area import StagingArea
 from recell.tracing.outputs.update_gate import UpdateGate, UpdateRequest, is_write_only_update
 from recell.tracing.outputs.updates import add_cell_outputs, hash_before_update
@@ -89,6 +90,8 @@ class Recorder:
         self._last_request: UpdateRequest | None = None
         self.signatures_before_update: dict[str, bytes] = {}
         self._replaced_paths: set[str] = set()
+        # The outputs whose first change would have followed a symbolic link.
+        self._written_through_paths: set[str] = set()
         self._materialized_directories: list[str] = []
         self._own_sockets: set[str] = set()
         self._space = DestinationSpace()
@@ -217,6 +220,8 @@ class Recorder:
                     self.record_probe(path)
                 self.inputs.weaken_probe(path, Tolerance.FILE, ABSENT_OR_FILE)
                 self.signatures_before_update.pop(path, None)
+                if not (is_exclusive or self.outputs.is_determined(path)):
+                    self._written_through_paths.add(path)
                 self.outputs.add_entry(path, is_new=status is None)
                 return path
             if not flags & os.O_APPEND or flags & os.O_ACCMODE != os.O_WRONLY:
@@ -416,6 +421,13 @@ class Recorder:
         self._classify_updates()
         log = self.log
         log.writes = self.outputs.list_writes(self.list_consumed_paths())
+        for write in log.writes:  # Publishing such a file would replace a link, and skip the first write.
+            if (
+                write.kind == EffectKind.WRITE
+                and write.mode & REPLACES_ENTRY
+                and write.path in self._written_through_paths
+            ):
+                self.inputs.add_input(ObservationKind.LINK, write.path)
         if self.overlay.directory and log.transient_paths:
             # Such a deletion could only remove a lock that another process has taken since.
             created_paths = self.outputs.list_created_paths()

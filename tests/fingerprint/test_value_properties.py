@@ -3,7 +3,7 @@
 import pickle
 
 import numpy as np
-from hypothesis import HealthCheck, given, settings
+from hypothesis import HealthCheck, assume, given, settings
 from hypothesis import strategies as st
 from hypothesis.extra import numpy as numpy_strategies
 
@@ -54,6 +54,7 @@ def test_value_and_digest_survive_restoration(value):
 @given(keys, st.integers(1, 20))
 def test_sharing_of_immutable_values_is_ignored(value, count):
     copies = [pickle.loads(pickle.dumps(value)) for _ in range(count)]
+    assume(repr(copies[0]) == repr(value))  # A pickle can change the order of a frozenset.
     assert compute_digest([value] * count) == compute_digest(copies)
 
 

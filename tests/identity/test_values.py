@@ -16,6 +16,7 @@ from tests.support.serialization import run_script
 pytestmark = pytest.mark.usefixtures("cluster")
 
 DIFFERENT_PAIRS = {
+    "set_under_other_hash_seed": ("set('abcdefgh')", "set('abcdefgh')"),
     "s16_one_item_of_large_array": ("np.zeros(10**6)", "np.eye(1, 10**6, 654321)[0]"),
     "s17_equal_repr": ("pd.Series(np.zeros(99))", "pd.Series(np.eye(99)[50])"),
     "s18_shape": ("np.zeros((2, 3))", "np.zeros((3, 2))"),
@@ -38,7 +39,7 @@ DIFFERENT_PAIRS = {
     "s29_sign_of_zero": ("0.0", "-0.0"),
 }
 EQUAL_PAIRS = {
-    "m7_set_order": ("set('abcdefgh')", "set('hgfedcba')"),
+    "m7_set_order": ("set(range(8))", "set(range(7, -1, -1))"),
     "m8_field_order": ("Station({'z': 1, 'a': 2}, 3)", "Station(a=3, z={'z': 1, 'a': 2})"),
     "m9_string_identity": ("['ab', 'ab']", "['ab', ''.join('ab')]"),
     "m10_restored_value": ("xr.load_dataset('a.nc')", "recell.put(xr.load_dataset('a.nc')).result()"),
@@ -159,3 +160,27 @@ def test_unserializable_result_is_reported(tmp_path):
     task = "import recell, sqlite3\n@recell.task\ndef connect(): return sqlite3.connect(':memory:')"
     result = Project(tmp_path).run([task, "connect.submit().result()"], exit_code=1)
     assert "sqlite3.Connection" in result.outputs[1][-1]["evalue"]
+
+
+def test_script_and_task_iterate_a_set_in_one_order(tmp_path):
+    source = """
+        import abc, recell
+        NAMES, SKIPPED = ({f"{prefix}{index}" for index in range(20)} for prefix in "ab")
+        class Reader(abc.ABC):
+            first, second, third = (abc.abstractmethod(lambda self: 0) for _ in range(3))
+        iterate = recell.task(lambda options: (list(NAMES), list(options["names"])))
+        assert iterate.submit({"names": SKIPPED}).result() == (list(NAMES), list(SKIPPED))
+        names, order = recell.task(lambda: (names := set("abcdefghij"), list(names))).submit().result()
+        assert list(names) == order
+
+        @recell.task
+        def is_skipped(name):
+            COUNT("membership")
+            return Reader and name in SKIPPED
+        assert is_skipped.submit("b3").result()
+    """
+    project = Project(tmp_path)
+    for seed in "12":
+        project.environment["PYTHONHASHSEED"] = seed
+        run_script(project, source)
+    assert project.take_counts()[1] == {"membership": 1}

@@ -61,7 +61,7 @@ def _reduce_class(cls: type, encoder: Encoder) -> Reduction | Reference:
     attributes = _get_attributes(cls)
     # Special methods come first, because data attributes may hash instances of the class.
     special_names = sorted(name for name in attributes if name.startswith("__") and name.endswith("__"))
-    special = tuple((name, attributes.pop(name)) for name in special_names)
+    special = tuple((name, _sort_names(attributes.pop(name))) for name in special_names)
     data = tuple(attributes.items())
     state = (
         Unaliased(make_call(set_class_attributes, cls, special)),
@@ -70,6 +70,12 @@ def _reduce_class(cls: type, encoder: Encoder) -> Reduction | Reference:
     )
     arguments = (structure_key, token, type(cls), cls.__name__, cls.__bases__, Unaliased(header))
     return Reduction(create_class, arguments, state, state_setter=set_class_state, sharing=Sharing.PRESERVED)
+
+
+def _sort_names(value: Any) -> object:
+    """The order of a set such as `__abstractmethods__` would make a script's class differ in each process."""
+    is_name_set = type(value) in (set, frozenset) and set(map(type, value)) == {str}
+    return make_call(type(value), tuple(sorted(value))) if is_name_set else value
 
 
 def create_class(

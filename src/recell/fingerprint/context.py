@@ -33,6 +33,8 @@ class EncodingContext(msgspec.Struct):
     shadowing_names: frozenset[str] = frozenset()
     # The iteration order of sets is left out.
     sorts_sets: bool = False
+    # ids of the sets whose order is left out, because it is random and no code sees it.
+    unordered_ids: set[int] = set()
     # File-backed values carry only their paths, because the reads of whoever loads them are observed.
     omits_file_states: bool = False
     # The directories, by root name, whose paths a function's globals may hold as locators.
@@ -98,6 +100,8 @@ class Findings(msgspec.Struct):
     # The objects that are saved by their own pickling methods, and whose types are not exact.
     unchecked_objects: list[object] = []
     has_finalizers: bool = False
+    # The payload has the order of a set that depends on this process's hash seed.
+    has_random_order: bool = False
     has_mutable_code_state: bool = False
 
     def copy(self) -> "Findings":

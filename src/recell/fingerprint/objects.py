@@ -34,6 +34,7 @@ from recell.fingerprint.registry import (
     reduce_by_protocol,
     reduce_unchecked,
 )
+from recell.fingerprint.set_order import find_unordered_globals
 from recell.fingerprint.subclass_state import is_unknown_subclass, reduce_subclass_instance
 from recell.formats.content import serialized_links
 from recell.formats.context_variables import use_value
@@ -84,8 +85,11 @@ def encode_value(
 
         layouts = plan_shared_memory(encoder)
     dict_ids = encoder.find_shared_dict_ids()
-    if layouts or dict_ids:
-        context = msgspec.structs.replace(context, array_layouts=layouts, shared_dict_ids=dict_ids)
+    set_ids = find_unordered_globals(encoder.findings) if encoder.findings.has_random_order else set()
+    if layouts or dict_ids or set_ids:
+        context = msgspec.structs.replace(
+            context, array_layouts=layouts, shared_dict_ids=dict_ids, unordered_ids=set_ids
+        )
         encoder = _encode_deep_value(value, context, create_again)
     return encoder
 

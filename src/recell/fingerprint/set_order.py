@@ -3,15 +3,21 @@
 Code pairs two loops over one set, as `zip(stations, means)` does, so a copy must iterate as the original.
 """
 
+import dis
+import functools
 import itertools
 import numbers
 import sys
 from collections.abc import Collection, Iterable, Iterator
+from types import CodeType
 from typing import TYPE_CHECKING, Any
 
+from recell.fingerprint.code_analysis import iterate_code
+from recell.fingerprint.context import Findings
 from recell.fingerprint.modules import is_user_module
 from recell.fingerprint.registry import Reduction, Sharing
 from recell.fingerprint.set_tables import SetTable, build_with_table, read_table
+from recell.formats.module_names import get_package
 
 if TYPE_CHECKING:
     from recell.fingerprint.encoder import Encoder
@@ -72,11 +78,22 @@ def reduce_ordered_set(items: set[Any] | frozenset[Any], encoder: "Encoder") -> 
     if len(items) < 2:
         return None
     if _has_reproducible_hashes(items):
-        if not is_variable and list(set(encoder.sort_items(items))) == list(items):
+        # A script with another hash seed may load it.
+        is_portable = _has_value_hashes(items, set()) or _is_in_library_object(encoder)
+        if not is_variable and is_portable and list(set(encoder.sort_items(items))) == list(items):
             return None
         return Reduction(restore_set if is_mutable else restore_frozenset, tuple(items), sharing=sharing)
-    if not is_variable or context.is_digest_only:
+    if context.is_digest_only:
         return None
+    if not is_variable:
+        if (
+            id(items) in context.unordered_ids
+            or not _has_value_hashes(items)
+            or _is_in_library_object(encoder)
+        ):
+            return None
+        encoder.findings.has_random_order = True
+        return Reduction(restore_set if is_mutable else restore_frozenset, tuple(items), sharing=sharing)
     # A library's own sets of objects are sorted, or its values would differ each time that they are built.
     if id(items) not in context.variable_ids and not any(map(_is_user_item, items)):
         return None
@@ -91,8 +108,7 @@ def _reduce_with_table(items: set[Any] | frozenset[Any], encoder: "Encoder") -> 
     The sets inside a library's objects keep only their order, because loading may copy them.
     """
     cls, is_whole_value = type(items), id(items) in encoder.context.variable_ids
-    modules = (str(holder.__module__) for holder in encoder.enclosing_types)
-    if not all(name in sys.stdlib_module_names or is_user_module(name) for name in modules):
+    if _is_in_library_object(encoder):
         return None
     if cls not in (set, frozenset) or not (items or is_whole_value) or not _has_reproducible_hashes(items):
         return None
@@ -100,6 +116,33 @@ def _reduce_with_table(items: set[Any] | frozenset[Any], encoder: "Encoder") -> 
     if tuple(rebuilt := cls(values)) == values and read_table(rebuilt) == table:
         return None
     return Reduction(restore_table, (cls, values, *table))
+
+
+def _is_in_library_object(encoder: "Encoder") -> bool:
+    modules = (str(holder.__module__) for holder in encoder.enclosing_types)
+    return not all(get_package(name) in sys.stdlib_module_names or is_user_module(name) for name in modules)
+
+
+def find_unordered_globals(findings: Findings) -> set[int]:
+    """Return the ids of the sets among the globals of a payload whose code only tests membership in them."""
+    if findings.complete_scope_ids:
+        return set()
+    names = {name for code in findings.code_objects for name in _list_used_names(code)}
+    sets = {name: value for name, value in findings.global_values.items() if type(value) in (set, frozenset)}
+    used_ids = {id(value) for name, value in sets.items() if name.rpartition(".")[2] in names}
+    return set(map(id, sets.values())) - used_ids
+
+
+@functools.lru_cache(maxsize=1024)
+def _list_used_names(code: CodeType) -> set[str]:
+    """Return the globals and attributes that `code` uses other than as the right operand of `in`."""
+    instructions = (item for nested in iterate_code(code) for item in dis.get_instructions(nested))
+    pairs = itertools.pairwise(instructions)
+    return {
+        item.argval
+        for item, following in pairs
+        if item.opcode in dis.hasname and following.opname != "CONTAINS_OP"
+    }
 
 
 def restore_table(cls: type, items: tuple[Any, ...], slots: bytes, finger: int) -> Any:
@@ -117,22 +160,27 @@ def restore_frozenset(*items: Any) -> Any:
 
 
 def _build_set(exact_type: type, ordered_type: type, items: tuple[Any, ...]) -> Any:
-    """Return an `exact_type` if one of a few constructions iterates as `items`, or if hashes are random."""
-    for source in (items, dict.fromkeys(items), items[::-1]):
+    """Return an `exact_type` if one of a few constructions iterates as `items`, or if they hash by id."""
+    sorted_items = sorted(items) if set(map(type, items)) == {str} else items
+    for source in (items, dict.fromkeys(items), items[::-1], sorted_items):
         if tuple(candidate := exact_type(source)) == items:
             return candidate
-    return ordered_type(items) if _has_reproducible_hashes(items) else candidate
+    return ordered_type(items) if _has_value_hashes(items) else candidate
 
 
 def _has_reproducible_hashes(items: Collection[Any]) -> bool:
     """Return whether the hashes of `items` are the same in every kernel and task, and in this process."""
+    return _has_value_hashes(items, set() if sys.flags.hash_randomization else _SEEDED_HASH_TYPES)
+
+
+def _has_value_hashes(items: Collection[Any], seeded_types: set[str] = _SEEDED_HASH_TYPES) -> bool:
+    """Return whether `items` are numbers, instances of `seeded_types`, or tuples and frozensets of those."""
     for item_type in set(map(type, items)):
         if issubclass(item_type, tuple | frozenset):
-            if not all(_has_reproducible_hashes(item) for item in items if type(item) is item_type):
+            if not all(_has_value_hashes(item, seeded_types) for item in items if type(item) is item_type):
                 return False
-        elif not issubclass(item_type, numbers.Number) and (
-            sys.flags.hash_randomization
-            or not _SEEDED_HASH_TYPES & {base.__name__ for base in item_type.__mro__}
+        elif not issubclass(item_type, numbers.Number) and seeded_types.isdisjoint(
+            base.__name__ for base in item_type.__mro__
         ):
             return False
     return all(item == item for item in items)  # The hash of NaN is its address.

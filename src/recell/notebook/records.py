@@ -165,7 +165,8 @@ class CellRecord(msgspec.Struct, omit_defaults=True):
     `inherited_names` are the members of `groups` that are there only because a new value shares objects
     with them. If the cell also mutated or replaced what it read, `earlier_groups` has those groups as it
     found them, each with its members; their content is not retained. `cached_arrays` has the caches that the
-    cell left filled, each with the digest of its data (see lazy_arrays.py). `temporary_directories` are the
+    cell left filled, each with the digest of its data (see lazy_arrays.py), and the blocks that its result
+    holds (see frame_references.py). `temporary_directories` are the
     paths of its TemporaryDirectory objects in TMPDIR, and `temporary_names` all names that `tempfile`
     drew for it, by the calling module. `exclusive_directories` are the others that `mkdtemp` made for it.
 

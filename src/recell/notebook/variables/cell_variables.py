@@ -15,9 +15,14 @@ from recell.notebook.variables.external_variables import (
     collect_external_values,
     get_open_figures,
 )
-from recell.notebook.variables.frame_references import is_block_references
+from recell.notebook.variables.frame_references import (
+    DISPLAYED_BLOCK,
+    is_block_references,
+    list_block_references,
+)
 from recell.notebook.variables.lazy_arrays import get_cached_digest, identify_backend, is_array_cache
 from recell.notebook.variables.live_variables import is_tracked_name
+from recell.notebook.variables.value_description import search_references
 
 
 class CellVariables:
@@ -49,6 +54,8 @@ class CellVariables:
             changes.groups, changes.indexes, self._state, source_names
         )
         record.cached_arrays = self._capture_array_caches(indexes, changes)
+        if record.has_result:
+            record.cached_arrays += self._capture_displayed_blocks(indexes, changes)
         record.groups, record.deleted_names = changes.groups, changes.deleted_names
         record.temporary_directories = take_new_directories()
         if not record.temporary_directories:
@@ -66,12 +73,28 @@ class CellVariables:
     def _read_block_references(self, changes: VariableChanges) -> None:
         """Depend on the variables that decided whether the cell's writes to frames copied their blocks."""
         self._reads.update(
-            Read(ReadKind.INDEX_HOLDERS, f"{link.name} {link.position}")
+            Read(kind, f"{link.name} {link.position}")
+            for kind in (ReadKind.INDEX_HOLDERS, ReadKind.ARRAY_CACHE)
             for link, item in self._runtime.variables.indexes.iterate_indexes(
                 self._state, changes.mutated_names
             )
             if is_block_references(item.value) and self._state.hash_aliases(link.name)
         )
+
+    def _capture_displayed_blocks(
+        self, indexes: dict[IndexLink, Any], changes: VariableChanges
+    ) -> list[tuple[IndexLink, bytes]]:
+        """Return the references of blocks among `indexes` that the cell's result adds to."""
+        if not any(map(is_block_references, indexes.values())):
+            return []
+        result: Any = self._runtime.shell.displayhook._
+        parts = search_references(result)[0] if type(result) in (dict, list, tuple) else {id(result): result}
+        # A frame that is itself displayed adds no reference.
+        objects = [
+            part for key, part in parts.items() if not any(key in item for item in changes.objects.values())
+        ]
+        displayed_ids = set(map(id, list_block_references(objects)))
+        return [(link, DISPLAYED_BLOCK) for link, index in indexes.items() if id(index) in displayed_ids]
 
     def _add_holding_packages(self, changes: VariableChanges) -> None:
         """Make each use of an unsaved value a use of the libraries that hold a part of it."""

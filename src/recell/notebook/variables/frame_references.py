@@ -3,12 +3,16 @@
 A write to a frame reaches an array that was taken from it, unless another frame or series references the same
 block, in which case pandas copies the block first. Derived frames are saved in separate groups, so a loaded
 block has lost those references. Each block's set of references is therefore tracked like a shared index (see
-shared_indexes.py), and gets a stand-in for the holders that this process has not linked to it.
+shared_indexes.py), and gets a stand-in for the holders that this process has not linked to it. A
+displayed result is such a holder too, because IPython's `Out` keeps it.
 """
 
 import sys
 from collections.abc import Iterable
 from typing import Any
+
+# In `CellRecord.cached_arrays`, it marks the references of a block that the cell's result has.
+DISPLAYED_BLOCK = b"displayed"
 
 
 def list_block_references(objects: Iterable[Any]) -> list[object]:

@@ -22,7 +22,7 @@ from recell.notebook.replay.stopwatch import preparation_time
 from recell.notebook.state import Binding, Origin, State
 from recell.notebook.variables.external_variables import install_external_values
 from recell.notebook.variables.group_values import deserialize_group
-from recell.notebook.variables.lazy_arrays import is_filled
+from recell.notebook.variables.lazy_arrays import is_array_cache, is_filled
 from recell.notebook.variables.live_classes import LiveClasses, find_class_variables
 from recell.notebook.variables.namespace import Namespace
 from recell.notebook.variables.shared_indexes import SharedIndexes
@@ -297,7 +297,7 @@ class LiveVariables:
         self.indexes.complete_block_references(self.state, members)
         if cached_arrays := self.state.cached_arrays:
             for _, (cache, token, *_) in self.indexes.iterate_indexes(self.state, members):
-                if token in cached_arrays and not is_filled(cache):
+                if token in cached_arrays and is_array_cache(cache) and not is_filled(cache):
                     self._restorer.fill_cache(cache, *cached_arrays[token])
 
     def _list_variables(self, bindings: Iterable[Binding]) -> list[Variable]:

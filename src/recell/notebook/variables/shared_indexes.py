@@ -65,11 +65,11 @@ class SharedIndexes:
         def list_live_ids(name: str) -> set[int]:
             return {id(item.value) for _, item in self.iterate_indexes(state, [name])}
 
-        distinct = {id(item.value): (link, item.value) for link, item in self.iterate_indexes(state, names)}
-        for key, (link, references) in distinct.items():
+        distinct = {id(item.value): (link, item) for link, item in self.iterate_indexes(state, names)}
+        for key, (link, (references, token, *_)) in distinct.items():
             if is_block_references(references) and key not in self._stand_ins:
                 holders = state.list_index_holders(link.name, link.position)
-                if not all(key in list_live_ids(name) for name, _ in holders):
+                if token in state.cached_arrays or not all(key in list_live_ids(name) for name, _ in holders):
                     self._stand_ins[key] = add_stand_in(references)
 
     def attach_loaded_values(

@@ -30,4 +30,5 @@ an environment variable, which is restored process state that no task depends on
 ## Thread pools of imported modules
 
 A module that computes at import left Dask's pool in the fork server with threads that counted as idle, and tasks then
-hung. The child resets every inherited `ThreadPoolExecutor`. Other kinds of threads that start at import are not repaired.
+hung. The child resets every inherited `ThreadPoolExecutor`. A package that starts another kind of thread is
+[not preloaded](bugs/import-time-thread-hangs-task.md).

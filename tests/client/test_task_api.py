@@ -198,6 +198,34 @@ def test_script_waits_for_its_tasks_at_exit(project):
     assert (project.directory / "out.txt").read_text() == "done"
 
 
+THREAD_STARTS = {
+    "thread": "threading.Thread(target=use_tasks).start()",
+    "timer": "threading.Timer(0.5, use_tasks).start()",
+    "main thread joined": "main = threading.main_thread(); "
+    "threading.Thread(target=lambda: (main.join(), use_tasks())).start()",
+    "pool": "pool = ThreadPoolExecutor(); pool.submit(lambda: (time.sleep(0.5), use_tasks()))",
+    "idle pool": "pool = ThreadPoolExecutor(); pool.submit(int); threading.Timer(0.5, use_tasks).start()",
+}
+
+
+@pytest.mark.parametrize("is_connected", [False, True])
+@pytest.mark.parametrize("start", THREAD_STARTS)
+def test_thread_uses_tasks_after_the_main_thread_ends(project, start, is_connected):
+    source = f"""
+        import pathlib, threading, time
+        from concurrent.futures import ThreadPoolExecutor
+
+        def use_tasks():
+            print(len(identity.submit(bytes(300_000)).result()), square.submit(3).result())
+            recell.task(pathlib.Path("out.txt").write_text).submit("done")
+
+        {"square.submit(2).result()" if is_connected else ""}
+        {THREAD_STARTS[start]}
+    """
+    assert run_script(project, source)[0] == "300000 9"
+    assert (project.directory / "out.txt").read_text() == "done"
+
+
 def test_nested_task_inputs_belong_to_the_outer_task(project):
     source = """
         read = recell.task(lambda path: (COUNT("read"), open(path).read())[1])

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from recell.client.current_session import current
 from recell.client.current_session import find_session as find_session
+from recell.client.exit_callback import register_exit_callback
 from recell.client.failures import describe_unread_failures
 from recell.client.library_notices import LibraryNotices
 from recell.client.lost_results import was_result_discarded
@@ -361,5 +362,4 @@ def _forget_session() -> None:
 
 
 os.register_at_fork(after_in_child=_forget_session)
-# `atexit` handlers run after thread pools have shut down, and unfinished tasks need those.
-threading._register_atexit(close_session)  # type: ignore[attr-defined]
+register_exit_callback(close_session)

@@ -161,7 +161,8 @@ class BatchFinished(_Message):
     """The batch loaded `imported_modules`. If `is_exiting`, the process is not reusable.
 
     It ran no task if its libraries read `outdated_variables` with other values than the group has, or were
-    changed by the import of `foreign_patches`, which the group does not use.
+    changed by the import of `foreign_patches`, which the group does not use. Nor did it if the fork
+    server has imported `threaded_packages`, whose threads a fork does not copy.
     `setup_duration` is the time spent on work that later batches of the group will not repeat.
     """
 
@@ -169,6 +170,7 @@ class BatchFinished(_Message):
     imported_modules: list[str]
     outdated_variables: list[str]
     foreign_patches: list[str]
+    threaded_packages: list[str]
     setup_duration: float
 
 

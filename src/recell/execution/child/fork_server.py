@@ -23,7 +23,7 @@ from recell.execution.child.distributed_locks import redirect_locks
 from recell.execution.child.libraries import cache_library_states
 from recell.execution.child.patching_imports import watch_import
 from recell.execution.child.task_loop import serve_batches
-from recell.execution.child.thread_pools import list_thread_pools, reset_thread_pool
+from recell.execution.child.thread_pools import detect_threads, list_thread_pools, reset_thread_pool
 from recell.formats.frame_stack import call_with_large_stack
 from recell.formats.memory import retain_freed_buffers
 from recell.formats.module_names import get_package
@@ -157,7 +157,7 @@ def _import_modules(modules: list[str]) -> None:
     for package, names in itertools.groupby(
         (name for name in modules if name not in sys.modules), get_package
     ):
-        with watch_import(package):
+        with watch_import(package), detect_threads(package):
             for name in names:
                 # A task that needs the module repeats the import and reports the error.
                 with contextlib.suppress(Exception, SystemExit):

@@ -11,6 +11,7 @@ from recell.cluster.process_store import set_process_store_factory
 from recell.execution.child import channel
 from recell.execution.child.batch_inputs import BatchInputs
 from recell.execution.child.task_runner import TaskRunner
+from recell.execution.child.thread_pools import threaded_packages
 from recell.execution.child.worker_store import WorkerStore
 from recell.execution.messages import TaskGroup
 from recell.execution.task_context import set_running_call, set_task_depth
@@ -37,6 +38,7 @@ def serve_batches(
         start_time = time.perf_counter()
         if batch.group_data:
             runner.adopt_group(_GROUP_DECODER.decode(batch.group_data))
+            runner.is_reusable &= not threaded_packages
         else:
             runner.enter_directory()
         set_task_depth(batch.depth)
@@ -60,6 +62,7 @@ def serve_batches(
                 [name for name in new_modules if not is_user_module(name)],
                 runner.outdated_variables,
                 runner.foreign_patches,
+                sorted(threaded_packages),
                 max(runner.setup_end_time - start_time, 0.0) if runner.is_reusable else 0.0,
             )
         )

@@ -1,20 +1,34 @@
-"""Repairs the thread pools that a library started while the fork server imported it.
+"""Handles the threads that a library started while the fork server imported it.
 
 A fork copies a pool but not its threads. The copy still counts them as idle, so it would start no other, and
-work that is submitted to it would never run.
+work that is submitted to it would never run. A ThreadPoolExecutor can be reset. A package that starts
+any other thread has to be imported by each task process.
 """
 
+import contextlib
 import queue
 import threading
-import weakref
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+
+from recell.formats.thread_pools import get_thread_pool
+
+# The packages whose threads the processes of this fork server lack.
+threaded_packages: set[str] = set()
+
+
+@contextlib.contextmanager
+def detect_threads(package: str) -> Iterator[None]:
+    """Add `package` to `threaded_packages` if this context leaves a thread that a fork cannot reset."""
+    earlier_threads = set(threading.enumerate())
+    yield
+    if not all(map(get_thread_pool, set(threading.enumerate()) - earlier_threads)):
+        threaded_packages.add(package)
 
 
 def list_thread_pools() -> list[ThreadPoolExecutor]:
-    """Return the pools that have threads. Each thread has a weak reference to its pool as an argument."""
-    arguments = (item for thread in threading.enumerate() for item in getattr(thread, "_args", ()))
-    targets = (item() for item in arguments if isinstance(item, weakref.ref))
-    return [target for target in targets if isinstance(target, ThreadPoolExecutor)]
+    """Return the pools that have threads."""
+    return list(filter(None, map(get_thread_pool, threading.enumerate())))
 
 
 def reset_thread_pool(pool: ThreadPoolExecutor) -> None:

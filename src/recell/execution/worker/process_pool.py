@@ -37,6 +37,7 @@ class ProcessPool:
 
     Libraries read environment variables while they are imported. Clients that differ in such a variable
     get separate fork servers. So do groups with different libraries, once one library has patched another.
+    A library whose import starts a thread is not preloaded.
     """
 
     def __init__(
@@ -48,6 +49,7 @@ class ProcessPool:
         self._counters = counters
         self._variable_names: set[str] = set()
         self._patching_packages: set[str] = set()
+        self._threaded_packages: set[str] = set()
         self._can_preload = True
         # These three are ordered by last use.
         self._servers: dict[_ServerKey, ForkClient] = {}
@@ -76,7 +78,8 @@ class ProcessPool:
 
         self._shared_modules.update(modules)
         server = self._use_server(_ServerKey())
-        if self._can_preload and not server.modules.issuperset(modules := select_self_contained(modules)):
+        modules = self._select_forkable(select_self_contained(modules))
+        if self._can_preload and not server.modules.issuperset(modules):
             server.preload_modules(modules)
             process = self._fork_process(server)
             process.idle.add_done_callback(lambda _: replace_processes())
@@ -104,7 +107,7 @@ class ProcessPool:
             del self._group_keys[next(iter(self._group_keys))]
         server = self._use_server(key)
         if self._can_preload and key.can_preload:
-            server.preload_modules(group.preload_modules)
+            server.preload_modules(self._select_forkable(group.preload_modules))
         return server
 
     def acquire_process(self, group_id: GroupId, group: TaskGroup) -> TaskProcess:
@@ -129,7 +132,8 @@ class ProcessPool:
         process.close()
         self._variable_names.update(process.outdated_variables)
         self._patching_packages.update(process.foreign_patches)
-        if is_current and process.foreign_patches:
+        self._threaded_packages.update(process.threaded_packages)
+        if is_current and (process.foreign_patches or process.threaded_packages):
             self.replace_fork_servers()
         elif is_current:
             self._prepare_processes(server, process.imported_modules)
@@ -148,6 +152,16 @@ class ProcessPool:
     def close(self) -> None:
         for server in (*self._replaced, *self._servers.values()):
             server.close()
+
+    def _select_forkable(self, modules: list[str]) -> list[str]:
+        """If one of `modules` starts threads, any other that is not self-contained may import it."""
+        if self._threaded_packages.isdisjoint(map(get_package, modules)):
+            return modules
+        return [
+            name
+            for name in select_self_contained(modules)
+            if get_package(name) not in self._threaded_packages
+        ]
 
     def _compute_key(self, group: TaskGroup) -> _ServerKey:
         view = group.view
@@ -192,7 +206,9 @@ class ProcessPool:
             key.can_preload for key, item in self._servers.items() if item is server
         ):
             server.preload_modules(
-                name for name in modules if get_package(name) not in self._patching_packages
+                name
+                for name in self._select_forkable(modules)
+                if get_package(name) not in self._patching_packages
             )
         self._close_idle(
             [idle for idle in self._list_idle(server) if idle.preloaded_modules is not server.modules]

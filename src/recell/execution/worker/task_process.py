@@ -52,6 +52,7 @@ class TaskProcess:
         self.setup_duration = 0.0
         self.outdated_variables: list[str] = []
         self.foreign_patches: list[str] = []
+        self.threaded_packages: list[str] = []
         self.group_id: GroupId = b""
         self.is_reusable = True
         self.has_died = False
@@ -183,6 +184,7 @@ class TaskProcess:
             self.setup_duration = message.setup_duration
             self.outdated_variables = message.outdated_variables
             self.foreign_patches = message.foreign_patches
+            self.threaded_packages = message.threaded_packages
             self._set_idle()
         elif self._listener is None:
             raise ConnectionAbortedError("the process sent a request between batches")

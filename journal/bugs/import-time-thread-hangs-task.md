@@ -1,0 +1,17 @@
+# A task hung on a thread that a library started at import
+
+**Found by** reading the fork server's code; the independent stress test reproduced it.
+
+**Trigger.** An installed module starts a thread when it is imported, such as those of `multiprocessing.pool.ThreadPool` or a queue consumer.
+
+**Effect.** A task that waited for the thread never ended.
+
+**Cause.** The fork server imported the module, and a fork copies no threads. Only `ThreadPoolExecutor` was repaired.
+
+**Fix.** The fork server notes each package whose import leaves any other Python thread. Its processes then run no task, and the worker replaces it.
+From then on, task processes import that package for themselves.
+
+**Test.** `tests/known_bugs/scripts/stress/known_import_time_thread_hangs_task.py`.
+
+**Cost.** The worker's fork servers restart once for each such package. Its tasks have only the common libraries preloaded. Not measured.
+Native threads are not counted: OpenBLAS starts them at import, and restarts them after a fork.

@@ -143,3 +143,18 @@ def test_state_that_decides_the_outcome_of_a_change_is_an_input(process, directo
     assert execution.describe_changes() == []
     run_shell(directory, change)
     assert execution.describe_changes()
+
+
+@pytest.mark.parametrize(
+    "header",
+    [b"path\n", pytest.param(b"\0", marks=pytest.mark.xfail(strict=True, reason="only text is searched"))],
+)
+def test_literal_in_a_catalogue_is_checked_beside_the_derived_path(process, directory, tmp_path, header):
+    (directory / "catalogue").write_bytes(header + bytes(directory / "a.nc"))
+    process.execute("import xarray; xarray.Dataset().to_netcdf('a.nc')")
+    literal = f"open('catalogue').read()[{len(header)}:]"
+    execution = process.execute(f"xarray.load_dataset('a.nc'), xarray.load_dataset({literal})")
+    copy = shutil.copytree(directory, tmp_path / "copy")
+    (directory / "a.nc").write_text("other")
+    view = msgspec.structs.replace(execution.view, directory=str(copy), working_directory=str(copy))
+    assert execution.describe_changes(view)

@@ -11,5 +11,4 @@ editing or inserting one executed the others, although they read other values.
 
 **Test.** `tests/notebook/test_equal_cells.py`.
 
-**Cost.** A deterministic cell that is repeated in the same state executes once per occurrence. Without cell ids, two adjacent equal cells cannot be told from a cell that runs
-again, and still share a result.
+**Cost.** A deterministic cell that is repeated in the same state executes once per occurrence. In an interactive front end without cell ids, an immediate repetition counts as the same cell.

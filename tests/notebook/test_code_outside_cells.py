@@ -1,8 +1,10 @@
 """Callbacks, completion, threads and programs: their effects are neither missed nor saved in another cell."""
 
+import json
+
 import pytest
 
-from tests.notebook.test_jupyter_kernel import GATED_TASK, open_kernel, run_cells
+from tests.notebook.test_jupyter_kernel import GATED_TASK, open_kernel, run_cells, save_notebook
 from tests.support.cluster import wait_until
 from tests.support.kernels import TIMEOUT
 from tests.support.notebooks import Project
@@ -108,6 +110,7 @@ def test_subshell_is_refused(project):
     [
         "wait_for_gate.submit(1).add_done_callback(seen.append)",
         "recell.Executor().submit(wait_for_gate, 1).add_done_callback(fn=seen.append)",
+        "seen = []\nwait_for_gate.submit(1).add_done_callback(lambda ref: seen.append(1))",
     ],
 )
 def test_cell_with_a_pending_completion_callback_is_not_saved(project, registration):
@@ -195,6 +198,36 @@ def test_interrupted_reader_of_pending_refs_stops_counting(project):
         assert "[3]" not in kernel.execute_cell("%recell status").text
         gate.touch()
         assert kernel.execute_cell("refs.result()").text == "[1]"
+
+
+def test_widget_message_changes_a_variable_of_a_cell_that_awaits_its_tasks(project):
+    gate = project.log_directory / "gate"
+    cells = [
+        GATED_TASK.format(gate=str(gate)) + "\nimport ipywidgets",
+        "levels = []\nipywidgets.IntSlider().observe(levels.append, 'value')\nwait_for_gate.submit(1);",
+        "print(len(levels))",
+    ]
+    with open_kernel(project) as kernel:
+        move_slider(kernel, run_cells(kernel, project, cells)[1], 1)
+        assert kernel.execute_cell(project.instrument_cell(cells[2]), "id2").text == "1\n"
+        gate.touch()
+
+
+def test_cell_that_awaits_its_tasks_saves_no_value_that_a_thread_can_change(project):
+    gate = project.log_directory / "gate"
+    cells = [
+        GATED_TASK.format(gate=str(gate)) + "\nimport threading",
+        "levels = [1]\n"
+        "threading.Thread(target=lambda items: time.sleep(300), args=[levels], daemon=True).start()\n"
+        "ref = wait_for_gate.submit(1)",
+    ]
+    save_notebook(project, cells)
+    with open_kernel(project) as kernel:
+        run_cells(kernel, project, cells)
+        gate.touch()
+        wait_until(lambda: "Cell 2: has not run" not in kernel.execute_cell("%recell outdated").text)
+    shown = json.loads(project.run_command("show", project.name, "--json", "--cell", "2").stdout)
+    assert "background work" in str(shown["variables"]["levels"])
 
 
 def test_late_output_of_tasks_belongs_to_the_cell_that_submitted_them(project):

@@ -38,6 +38,16 @@ def test_each_equal_cell_of_a_kernel_keeps_its_result(project):
         assert kernel.execute_cell(project.instrument_cell(DRAW), "pasted").text not in texts
 
 
+def test_batch_front_end_without_ids_gets_two_results_for_adjacent_cells(project):
+    source = project.instrument_cell("import uuid\nx = uuid.uuid4()")
+    with open_kernel(project) as kernel:
+        replies = [
+            kernel.client.execute(source, allow_stdin=False, user_expressions={"x": "x"}, reply=True)
+            for _ in range(2)
+        ]
+    assert len({reply["content"]["user_expressions"]["x"]["data"]["text/plain"] for reply in replies}) == 2
+
+
 @pytest.mark.parametrize("has_ids", [False, True])
 def test_kernel_without_a_file_numbers_equal_cells_in_order_of_execution(project, has_ids):
     with open_kernel(project) as kernel:

@@ -6,6 +6,7 @@ from collections.abc import Iterable, Iterator
 
 from recell.notebook.runtime import Runtime
 from recell.notebook.variables.access_tracker import AccessTracker
+from recell.notebook.variables.capture import needs_retry
 from recell.notebook.variables.value_description import search_references
 
 
@@ -50,8 +51,11 @@ class IdleCode:
         )
         if self._has_run_callbacks:
             tracker.imports.update(self._runtime.modules.import_digests)
-        # Reading a variable of a cell whose tasks are unfinished would wait for them.
-        pending_names = {name for name in loaded_names if state.bindings[name].origin.wait_until_saved}
+        # Reading these would wait for the tasks of their cell, after which they are hashed anyway.
+        bindings = ((name, state.bindings[name]) for name in loaded_names)
+        pending_names = {
+            name for name, item in bindings if item.origin.wait_until_saved and needs_retry(item.group)
+        }
         tracker.read_variables(
             name
             for name in loaded_names

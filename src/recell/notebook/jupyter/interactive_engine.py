@@ -41,6 +41,7 @@ from recell.notebook.replay.errors import RepeatedImportError
 from recell.notebook.report import CellReport
 from recell.notebook.reporting.guarded_files import GuardedFiles
 from recell.notebook.state import State
+from recell.notebook.variables.capture import needs_retry
 from recell.notebook.variables.live_classes import release_class_keys
 from recell.tracing.scope import mark_volatile, suspend_thread
 from recell.tracing.seccomp.launcher import Supervisor
@@ -64,6 +65,7 @@ class CellRequest:
     running: RunningCell | None = None
     early_reads: EarlyReads | None = None
     document: Document | None = None
+    allows_input: bool = True
     start_time: float = field(default_factory=time.monotonic)
 
 
@@ -227,11 +229,11 @@ class InteractiveEngine:
         self._stale_modules.discard_steps(steps, self.engine.state)
 
     def _identify_source(self, request: CellRequest) -> CellSource:
-        """A front end without cell ids, such as papermill, runs a cell again only at once."""
+        """Without cell ids, only an immediate repetition by an interactive user is the same cell."""
         if request.cell_id:
             return self.engine.identify_source(request.source, lambda step: step.cell_id == request.cell_id)
         last = next((step for step in reversed(self.engine.steps) if step.origin.source), None)
-        code = last.cell.record.code if last else None
+        code = last.cell.record.code if last and request.allows_input else None
         return self.engine.identify_source(request.source, lambda step: step.cell.record.code == code)
 
     def _verify_local_imports(self, step: Step) -> Step | Miss:
@@ -354,7 +356,7 @@ class InteractiveEngine:
             has_pending_tasks = any(batch.pending_count for batch in cell.tasks.batches)
             if not has_pending_tasks and early_reads.wait_for_producers(0):
                 is_saved.wait()  # Only the save remains, and it may lose a race.
-            if not group.has_errors():  # It holds no pending Refs.
+            if not needs_retry(group):  # Its digests are final.
                 return
             reads = self._request.early_reads if self._request else None
             if reads and reads.add_values(

@@ -19,7 +19,7 @@ from recell.libraries.packages import ENGINE_PACKAGES, is_audited
 from recell.notebook.process.pending_callbacks import PendingCallbacks
 from recell.notebook.records import Variable
 from recell.notebook.state import State
-from recell.notebook.variables.capture import VariableChanges
+from recell.notebook.variables.capture import HELD_BY_BACKGROUND_WORK, VariableChanges
 from recell.notebook.variables.live_variables import is_tracked_name
 from recell.notebook.variables.value_description import search_references
 from recell.tracing.hooks.callers import is_user_call
@@ -165,7 +165,7 @@ def _discard_contents(changes: VariableChanges, names: set[str]) -> None:
             changes.trees = [tree for tree in changes.trees if tree.content in others]
             group.content = NO_CONTENT
             for variable in group.variables.values():
-                variable.error, variable.digest = "background work can change it", os.urandom(DIGEST_SIZE)
+                variable.error, variable.digest = HELD_BY_BACKGROUND_WORK, os.urandom(DIGEST_SIZE)
 
 
 def _find_data_globals(names: set[str], variables: dict[str, Variable]) -> Iterator[str]:

@@ -28,6 +28,10 @@ from recell.notebook.variables.value_description import (
 )
 
 HELD_BY_LIBRARY = "a library holds one of its objects"
+HELD_BY_BACKGROUND_WORK = "background work can change it"
+_BORROWS_MEMORY = "it uses the memory of a numpy array"
+# A value with one of these errors can be serialized, but loading it would give another object.
+_SHARING_ERRORS = (HELD_BY_LIBRARY, HELD_BY_BACKGROUND_WORK, _BORROWS_MEMORY)
 
 _MISSING = object()
 
@@ -116,7 +120,7 @@ def capture_variables(
                 del descriptions[name]
     _link_native_holders(descriptions, [previous, present, external_values, variables])
     for name in link_borrowing_values(descriptions, present):
-        _require_replay(descriptions[name], "it uses the memory of a numpy array")
+        _require_replay(descriptions[name], _BORROWS_MEMORY)
     link_exposed_indexes(descriptions.values())
     if held_objects is not None:
         _link_held_values(descriptions, present, held_objects)
@@ -212,9 +216,15 @@ def _are_aliases(first: ValueDescription, second: ValueDescription) -> bool:
     return len(partition_by_sharing({"first": first, "second": second})) == 1
 
 
+def needs_retry(group: Group) -> bool:
+    """Return whether `group` may become serializable when the tasks of its cell finish."""
+    errors = {variable.error for variable in group.variables.values()} - {""}
+    return bool(errors) and errors.isdisjoint(_SHARING_ERRORS)
+
+
 def retry_serialization(changes: VariableChanges, namespace: dict[str, Any]) -> None:
     """Describe again, in place, the groups with unserializable members, such as Refs that were pending."""
-    for group in filter(Group.has_errors, changes.groups):
+    for group in filter(needs_retry, changes.groups):
         retry = VariableChanges(values=changes.values, trees=changes.trees)
         retry.add_group(
             describe_values({name: changes.values[name] for name in group.variables}, namespace),

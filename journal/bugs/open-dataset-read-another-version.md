@@ -13,6 +13,9 @@ a restart.
 **Fix.** A dataset whose open file was replaced cannot be serialized, so its part of a graph runs in the kernel. A cell that reads an HDF5 file which
 changed while the process had it open is volatile.
 
+The first version also refused the dataset that a task had opened on its own staged file (`task_returns_dataset_that_it_wrote`).
+The opens of tasks and sandboxes are now left out.
+
 **Test.** The last two tests in `tests/notebook/test_read_handles.py`.
 
 **Cost.** Each Dask computation examines the paths of xarray's open files, at most 128 by default.

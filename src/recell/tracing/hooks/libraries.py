@@ -264,7 +264,9 @@ def _acquire_file(original: Function, manager: Any, *args: Any, **kwargs: Any) -
                 for key in _opened_signatures.keys() - set(manager._cache):
                     _opened_signatures.pop(key, None)
             _opened_signatures[manager._key] = signature
-            if status and os.path.isabs(path):
+            # A task or a sandbox may have opened a private copy, which its path will never lead to.
+            is_task = state.staging_directory and Note(NoteKind.KEEP_STAGED) not in state.sent_notes
+            if status and os.path.isabs(path) and not (is_task or state.sandbox):
                 opened_statuses[manager] = status
         else:
             record_read(path)

@@ -19,7 +19,7 @@ import contextlib
 import functools
 import threading
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import TYPE_CHECKING, Protocol, cast
 
 from recell.client.dask.settings import SavedSettings
@@ -129,6 +129,26 @@ class SampleCounts(SavedSettings):
                     batch.samples.is_uncounted = True
                     for name in (_get_setting_name(function) + suffix for suffix in ("", _CALLS_SUFFIX)):
                         self._changes[name] = self._get_setting(name) + _UNDECIDED_TAG
+
+    def has_marks(self) -> bool:
+        return any(name.startswith(_SETTING_PREFIX) for name in self._settings)
+
+    def release_marks(self, settings: Iterable[str]) -> bool:
+        """Remove the undecided marks among a cell's `settings` whose calls have since finished.
+
+        Return whether any setting has changed.
+        """
+        self._count_finished_calls()
+        pending_names = tuple(map(_get_setting_name, list(self._pending)))
+        names = [
+            name
+            for name in settings
+            if name.startswith(_SETTING_PREFIX)
+            and not name.startswith(pending_names)
+            and self._settings.get(name, b"").endswith(_UNDECIDED_TAG)
+        ]
+        self._changes |= {name: self._get_setting(name) for name in names}
+        return bool(self._changes)
 
     def capture_changes(self) -> tuple[dict[str, bytes], set[str]]:
         """Return the changed settings, and the names of those whose earlier value had an effect."""

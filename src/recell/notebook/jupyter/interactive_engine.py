@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 
 from recell.client.cell_reporter import CellReporter
 from recell.client.dask.persisted_blocks import persisted_blocks
+from recell.client.dask.sample_counts import sample_counts
 from recell.client.results import forbid_waiting
 from recell.client.session import Session
 from recell.client.task_log import TaskLog
@@ -277,10 +278,15 @@ class InteractiveEngine:
         steps = (step for step in reversed(self.engine.steps) if step.cell_id == request.cell_id)
         step = (
             next(steps, None)
-            if request.cell_id and self._idle_execution and persisted_blocks.has_labels()
+            if request.cell_id
+            and self._idle_execution
+            and (persisted_blocks.has_labels() or sample_counts.has_marks())
             else None
         )
-        return step is not None and persisted_blocks.release_labels(step.cell.record.settings)
+        settings = step.cell.record.settings if step else {}
+        return bool(settings) and persisted_blocks.release_labels(settings) | sample_counts.release_marks(
+            settings
+        )
 
     def _save_execution(self, request: CellRequest, cell: RunningCell, error: BaseException | None) -> None:
         is_finished = self.executor.stop_cell(cell, TASK_GRACE_PERIOD)

@@ -10,4 +10,4 @@
 
 **Test.** `test_late_output_of_tasks_belongs_to_the_cell_that_submitted_them` in `tests/notebook/test_code_outside_cells.py`.
 
-**Cost.** Such output appears when all of the cell's tasks have finished. If it has warnings or log records of Dask tasks, the cell is not reused.
+**Cost.** Such output appears when all of the cell's tasks have finished. Its warnings pass the filters that the cell left.

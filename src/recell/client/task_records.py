@@ -56,16 +56,29 @@ def replay_stderr(text: str, can_raise: bool = False) -> None:
             sys.stderr.write(warnings.formatwarning(message, category, filename, line_number))
 
 
-def has_records(text: str) -> bool:
-    return any(kind in ("log", "warning") for kind, _ in _RECORD.findall(text))
+def format_stderr(text: str, filters: Sequence[Any], shown_lines: set[str]) -> str:
+    """Return a task's standard error with its log records and warnings as plain lines.
 
-
-def format_stderr(text: str) -> str:
-    """Return a task's standard error with its log records and warnings as plain lines."""
+    A warning is left out if `filters`, a copy of `warnings.filters`, ignore it, or if it is in `shown_lines`.
+    """
     lines = [f"{fields['msg']}\n" for (fields,) in list_records("log", text)]
-    for message, category_names, filename, line_number, _ in list_records("warning", text):
-        lines.append(f"{filename}:{line_number}: {category_names[0][1]}: {message}\n")
+    for message, category_names, filename, line_number, module_name in list_records("warning", text):
+        actions = (
+            action
+            for action, pattern, category, module, number in filters
+            if [category.__module__, category.__name__] in category_names
+            if _matches_filter(pattern, message) and _matches_filter(module, module_name or "")
+            if number in (0, line_number)
+        )
+        line = f"{filename}:{line_number}: {category_names[0][1]}: {message}\n"
+        if next(actions, "default") != "ignore" and line not in shown_lines:
+            shown_lines.add(line)
+            lines.append(line)
     return _RECORD.sub("", text) + "".join(lines)
+
+
+def _matches_filter(pattern: "re.Pattern[str] | str | None", text: str) -> bool:
+    return pattern is None or (pattern == text if isinstance(pattern, str) else bool(pattern.match(text)))
 
 
 def _write_warning(

@@ -2,8 +2,11 @@
 
 import threading
 import time
+import warnings
 import weakref
+from collections.abc import Sequence
 from dataclasses import dataclass, field
+from typing import Any
 
 from recell.client.cell_reporter import CellReporter
 from recell.client.dask.persisted_blocks import persisted_blocks
@@ -11,7 +14,7 @@ from recell.client.dask.sample_counts import sample_counts
 from recell.client.results import forbid_waiting
 from recell.client.session import Session
 from recell.client.task_log import TaskLog
-from recell.client.task_records import format_stderr, has_records
+from recell.client.task_records import format_stderr
 from recell.formats.errors import ContentMissingError, RecellError
 from recell.notebook.cell_execution import CellCapture, CellExecution
 from recell.notebook.cell_index import Miss
@@ -29,7 +32,7 @@ from recell.notebook.jupyter.idle_code import IdleCode
 from recell.notebook.jupyter.idle_imports import import_during_checks
 from recell.notebook.jupyter.kernel_checkpoints import KernelCheckpoints
 from recell.notebook.jupyter.lost_races import LostRaces
-from recell.notebook.jupyter.notebook_order import NotebookOrder
+from recell.notebook.jupyter.notebook_order import NotebookOrder, list_equal_cells
 from recell.notebook.jupyter.saved_notebook import SavedNotebook
 from recell.notebook.jupyter.shell import KernelShell
 from recell.notebook.jupyter.stale_modules import StaleModules
@@ -49,9 +52,6 @@ from recell.tracing.seccomp.launcher import Supervisor
 
 # A cell waits this many seconds for its tasks, which is enough for saved ones, before it returns.
 TASK_GRACE_PERIOD = 0.2
-
-# `recell run` passes them through the cell's filters and handlers, which later cells may have changed.
-_UNFILTERED_RECORDS = "received warnings or log records of its tasks after it had returned"
 
 
 @dataclass
@@ -230,12 +230,25 @@ class InteractiveEngine:
         self._stale_modules.discard_steps(steps, self.engine.state)
 
     def _identify_source(self, request: CellRequest) -> CellSource:
-        """Without cell ids, only an immediate repetition by an interactive user is the same cell."""
-        if request.cell_id:
-            return self.engine.identify_source(request.source, lambda step: step.cell_id == request.cell_id)
-        last = next((step for step in reversed(self.engine.steps) if step.origin.source), None)
-        code = last.cell.record.code if last and request.allows_input else None
-        return self.engine.identify_source(request.source, lambda step: step.cell.record.code == code)
+        """An earlier execution belongs to another cell only if that cell may still have this source."""
+        digest, steps = request.source.syntax_digest, self.engine.steps
+        saved_ids = list_equal_cells(request.document, digest) if request.document else []
+        last = next((step for step in reversed(steps) if step.origin.source), None)
+
+        def is_same_cell(step: Step) -> bool:
+            if step.is_unchecked or (request.cell_id and step.cell_id == request.cell_id):
+                return True
+            if len(saved_ids) == 1 and not (request.cell_id and step.cell_id == saved_ids[0]):
+                return True
+            if request.cell_id:
+                latest = next(other for other in reversed(steps) if other.cell_id == step.cell_id)
+                return latest.syntax_digest != digest
+            # Without ids, only an interactive user runs a cell again, and then at once.
+            return (
+                request.allows_input and last is not None and step.cell.record.code == last.cell.record.code
+            )
+
+        return self.engine.identify_source(request.source, is_same_cell)
 
     def _verify_local_imports(self, step: Step) -> Step | Miss:
         """Remove the restored `step`, so that its cell executes, if its imports cannot be repeated."""
@@ -356,6 +369,7 @@ class InteractiveEngine:
             return self._append_unsaved_cell(cell.index, cell.source.text, capture, error)
         step = self.executor.append_cell(cell.index, cell.source.text, capture, provisional_cell)
         self.engine.session.task_output.withhold_output(cell.tasks.batches)
+        warning_filters = list(warnings.filters)
         is_saved, lookup = threading.Event(), self.engine.index.lookups[cell.source.digest]
 
         def wait_until_saved(group: Group) -> None:
@@ -379,7 +393,7 @@ class InteractiveEngine:
             suspend_thread()
             try:
                 cell.tasks.wait()
-                request.status_line.publish_outputs(self._collect_task_output(cell, capture))
+                request.status_line.publish_outputs(self._collect_task_output(cell, capture, warning_filters))
                 early_reads.complete_dependencies(capture.record)
                 self._races.save_step(step, self.executor.complete_cell(capture, cell), lookup)
             except RecellError as error:
@@ -402,15 +416,18 @@ class InteractiveEngine:
         threading.Thread(target=save_when_finished, name="recell-save", daemon=True).start()
         return step
 
-    def _collect_task_output(self, cell: RunningCell, capture: CellCapture) -> list[Message]:
+    def _collect_task_output(
+        self, cell: RunningCell, capture: CellCapture, filters: Sequence[Any]
+    ) -> list[Message]:
         """Add to `capture`, and return, what the tasks of `cell` printed after it had returned."""
-        recorder = OutputRecorder()
+        recorder, shown_lines = OutputRecorder(), set[str]()
         for effects in self.engine.session.task_output.take_withheld_output(cell.tasks.batches):
-            for name, text in (("stdout", effects.stdout), ("stderr", format_stderr(effects.stderr))):
+            for name, text in (
+                ("stdout", effects.stdout),
+                ("stderr", format_stderr(effects.stderr, filters, shown_lines)),
+            ):
                 if text:
                     recorder.add_message("stream", {"name": name, "text": text})
-            if has_records(effects.stderr) and _UNFILTERED_RECORDS not in capture.record.volatile_reasons:
-                capture.record.volatile_reasons.append(_UNFILTERED_RECORDS)
         capture.messages += (messages := recorder.get_messages())
         return messages
 

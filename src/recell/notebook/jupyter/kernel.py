@@ -30,6 +30,8 @@ from recell.tracing.tracer import install_hooks
 # The front end's first requests are answered within this many seconds.
 PREPARATION_DELAY = 0.1
 
+# A page load asks it for the state of all widgets, which runs no callback.
+_WIDGET_CONTROL_TARGET = "jupyter.widget.control"
 _SUBSHELLS = "kernel subshells"
 _IDENTIFIER = re.compile(r"(?<![\w.])[^\W\d]\w*")
 
@@ -185,7 +187,11 @@ class RecellKernel(IPythonKernel):
         return super().do_shutdown(restart)  # type: ignore[no-untyped-call]
 
     def _handle_comm(self, handler: Callable[..., Any], *arguments: Any) -> Any:
-        if self._interactive is not None:
+        content, manager = arguments[-1]["content"], self.comm_manager
+        comm = manager.comms.get(content.get("comm_id"))
+        target = comm.target_name if comm else content.get("target_name")
+        has_handler = target != _WIDGET_CONTROL_TARGET and (comm is not None or target in manager.targets)
+        if has_handler and self._interactive is not None:
             self._interactive.idle_code.add_callbacks()
             mark_volatile("overlapped with a message from a widget")  # A cell may be in an `await`.
         return handler(*arguments)

@@ -345,6 +345,11 @@ def _take_saved_steps(steps: Sequence[Step]) -> list[Step]:
     return list(itertools.takewhile(lambda step: not step.origin.wait_until_saved, steps))
 
 
+def list_equal_cells(document: Document, syntax_digest: Digest) -> list[str]:
+    """Return the id, which may be "", of each code cell of `document` with that source."""
+    return [cell_id for cell_id, source in _identify_cells(document) if source.syntax_digest == syntax_digest]
+
+
 def _get_code(source: CellSource) -> Digest | None:
     """Return the digest of `source`, unless the kernel does not record such a cell."""
     return None if source.is_empty or is_magic_cell(source.text) else source.digest

@@ -1,5 +1,6 @@
 """What an IPython profile does to a kernel before its first cell. `recell run` uses no profile."""
 
+import re
 import sys
 from typing import Any
 
@@ -10,11 +11,16 @@ from recell.notebook.jupyter.shell import KernelShell
 from recell.notebook.records import STARTUP_CODE
 from recell.notebook.variables.live_variables import is_tracked_name
 
-_APPLICATION_OPTIONS = ("code_to_run", "exec_lines", "gui", "matplotlib", "module_to_run", "pylab")
+_APPLICATION_OPTIONS = ("code_to_run", "gui", "matplotlib", "module_to_run", "pylab")
 # The configuration of these classes reaches no cell.
 _FRONT_END_CLASSES = ("Completer", "History", "IPCompleter", "ProfileDir", "Session", "Terminal")
 # It acts only on edited modules, which stale_modules.py follows.
 _AUTORELOAD = "autoreload"
+# It selects only the encoding in which figures are displayed.
+_FIGURE_FORMAT = "InlineBackend.figure_format"
+_IGNORED_LINE = re.compile(
+    rf"(?m)^%(?:load_ext +{_AUTORELOAD} *|{_AUTORELOAD}\b.*|config +{_FIGURE_FORMAT}.*)$"
+)
 
 
 class StartupCode:
@@ -34,16 +40,18 @@ class StartupCode:
     def capture_effects(self, application: Any) -> None:
         shell = self._shell
         own_classes = {cls.__name__ for item in (application, shell.kernel) for cls in type(item).__mro__}
-        sources = (CellSource(text) for text in shell.executed_scripts)
+        texts = [*shell.executed_scripts, *application.exec_lines]
+        sources = (CellSource(_IGNORED_LINE.sub("", text)) for text in texts)
         extensions = [*application.extensions, *application.extra_extensions]
         items = [
             *((name, value) for name in _APPLICATION_OPTIONS if (value := getattr(application, name))),
             *(name for name in extensions if name != _AUTORELOAD),
             *(source.digest for source in sources if not source.is_empty),
             *(
-                (section, sorted(values.items()))
+                (section, name, value)
                 for section, values in sorted(application.config.items())
-                if isinstance(values, dict) and values
+                for name, value in (sorted(values.items()) if isinstance(values, dict) else ())
+                if not f"{section}.{name}".startswith(_FIGURE_FORMAT)
                 if not (section in own_classes or section.startswith(_FRONT_END_CLASSES))
             ),
         ]

@@ -14,7 +14,7 @@ from dask.base import DaskMethodsMixin
 from dask.highlevelgraph import MaterializedLayer
 
 from recell.client.dask.graph.array_files import locate_container
-from recell.client.dask.graph.costs import estimate_profile, get_defining_package, is_opaque_function
+from recell.client.dask.graph.costs import Kind, estimate_profile, get_defining_package, is_opaque_function
 from recell.client.dask.graph.translation import list_constants
 from recell.client.dask.layers.packed_layer import load_object
 from recell.client.dask.layers.segments import LayerRecord, SavedLayer, Segment
@@ -87,7 +87,8 @@ def _iterate_objects(segment: Segment, record: LayerRecord) -> Iterator[Any]:
 
 def _may_read_files(value: Any) -> bool:
     if callable(value):
-        return is_opaque_function(value) or estimate_profile([value]).is_reader
+        profile = estimate_profile([value])  # A formula only does arithmetic.
+        return profile.kind is Kind.OPAQUE or profile.is_reader
     is_lazy = hasattr(type(value), "shape") and get_defining_package(type(value)) not in ("numpy", "pandas")
     return is_lazy and locate_container(value) is None
 

@@ -4,7 +4,10 @@ Promise: BRIEF-4 and BRIEF-11.
 Trigger: one cell computes with a CSV file, which later gains a row. Other cells apply a user function to a synthetic
 array, to a netCDF variable whose blocks are all saved, and to a persisted dataframe.
 Cause: client/dask/unbound_reads.py refuses every user function if any file that any Dask cell read has changed.
+Formulas are exempt. With --opaque the function is no formula.
 """
+
+import sys
 
 from harness import SetupError, run_case
 
@@ -12,8 +15,9 @@ INPUTS = """
 pd.DataFrame({"value": [1, 2]}).to_csv("stations.csv", index=False)
 xr.Dataset({"tas": ("time", np.arange(6.0))}).to_netcdf("tas.nc")
 """
+BODY = "abs(block) * 2" if "--opaque" in sys.argv else "block * 2"
 CELLS = [
-    "import dask.dataframe as dd\ndef double(block):\n    return block * 2",
+    "import dask.dataframe as dd\ndef double(block):\n    return " + BODY,
     "synthetic = da.ones(6, chunks=3).map_blocks(double)",
     "field = xr.open_dataset('tas.nc', chunks=3).tas.data.map_blocks(double)\nmean = float(field.mean())",
     "stations = dd.read_csv('stations.csv').persist()\ncolumn = stations.value.map_partitions(double)",

@@ -17,3 +17,6 @@ builtins.
 
 **Cost.** A call with a new argument changes such a function, so the later cells that use it depend on that cell. The
 caches of installed libraries are treated as before.
+
+The first fix also saved the entries of a function that calls `numpy.sqrt`, which reran the module's other users.
+numpy's ufuncs, array functions and constants now count as pure.

@@ -62,12 +62,27 @@ def _is_plain(argument: object) -> bool:
     return all(map(_is_plain, argument)) if type(argument) is tuple else type(argument) in ATOM_ENCODERS
 
 
+def _is_pure_numpy(value: Any, path: tuple[str, ...]) -> bool:
+    """Return whether the attributes `path` of `value` lead to a number or to an array function of numpy."""
+    for name in path:
+        if type(value) is types.ModuleType and get_package(value.__name__) == "numpy":
+            value = vars(value).get(name)
+    cls = type(value)
+    is_function = (
+        cls.__name__ in ("ufunc", "_ArrayFunctionDispatcher") and get_package(cls.__module__) == "numpy"
+    )
+    return is_function or (bool(path) and cls is float)
+
+
 def _is_pure(wrapper: Any) -> bool:
-    """Return whether the function uses only its arguments, itself, _PURE_MODULES and _PURE_BUILTINS."""
+    """Return whether the function uses only its arguments, itself, and pure functions of libraries."""
     function = wrapper.__wrapped__
     references = analyze_code(function.__code__)
     for name in references.global_names:
         value = dict.get(function.__globals__, name, _MISSING)
+        paths = references.attribute_paths.get(name, [()])
+        if all(_is_pure_numpy(value, path) for path in paths):
+            continue
         origin = value.__name__ if type(value) is types.ModuleType else getattr(value, "__module__", None)
         if not (
             value is wrapper or origin in _PURE_MODULES or (value is _MISSING and name in _PURE_BUILTINS)

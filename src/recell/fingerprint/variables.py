@@ -30,7 +30,7 @@ class SerializedVariables(msgspec.Struct):
     index coordinates in the order of the payload; they are not part of `objects`. A `normalized_pickle`
     stands for the first frame of `payload` in the identity. `foreign_bounds` are the address ranges of its
     pyarrow buffers, and of its arrays whose memory a native object holds. `label_bounds` are those of its
-    indexes, and `array_uses` its other arrays.
+    indexes' `label_arrays`, and `array_uses` its other arrays.
     """
 
     payload: Payload
@@ -46,6 +46,7 @@ class SerializedVariables(msgspec.Struct):
     foreign_bounds: set[tuple[int, int]]
     label_bounds: set[tuple[int, int]]
     array_uses: list[Any]
+    label_arrays: list[Any]
 
 
 def serialize_variables(variables: Mapping[str, object], namespace: dict[str, Any]) -> SerializedVariables:
@@ -78,6 +79,7 @@ def serialize_variables(variables: Mapping[str, object], namespace: dict[str, An
         _find_foreign_bounds(findings),
         _find_label_bounds(findings),
         findings.arrays,
+        [use.array for use in findings.label_arrays],
     )
 
 

@@ -13,8 +13,9 @@ from typing import Any
 from recell.formats.module_names import get_package
 from recell.notebook.variables.value_description import ValueDescription, search_references
 
-# The entry of `Variable.global_names` that marks such a value.
+# The entry of `Variable.global_names` that marks such a value, and the one for such an index.
 BORROWED_MEMORY = "the memory of an array"
+EXPOSED_LABELS = "an array of labels"
 
 
 def link_borrowing_values(descriptions: dict[str, ValueDescription], values: dict[str, Any]) -> set[str]:
@@ -41,7 +42,7 @@ def link_borrowing_values(descriptions: dict[str, ValueDescription], values: dic
     copying_names = set()
     for bounds, sources in find_source_arrays(names_by_bounds, arrays):
         for name in names_by_bounds[bounds]:
-            _add_sources(item := descriptions[name], sources)
+            _add_sources(item := descriptions[name], sources, BORROWED_MEMORY)
             if bounds not in item.foreign_bounds:
                 copying_names.add(name)
     return copying_names
@@ -57,14 +58,15 @@ def link_exposed_indexes(descriptions: Collection[ValueDescription]) -> None:
     sources = dict(find_source_arrays(label_bounds, arrays))
     for item in descriptions:
         for bounds in item.label_bounds & sources.keys():
-            _add_sources(item, sources[bounds])
+            has_objects = any(array.dtype.hasobject for array in sources[bounds])  # Rebasing copies those.
+            _add_sources(item, sources[bounds], BORROWED_MEMORY if has_objects else EXPOSED_LABELS)
 
 
-def _add_sources(description: ValueDescription, sources: list[Any]) -> None:
+def _add_sources(description: ValueDescription, sources: list[Any], marker: str) -> None:
     from recell.fingerprint.adapters.array_memory import find_memory_owner
 
     description.objects |= {id(owner): owner for owner in map(find_memory_owner, sources)}
-    description.variable.global_names = sorted({*description.variable.global_names, BORROWED_MEMORY})
+    description.variable.global_names = sorted({*description.variable.global_names, marker})
 
 
 def _find_arrow_bounds(description: ValueDescription, value: object) -> set[tuple[int, int]]:

@@ -23,7 +23,7 @@ from recell.formats.merkle import build_tree
 from recell.formats.module_names import get_package
 from recell.notebook.dependencies import resolve_reads
 from recell.notebook.records import CellRecord, Group, IndexLink, ReadKind, get_owner_module
-from recell.notebook.variables.borrowed_memory import BORROWED_MEMORY
+from recell.notebook.variables.borrowed_memory import BORROWED_MEMORY, EXPOSED_LABELS, link_exposed_indexes
 from recell.notebook.variables.capture import VariableChanges, partition_by_sharing
 from recell.notebook.variables.group_values import deserialize_group, serialize_group
 from recell.notebook.variables.lazy_arrays import fill_cache, get_cached_digest, is_array_cache, is_filled
@@ -47,6 +47,9 @@ def rebase_record(
     groups = [group for group in record.groups if not inherited_names.isdisjoint(group.variables)]
     base_groups = [state.bindings[name].group for name in base_names]
     if not all(map(_can_load_copy, [*groups, *base_groups, *(group for group, _ in record.earlier_groups)])):
+        return None
+    exposed_names = _list_exposed_names([*groups, *base_groups])
+    if exposed_names and record.earlier_groups:
         return None
     saved: dict[str, Any] = {}
     for group in groups:
@@ -73,13 +76,21 @@ def rebase_record(
     else:
         base_names &= inherited_names
         own = _move_values(
-            own, _select_values(saved, base_names), _select_values(present, base_names), namespace
+            own,
+            _select_values(saved, base_names),
+            _select_values(present, base_names),
+            namespace,
+            bool(exposed_names),
         )
     if own is None or others is None:
         return None
 
     changes = VariableChanges(values=own | others)
     descriptions = describe_values(dict(sorted(changes.values.items())), namespace)
+    link_exposed_indexes(descriptions.values())
+    for name in _list_exposed_names(groups) & own.keys():
+        if EXPOSED_LABELS not in descriptions[name].variable.global_names:
+            return None
     own_links = {name: item.index_links for group in groups for name, item in group.variables.items()}
     for name, description in descriptions.items():
         unchanged_links = {item: IndexLink(name, item, True) for item in range(len(description.indexes))}
@@ -102,6 +113,12 @@ def is_worth_rebasing(record: CellRecord, duration: float) -> bool:
         sum(get_size(group.content) for group, _ in record.earlier_groups if group.content)
         <= duration * _REBASED_BYTES_PER_SECOND
     )
+
+
+def _list_exposed_names(groups: list[Group]) -> set[str]:
+    """Return the variables with an index whose labels another variable holds in a writable array."""
+    items = (item for group in groups for item in group.variables.items())
+    return {name for name, variable in items if EXPOSED_LABELS in variable.global_names}
 
 
 def _can_load_copy(group: Group) -> bool:
@@ -151,7 +168,11 @@ def _load_group(group: Group, variables: LiveVariables, store: ContentStore) -> 
 
 
 def _move_values(
-    values: dict[str, Any], old_bases: list[Any], new_bases: list[Any], namespace: dict[str, Any]
+    values: dict[str, Any],
+    old_bases: list[Any],
+    new_bases: list[Any],
+    namespace: dict[str, Any],
+    moves_labels: bool = False,
 ) -> dict[str, Any] | None:
     """Return copies of `values` that share with `new_bases` what they share with the equal `old_bases`.
 
@@ -162,8 +183,9 @@ def _move_values(
     try:
         pairs = list(zip(old_objects.values(), new_objects.values(), strict=True))
         pairs += zip(_list_borrowed_objects(old), _list_borrowed_objects(new), strict=True)
+        pairs += zip(old.label_arrays, new.label_arrays, strict=True) if moves_labels else ()
         copies: dict[str, Any] = _copy_with_replacements(
-            values, pairs + _pair_cached_arrays(old.indexes, new.indexes)
+            values, pairs + _pair_cached_arrays(old.indexes, new.indexes), moves_labels
         )
     except Exception:  # Pickling runs the code of arbitrary types.
         return None
@@ -203,7 +225,7 @@ def _describe_sharing(
     return build_tree(serialized.payload).content, list(map(positions.get, reached))
 
 
-def _copy_with_replacements(value: Any, pairs: list[tuple[Any, Any]]) -> Any:
+def _copy_with_replacements(value: Any, pairs: list[tuple[Any, Any]], moves_labels: bool) -> Any:
     """Copy `value`, substituting the second object of each pair for the first. Array memory is not copied."""
     replacements = {id(old): new for old, new in pairs}
     array_type = getattr(sys.modules.get("numpy"), "ndarray", None)
@@ -212,7 +234,9 @@ def _copy_with_replacements(value: Any, pairs: list[tuple[Any, Any]]) -> Any:
 
     class Pickler(pickle.Pickler):
         def reducer_override(self, item: Any) -> Any:
-            """The ordinary pickle of a saved Dask layer would load it, for use in another process."""
+            """The ordinary pickle of a saved Dask layer loads it, and that of an index copies it."""
+            if moves_labels and type(item) is sys.modules["pandas"].Index:
+                return _create_index, (item._data, item.name)
             return item.reduce_in_process() if hasattr(type(item), "reduce_in_process") else NotImplemented
 
         def persistent_id(self, item: Any) -> int | None:
@@ -236,6 +260,10 @@ def _copy_with_replacements(value: Any, pairs: list[tuple[Any, Any]]) -> Any:
     stream = io.BytesIO()
     Pickler(stream, pickle.HIGHEST_PROTOCOL).dump(value)
     return Unpickler(io.BytesIO(stream.getvalue())).load()
+
+
+def _create_index(labels: Any, name: object) -> Any:
+    return sys.modules["pandas"].Index._simple_new(labels, name)
 
 
 def _move_view(view: Any, array_pairs: list[tuple[Any, Any]]) -> Any:

@@ -1,7 +1,14 @@
 """Variables that share objects: independent cells stay restored, and mutations still spread."""
 
+from unittest import mock
+
+import pandas as pd
 import pytest
 
+from recell.notebook.records import CellRecord, Group
+from recell.notebook.state import State
+from recell.notebook.variables.shared_indexes import SharedIndexes
+from recell.notebook.variables.value_description import describe_value
 from tests.support.notebooks import Project
 
 DATASET = "import xarray as xr\nbase = xr.Dataset({'t': ('x', [0.0, 2.5, 5])}, {'x': [0, 1, 2], 'height': 2})"
@@ -115,15 +122,13 @@ def test_group_that_cannot_be_serialized_together_is_rebuilt(project):
     project.check([base, "names[1] = 'c'\nprint(last)"])
 
 
-def test_reading_many_series_visits_each_index_a_bounded_number_of_times(project):
-    counter = """
-from recell.notebook.variables import shared_indexes
-import sys
-calls, path = [], shared_indexes.__file__
-sys.setprofile(lambda frame, event, _: frame.f_code.co_filename == path and calls.append(1))
-eval("len(stations)")
-sys.setprofile(None)
-print(len(calls) / len(stations))
-"""
-    cells = ["import pandas as pd\nstations = [pd.Series([index]) for index in range(500)]", counter]
-    assert 0 < float(project.run(cells).texts[1]) < 200
+def test_reading_many_series_visits_each_index_a_bounded_number_of_times():
+    namespace, indexes = {}, SharedIndexes()
+    stations = [pd.Series([index]) for index in range(200)]
+    description = describe_value(stations, namespace)
+    record = CellRecord(b"", groups=[Group({"stations": description.variable}, b"", b"")])
+    state = State().apply_record(record, mock.Mock())
+    indexes.add_variable(state.bindings["stations"], "stations", description.indexes)
+    with mock.patch.object(indexes, "iterate_indexes", wraps=indexes.iterate_indexes) as iterate_indexes:
+        indexes.complete_block_references(state, ["stations"])
+    assert 0 < iterate_indexes.call_count < 5

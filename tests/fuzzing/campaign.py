@@ -1,6 +1,7 @@
 """Applies seeded edits to generated notebooks, and compares each run with plain execution.
 
 Usage: python -m tests.fuzzing.campaign FIRST_SEED SEED_COUNT [--edits N] [--processes N] [--opaque]
+    [--indirect]
 """
 
 import argparse
@@ -18,7 +19,7 @@ from pathlib import Path
 import numpy as np
 import xarray as xr
 
-from tests.fuzzing import library_statements, opaque_statements
+from tests.fuzzing import indirect_statements, library_statements, opaque_statements
 from tests.fuzzing.interfaces import run_with_command, run_with_kernel
 from tests.fuzzing.oracle import call_in_new_process, execute_cells
 from tests.fuzzing.programs import Program
@@ -53,6 +54,9 @@ def write_inputs(program, directory):
         path = directory / relative_path
         if text is None:
             path.unlink(missing_ok=True)
+        elif relative_path == indirect_statements.LINK_PATH:
+            path.unlink(missing_ok=True)
+            path.symlink_to(f"data/i{text}.txt")
         elif not path.exists() or path.read_bytes() != encode_file(relative_path, text):
             path.write_bytes(encode_file(relative_path, text))
 
@@ -82,12 +86,12 @@ def check_run(program, cells, project, run_cells, seen_inputs):
     return outcome, needless
 
 
-def run_sequence(seed, edit_count, is_opaque=False):
+def run_sequence(seed, edit_count, is_opaque=False, is_indirect=False):
     """Return counts for one notebook. An execution is needless if the cell ran before with equal inputs.
 
     Every fifth seed uses the Jupyter kernel, and also executes three cells again out of order.
     """
-    program, counts, seen_inputs = Program(seed, is_opaque), collections.Counter(), set()
+    program, counts, seen_inputs = Program(seed, is_opaque, is_indirect), collections.Counter(), set()
     uses_kernel = seed % 5 == 4
     with tempfile.TemporaryDirectory() as root:
         project = create_project(Path(root))
@@ -126,10 +130,13 @@ if __name__ == "__main__":
     parser.add_argument("--edits", type=int, default=20)
     parser.add_argument("--processes", type=int, default=4)
     parser.add_argument("--opaque", action="store_true", help="add opaque state and expensive cells")
+    parser.add_argument("--indirect", action="store_true", help="add links, programs and caught errors")
     options = parser.parse_args()
     seeds = range(options.first_seed, options.first_seed + options.seed_count)
     with ThreadPoolExecutor(options.processes) as pool:
-        run_seed = functools.partial(run_sequence, edit_count=options.edits, is_opaque=options.opaque)
+        run_seed = functools.partial(
+            run_sequence, edit_count=options.edits, is_opaque=options.opaque, is_indirect=options.indirect
+        )
         totals = sum(pool.map(run_seed, seeds), collections.Counter())
     print(json.dumps({"failures": 0, "needless": 0, **totals}))
     sys.exit(bool(totals["failures"]))

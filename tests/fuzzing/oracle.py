@@ -15,6 +15,7 @@ from pathlib import Path
 import numpy as np
 import pandas as pd
 
+from tests.fuzzing.indirect_statements import LINK_PATH
 from tests.fuzzing.opaque_statements import DELAY, OPAQUE_NAME
 from tests.fuzzing.variables import VARIABLE_NAME, describe_variable, describe_variables
 
@@ -72,7 +73,8 @@ def describe_inputs(source, namespace):
     outside_state = {
         "data/": sorted((path.name, hash(path.read_bytes())) for path in Path("data").iterdir()),
         "helpers": (Path("helpers.py").read_text(), getattr(sys.modules.get("helpers"), "CONFIG", None)),
-        "FUZZ_MODE": os.environ.get("FUZZ_MODE"),
+        **dict.fromkeys(("FUZZ_MODE", "mode.sh"), os.environ.get("FUZZ_MODE")),
+        LINK_PATH: os.path.exists(LINK_PATH) and (os.readlink(LINK_PATH), Path(LINK_PATH).read_text()),
         "randrange": hash(random.getstate()[1]),
         "randint": np.random.get_state()[2],
         " / 7": (np.get_printoptions()["precision"], pd.get_option("display.precision")),
@@ -83,7 +85,7 @@ def describe_inputs(source, namespace):
 
 
 def execute_cells(cells):
-    sys.modules["recell"] = types.SimpleNamespace(task=SerialTask)
+    sys.modules["recell"] = types.SimpleNamespace(task=SerialTask, File=os.path.abspath)
     namespace, texts, inputs, errors = {"__name__": "__main__"}, [], [], {}
     opaque_history = ""
     for index, source in enumerate(cells, 1):

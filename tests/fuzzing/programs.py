@@ -3,7 +3,7 @@
 import random
 import re
 
-from tests.fuzzing import library_statements, opaque_statements
+from tests.fuzzing import indirect_statements, library_statements, opaque_statements
 from tests.fuzzing.opaque_statements import DELAY
 
 # A placeholder such as `$n` becomes one of n0, n1 and n2. `#` becomes a small integer.
@@ -117,16 +117,23 @@ class Program:
     """`files` maps relative paths to text, or to None for an absent file. Odd seeds also use libraries.
 
     A program that `is_opaque` also has the statements of opaque_statements.py, and expensive cells.
+    One that `is_indirect` has those of indirect_statements.py.
     """
 
-    def __init__(self, seed, is_opaque=False):
-        self._is_opaque = is_opaque
+    def __init__(self, seed, is_opaque=False, is_indirect=False):
+        self._is_opaque, self._is_indirect = is_opaque, is_indirect
         self._random = random.Random(seed)
         self.preamble, self._statements, self._suffixes = PREAMBLE, STATEMENTS, ["txt"]
         if seed % 2:
             self.preamble = PREAMBLE + library_statements.PREAMBLE
             self._statements = STATEMENTS + 3 * library_statements.STATEMENTS
             self._suffixes = ["txt", "nc"]
+        if is_indirect:
+            self.preamble = self.preamble + indirect_statements.PREAMBLE
+            statements = (
+                indirect_statements.STATEMENTS + 3 * (seed % 2) * indirect_statements.LIBRARY_STATEMENTS
+            )
+            self._statements = self._statements + len(self._statements) // len(statements) * statements
         if is_opaque:
             imports, *cells = opaque_statements.PREAMBLE
             self.preamble = [*self.preamble, imports, *map(self._choose_cost, cells)]
@@ -138,6 +145,7 @@ class Program:
             f"data/i{index}.{suffix}": str(index) for index in range(3) for suffix in self._suffixes
         }
         self.files["helpers.py"] = self._fill_template(HELPERS_TEMPLATE)
+        self.files |= indirect_statements.FILES if is_indirect else {}
         self.environment = {}
 
     @property
@@ -152,6 +160,7 @@ class Program:
         kind = choose(
             "replace replace insert insert remove move constant comment revert file module variable".split()
             + ["cost"] * self._is_opaque
+            + ["file", "link", "variable"] * self._is_indirect
         )
         if kind == "replace":
             body[index] = self._generate_cell()
@@ -172,6 +181,8 @@ class Program:
         elif kind == "file":
             self.files[self._fill_template(f"data/$i.{choose(self._suffixes)}")] = self._fill_template("#")
             self.files["data/optional.txt"] = choose([None, "1"])
+        elif kind == "link":
+            self.files[indirect_statements.LINK_PATH] = choose("012")
         elif kind == "module":
             position = choose(list(re.finditer(r"\d", source := self.files["helpers.py"]))).start()
             self.files["helpers.py"] = source[:position] + self._fill_template("#") + source[position + 1 :]

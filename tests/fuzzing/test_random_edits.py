@@ -13,3 +13,9 @@ def test_edited_notebook_equals_a_fresh_run(cluster, seed):
 def test_edited_notebook_with_opaque_state_equals_a_fresh_run(cluster, seed):
     counts = run_sequence(seed, edit_count=3, is_opaque=True)
     assert (counts["edits"], counts["failures"]) == (3, 0)
+
+
+@pytest.mark.parametrize("seed", range(1900, 1902))
+def test_edited_notebook_with_indirect_inputs_equals_a_fresh_run(cluster, seed):
+    counts = run_sequence(seed, edit_count=3, is_indirect=True)
+    assert (counts["edits"], counts["failures"]) == (3, 0)

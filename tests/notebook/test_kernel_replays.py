@@ -1,5 +1,7 @@
 """A kernel cannot start again in a new process, so it has to replay every deterministic cell."""
 
+import shutil
+
 import pytest
 
 from recell.notebook.cell_execution import MAX_SPECULATIVE_DURATION
@@ -82,6 +84,32 @@ def test_replay_draws_the_saved_temporary_names(project, statement):
     saved_cells = ["import os, tempfile", f"{statement}\nitems = (x for x in [path, os.path.exists(path)])"]
     reader = "list(items) == [path, os.path.exists(path)]"
     assert restore_and_execute(project, saved_cells, [reader])[0].text == "True"
+
+
+@pytest.mark.parametrize("is_removed", [False, True])
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "with tempfile.TemporaryDirectory() as path: open(path + '/part', 'w').close()",
+        "with tempfile.NamedTemporaryFile() as file: path = file.name; print(path)\ndel file",
+    ],
+)
+def test_replay_gets_the_temporary_root_of_the_saved_execution(project, statement, is_removed):
+    cells = ["import os, tempfile", f"{statement}\nitems = (x for x in [path])"]
+    first_root, second_root = (project.root / name / "tmp" for name in ("job1", "job2"))
+    for root in (first_root, second_root):
+        root.mkdir(parents=True)
+    project.environment["TMPDIR"] = str(first_root)
+    project.run(cells)
+    if is_removed:
+        shutil.rmtree(first_root.parent)
+    project.environment["TMPDIR"] = str(second_root)
+    with open_kernel(project) as kernel:
+        executions = run_cells(
+            kernel, project, [*cells, "print(list(items) == [path], tempfile.gettempdir())"]
+        )
+    assert (executions[1].status, executions[2].text) == ("restored", f"True {second_root}\n")
+    assert first_root.parent.exists() != is_removed
 
 
 @pytest.mark.parametrize(

@@ -208,6 +208,15 @@ def test_replay_draws_on_no_open_figure(project):
     project.check([*start, "plt.plot([1, 2])\nplt.title(eval('sensors').offsets);"], [3], replayed=[2])
 
 
+@pytest.mark.parametrize("reader", ["count = len(sensors.offsets + table)", "print(sensors.offsets, table)"])
+def test_run_that_went_back_keeps_objects_that_a_saved_execution_lacks(project, reader):
+    """After the edit, `table` is in the group of `connection`. The saved reader still matches its value."""
+    start = ["import sensors, sqlite3, time\ntable = [1]", "connection = sqlite3.connect(':memory:')", reader]
+    project.run(start)
+    start[1] += "\nholder = connection, table\nstart_time = time.time()"
+    project.check([*start, "connection.execute('select 1');", "print(sensors.offsets)"])
+
+
 def test_replay_reuses_tasks(project):
     start = [
         "import recell, sensors\n@recell.task\ndef double(x):\n    COUNT('task')\n    return 2 * x",

@@ -27,7 +27,7 @@ from recell.notebook.records import STARTUP_CODE, CellRecord, Message, Read, Rea
 from recell.notebook.replay.interrupted_cell import InterruptedCell
 from recell.notebook.replay.lineage import MAX_CHEAP_DURATION
 from recell.notebook.replay.stopwatch import preparation_time
-from recell.notebook.replay.temporary_names import take_drawn_names
+from recell.notebook.replay.temporary_names import take_drawn_names, take_kept_root
 from recell.notebook.runtime import Runtime
 from recell.notebook.state import State
 from recell.notebook.variables.access_tracker import AccessTracker
@@ -98,6 +98,7 @@ class CellExecution:
         take_imports()
         take_unseeded_draws()
         take_drawn_names()
+        take_kept_root()
         self._earlier_fault_count = len(fault_reasons)
         self.faults: list[str] = []
         runtime.shell.namespace.set_listener(self.tracker)
@@ -175,6 +176,7 @@ class CellExecution:
         settings = libraries.capture_settings(self._source.text, messages, variables)
         printed = [item.content["text"].encode() for item in messages if item.content.get("name") == "stdout"]
         outputs = [*map(bytes, variables.pickles), *settings.values(), *printed]
+        record.temporary_root = take_kept_root(outputs)
         trace = resolve_trace(log, view, digests, outputs)
         reasons = self._add_untraced_inputs(trace, libraries, variables, outputs, view)
 

@@ -25,7 +25,7 @@ from recell.notebook.dependencies import MAX_LISTED_CHANGES, describe_changes, j
 from recell.notebook.process.settings import ProcessSettings
 from recell.notebook.records import CellRecord, Group, GuardedFile, Message, ReadKind
 from recell.notebook.replay.completed_work import CompletedWork
-from recell.notebook.replay.decision import is_reproduction
+from recell.notebook.replay.decision import has_unsaved_groups, is_reproduction
 from recell.notebook.replay.errors import ReplayError
 from recell.notebook.saving.cell_publication import CellPublication
 from recell.notebook.saving.invalidation import invalidate_cell
@@ -193,7 +193,7 @@ class Engine:
         if saved is cell.record or saved.code not in self.required_executions:
             return winner
         is_loadable = not any(map(Group.has_errors, saved.groups)) and not any(saved.library_changes.values())
-        if is_loadable or is_reproduction(saved, cell.record):
+        if has_unsaved_groups(saved, cell.record) and (is_loadable or is_reproduction(saved, cell.record)):
             return winner
         self.index.discard_cell(winner)  # Nobody can get the objects of that execution back.
         return self.prepare_save(cell).save_cell()

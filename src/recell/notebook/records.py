@@ -209,6 +209,7 @@ class CellRecord(msgspec.Struct, omit_defaults=True):
     is_random_fit: bool = False  # See replay/lineage.py.
     is_replayed_early: bool = False  # See `Replayer._replay_earlier_users`.
     temporary_names: dict[str, list[str]] = {}
+    temporary_root: str = ""  # The cell's `tempfile.gettempdir()`, if a value or its output has that path.
     library_objects: dict[str, dict[str, Group]] = {}
     cell_version: int = 0  # The CELL_VERSION in `code`. Releases before 0.3.0 did not record it.
 

@@ -77,7 +77,7 @@ def set_transform_state(node: Any, state: dict[str, Any]) -> None:
 
 @register_reducer("matplotlib.cbook.CallbackRegistry")
 def _reduce_callback_registry(registry: Any, encoder: Encoder) -> Reduction:
-    """matplotlib drops most callbacks, such as a colorbar's. Here only a canvas loses them."""
+    """matplotlib drops most callbacks, such as a colorbar's. Here only a canvas and its window lose them."""
     signals = registry._signals and tuple(registry._signals)
     is_canvas = "draw_event" in (signals or ())
     callbacks = sorted(
@@ -87,6 +87,7 @@ def _reduce_callback_registry(registry: Any, encoder: Encoder) -> Reduction:
         if (cid in registry._pickled_cids or not is_canvas)
         and (callback := proxy()) is not None
         and type(getattr(callback, "__self__", None)).__name__ != "Colorizer"
+        and not (signal == "_axes_change_event" and _is_backend_observer(callback))
     )
     for _, signal, callback, _ in callbacks:
         if signal == "units" and type(event := getattr(callback, "keywords", {}).get("event")) is object:
@@ -95,6 +96,12 @@ def _reduce_callback_registry(registry: Any, encoder: Encoder) -> Reduction:
     return Reduction(
         create_callback_registry, arguments, tuple(callbacks) or None, state_setter=add_callbacks
     )
+
+
+def _is_backend_observer(callback: Any) -> bool:
+    """`add_axobserver` wraps its argument. A backend's holds the window, which a loaded figure lacks."""
+    functions = (cell.cell_contents for cell in getattr(callback, "__closure__", None) or ())
+    return any(str(getattr(item, "__module__", "")).startswith("matplotlib.backend") for item in functions)
 
 
 def create_callback_registry(exception_handler: Any, signals: Any, next_cid: int) -> Any:
@@ -178,6 +185,8 @@ def _reduce_path(path: Any, encoder: Encoder) -> Reduction:
     state = dict(vars(path))
     if state["_codes"] is not None and not state["_codes"].flags.writeable:
         state["_codes"] = state["_codes"].view()
+    if not len(path):  # The one saved path must not share the array of the line that was encoded first.
+        state["_vertices"] = state["_vertices"].copy()
     reduction = reduce_with_state(path, Unaliased(state), Sharing.PRESERVED)
     if len(path) and not path.readonly:
         return reduce_with_state(path, state) if _is_given_path(encoder) else reduction

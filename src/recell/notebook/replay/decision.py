@@ -139,6 +139,15 @@ def is_reproduction(saved: CellRecord, record: CellRecord) -> bool:
     )
 
 
+def has_unsaved_groups(saved: CellRecord, record: CellRecord) -> bool:
+    """Return whether `saved` has each group that the execution `record` could not save.
+
+    Otherwise adopting `saved` drops the live objects of that group, and only a replay can rebuild them.
+    """
+    saved_names = {frozenset(group.variables) for group in saved.groups}
+    return all(frozenset(group.variables) in saved_names for group in record.groups if group.has_errors())
+
+
 def _collect_lineages(pending: list[Origin], progress: Progress) -> set[Origin]:
     origins: set[Origin] = set()
     while pending:

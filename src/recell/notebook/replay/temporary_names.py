@@ -3,6 +3,7 @@
 After `with TemporaryDirectory() as scratch`, the variable `scratch` holds a random name, and so may any
 object that the cell made. Ignoring that difference would mix two executions. So the names are recorded, and
 the replay draws the same ones. `tempfile` creates its files exclusively, and draws again if a name is taken.
+If the cell kept a path in its `TMPDIR`, the replay also gets that directory, which a batch job may have lost.
 """
 
 import contextlib
@@ -10,10 +11,12 @@ import os
 import re
 import sys
 import tempfile
-from collections.abc import Iterator
-from dataclasses import dataclass
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
 from typing import Any
 
+from recell.formats.digest import Buffer
 from recell.formats.module_names import get_package
 from recell.libraries.packages import ENGINE_PACKAGES
 from recell.notebook.records import CellRecord, ExclusiveDirectory
@@ -27,15 +30,22 @@ _FORWARDING_MODULE = re.compile(rf"tempfile|{__name__}|recell\.tracing\.hooks\..
 
 # Names are kept by the module that asked for them, because a library may ask only on its first use.
 _drawn_names: dict[str, list[str]] = {}
+# The first result of `gettempdir` in the running cell, if any.
+_used_roots: list[str] = []
 
 
 @dataclass
 class RepeatedNames:
-    """The names of one replay. It `has_new_names` if a saved one was taken, so that `tempfile` drew again."""
+    """The names of one replay. It `has_new_names` if a saved one was taken, so that `tempfile` drew again.
+
+    `roots` maps the first result of `gettempdir` to its substitute. `cleanup` removes that if it is new.
+    """
 
     record: CellRecord
     unused_names: dict[str, list[str]]
     has_new_names: bool = False
+    roots: dict[str, str] = field(default_factory=dict)
+    cleanup: contextlib.ExitStack = field(default_factory=contextlib.ExitStack)
 
 
 # The replays in progress, the innermost last.
@@ -44,6 +54,7 @@ _replays: list[RepeatedNames] = []
 
 def install_name_hooks() -> None:
     wrap_permanently("tempfile", "_RandomNameSequence.__next__", _draw_name)
+    wrap_permanently("tempfile", "_gettempdir", _get_root)
     wrap_permanently("tempfile", "mkdtemp", _create_directory)
     wrap_permanently("tempfile", "TemporaryDirectory.__init__", _initialize_directory)
 
@@ -53,6 +64,12 @@ def take_drawn_names() -> dict[str, list[str]]:
     return {module_name: _drawn_names.pop(module_name) for module_name in sorted(_drawn_names)}
 
 
+def take_kept_root(outputs: Iterable[Buffer] = ()) -> str:
+    """Return the `temporary_root` of the cell that has just executed and saved or printed `outputs`."""
+    root = _used_roots.pop() if _used_roots else ""
+    return root if root and any(map(re.compile(re.escape(os.fsencode(root))).search, outputs)) else ""
+
+
 @contextlib.contextmanager
 def repeat_drawn_names(record: CellRecord) -> Iterator[RepeatedNames]:
     names = {module_name: list(items) for module_name, items in record.temporary_names.items()}
@@ -60,7 +77,38 @@ def repeat_drawn_names(record: CellRecord) -> Iterator[RepeatedNames]:
     try:
         yield _replays[-1]
     finally:
-        _replays.pop()
+        _replays.pop().cleanup.close()
+
+
+def _get_root(original: Function) -> Any:
+    root = original()
+    if _replays:
+        replay = _replays[-1]
+        if (saved_root := replay.record.temporary_root) and _find_calling_module():
+            if not replay.roots:
+                is_usable = saved_root == root or _prepare_root(saved_root, replay.cleanup)
+                replay.roots[root] = saved_root if is_usable else root
+            return replay.roots.get(root, root)
+    elif not _used_roots and is_recording() and _find_calling_module():
+        _used_roots.append(os.fsdecode(root))
+    return root
+
+
+def _prepare_root(path: str, cleanup: contextlib.ExitStack) -> bool:
+    """Return whether `path` is a writable directory. Create it, until `cleanup` closes, if it is absent."""
+    for directory in map(str, [*reversed(Path(path).parents), path]):
+        if not os.path.isdir(directory):
+            try:
+                os.mkdir(directory, 0o700)
+            except OSError:
+                return False
+            cleanup.callback(_remove_empty_directory, directory)
+    return os.access(path, os.W_OK | os.X_OK)
+
+
+def _remove_empty_directory(path: str) -> None:
+    with contextlib.suppress(OSError):
+        os.rmdir(path)
 
 
 def _draw_name(original: Function, sequence: object) -> str:

@@ -262,6 +262,12 @@ def install_library(name: str, source: str):
     return write_files
 
 
+def select_case(cases: dict):
+    """Return the value of `cases` whose key is a command-line argument."""
+    (option,) = cases.keys() & sys.argv
+    return cases[option]
+
+
 def enter_mount_namespace() -> None:
     if "--in-namespace" not in sys.argv:
         if subprocess.run(["unshare", "--mount", "true"]).returncode:

@@ -1,0 +1,44 @@
+"""A task silently uses a library without a change that its client made.
+
+--added-entry, --replaced-function: a cell adds a dictionary entry or replaces a function.
+--script: a script assigns a literal.
+  Cause: a task gets only literals that replaced an attribute or entry, as a kernel's watch finds them.
+  The control makes the change inside the task.
+--library-variable: a library sets an environment variable in the task, before an import that reads it.
+  Cause: only an assignment in the task's own bytecode prevents preloading. The control has that assignment.
+"""
+
+from harness import IS_CONTROL, Run, compare_with_reference, install_library, select_case
+
+LIBRARY = """
+offset = 0
+factors = {"m": 1}
+def round_value(value): return value
+def convert(value): return round_value(value * factors.get("km", 1) + offset)
+"""
+
+
+def build_change_steps(change, interface="run"):
+    task = f"@recell.task\ndef convert(value):\n    {change if IS_CONTROL else 'pass'}\n    return units.convert(value)"
+    cells = ["import recell, units", "pass" if IS_CONTROL else change, task, "print(convert.submit(1.5).result())"]
+    return [install_library("units", LIBRARY), Run(cells, interface=interface)]
+
+
+VARIABLE_TASK = f"""
+@recell.task
+def get_backend():
+    {"os.environ['GRID_BACKEND'] = 'exact'" if IS_CONTROL else "settings_loader.load_settings()"}
+    import grids
+    return grids.backend
+"""
+CASES = {
+    "--added-entry": build_change_steps("units.factors['km'] = 1000"),
+    "--replaced-function": build_change_steps("units.round_value = round"),
+    "--script": build_change_steps("units.offset = 273", "script"),
+    "--library-variable": [
+        install_library("settings_loader", "import os\ndef load_settings(): os.environ['GRID_BACKEND'] = 'exact'"),
+        install_library("grids", "import os\nbackend = os.environ.get('GRID_BACKEND', 'fast')"),
+        Run(["import os, recell, settings_loader", VARIABLE_TASK, "print(get_backend.submit().result())"]),
+    ],
+}
+compare_with_reference(*select_case(CASES))

@@ -5,7 +5,7 @@ import os
 import sys
 import threading
 import weakref
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from types import FrameType
 from typing import Any
@@ -67,10 +67,11 @@ class BackgroundWork:
     """There is one per process. The threads that exist at construction are the engine's.
 
     The jobs that were running when the last cell ended are `descriptions`. They can reach the variables
-    `exposed_names` and the data of `local_modules`.
+    `exposed_names` and the data of `local_modules`. Starting a thread of user code calls `prepare_thread`.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, prepare_thread: Callable[[], None]) -> None:
+        self._prepare_thread = prepare_thread
         self.descriptions: list[str] = []
         self.exposed_names: set[str] = set()
         self.local_modules: set[str] = set()
@@ -153,6 +154,7 @@ class BackgroundWork:
 
     def _start_thread(self, original: Function, thread: threading.Thread, /) -> Any:
         if is_user_call({__name__}):
+            self._prepare_thread()
             self._user_threads.add(thread)
         return original(thread)
 

@@ -183,21 +183,34 @@ async def test_retry_timeout_excludes_the_time_of_running_cycles(monkeypatch):
         assert not delays
 
 
+async def start_gc_under_failovers(cluster, monkeypatch):
+    user = await SimulatedUser.connect(cluster)
+    await create_garbage(user)
+    delay_phases(monkeypatch, 10)
+    collection = asyncio.create_task(user.collect_garbage())
+    for _ in range(12):
+        await asyncio.sleep(21)
+        node = cluster.get_replicas(COLLECTOR_NAME)[0]
+        node.crash()
+        await asyncio.sleep(2)
+        node.start()
+    return collection
+
+
 @simulated
 async def test_gc_gives_up_while_different_nodes_keep_failing(monkeypatch):
     async with create_gc_cluster() as cluster:
-        user = await SimulatedUser.connect(cluster)
-        await create_garbage(user)
-        delay_phases(monkeypatch, 10)
-        collection = asyncio.create_task(user.collect_garbage())
-        for _ in range(12):
-            await asyncio.sleep(21)
-            node = cluster.get_replicas(COLLECTOR_NAME)[0]
-            node.crash()
-            await asyncio.sleep(2)
-            node.start()
+        collection = await start_gc_under_failovers(cluster, monkeypatch)
         with pytest.raises(ClusterError, match="traversal had to start again"):
             await asyncio.wait_for(collection, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=ClusterError, reason="each failover aborts the cycle")
+@simulated
+async def test_gc_finishes_while_different_nodes_keep_failing(monkeypatch):
+    async with create_gc_cluster() as cluster:
+        collection = await start_gc_under_failovers(cluster, monkeypatch)
+        assert (await asyncio.wait_for(collection, 1)).reclaimed_entries
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])

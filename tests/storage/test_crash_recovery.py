@@ -158,6 +158,13 @@ def test_newer_pack_format_is_refused_and_left_alone(disk):
     assert disk.list_packs() == sizes
 
 
+@pytest.mark.xfail(strict=True, raises=FormatVersionError, reason="no other group shows the pack's version")
+def test_flipped_version_in_the_only_group_is_damage(disk):
+    disk.open_engine()
+    disk.packs[max(disk.packs)][len(PACK_HEADER) - 4] ^= 1
+    disk.open_engine()
+
+
 def test_flipped_version_in_one_group_is_damage(disk):
     blobs = write_groups(disk.open_engine(), 2)
     disk.packs[max(disk.packs)][len(PACK_HEADER) - 4] ^= 1

@@ -80,6 +80,33 @@ async def test_disk_copy_from_a_coordinator_outage_is_recognized(store_count):
         assert await client.lookup([KEY]) == [[FIRST_ENTRY]]
 
 
+@pytest.mark.parametrize(
+    "delay",
+    [
+        5,
+        pytest.param(
+            0, marks=pytest.mark.xfail(strict=True, reason="no other node has recorded the write yet")
+        ),
+    ],
+)
+@simulated
+async def test_disk_copy_from_before_the_last_write_is_recognized(delay):
+    async with SimulatedCluster(partition_count=16) as cluster:
+        client = await cluster.connect_client()
+        outdated, absent = cluster.get_replicas(KEY)
+        await asyncio.sleep(5)
+        old_disk = outdated.copy_disk()
+        await client.publish([(KEY, FIRST_ENTRY)])
+        await asyncio.sleep(delay)
+        for node in cluster.nodes.values():
+            node.crash()
+        restart_with_disk(outdated, old_disk)
+        for node in cluster.nodes.values():
+            if node is not absent:
+                node.start()
+        await expect_unavailable(client.lookup([KEY]))
+
+
 @simulated
 async def test_idle_nodes_write_nothing():
     async with SimulatedCluster() as cluster:

@@ -6,7 +6,7 @@ import pytest
 
 from recell.cluster.replication.heartbeats import NodeReplacedError
 from recell.formats.entry import Entry
-from recell.formats.errors import InvalidInputError, PermissionDeniedError
+from recell.formats.errors import InvalidInputError, PermissionDeniedError, StorageFullError
 from recell.rpc.credential import Identity
 from tests.support.simulation.cluster import SimulatedCluster, SimulatedNode
 from tests.support.simulation.coordinator import COORDINATOR_HOST
@@ -139,6 +139,19 @@ async def test_reads_continue_when_a_node_restarts_beside_a_full_disk(restarted_
         await data.verify()
         cluster.nodes["store-1"].disk.free_bytes = 1 << 40
         await cluster.wait_until_stable()
+        await data.verify()
+
+
+@pytest.mark.xfail(strict=True, raises=StorageFullError, reason="the recovery needs a write on the full disk")
+@simulated
+async def test_reads_continue_when_one_of_two_nodes_restarts_beside_a_full_disk():
+    async with SimulatedCluster(store_count=2) as cluster:
+        data = await StoredData(cluster, await cluster.connect_client()).write()
+        cluster.nodes["store-1"].disk.free_bytes = 0
+        cluster.nodes["store-0"].crash()
+        await asyncio.sleep(5)
+        cluster.nodes["store-0"].start()
+        await asyncio.sleep(10)
         await data.verify()
 
 

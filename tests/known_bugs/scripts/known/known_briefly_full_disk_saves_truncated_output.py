@@ -1,0 +1,36 @@
+"""A cell that ignores ENOSPC is saved with its truncated output if space is freed within 20 ms.
+
+Trigger: a file in an ignored directory fills the disk. The cell deletes it after its write, as another program might.
+Cause: tracing/outputs/free_space.py samples the free space, because writes are not intercepted.
+--control leaves the disk full until the run has ended.
+"""
+
+import subprocess
+
+from harness import IS_CONTROL, Run, SetupError, enter_mount_namespace, run_scenario
+
+SIZE = 2**20
+CELL = f"""
+import os
+descriptor = os.open("disk/values.bin", os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
+os.write(descriptor, bytes({SIZE}))
+{"" if IS_CONTROL else "open('disk/other/filler', 'w').close()"}
+os.close(descriptor)
+"""
+
+
+def get_results(site):
+    site.run_shell("mkdir disk; mount -t tmpfs -o size=4m tmpfs disk; mkdir disk/other")
+    site.cleanup.callback(subprocess.run, ["umount", "--lazy", site.project / "disk"])
+    site.run_shell("head -c 3500K /dev/zero > disk/other/filler")
+    run = Run([CELL], {"RECELL_IGNORE_PATHS": "{root}/project/disk/other"})
+    site.require_run(run)
+    if (path := site.project / "disk/values.bin").stat().st_size == SIZE:
+        raise SetupError("the first run's output is complete")
+    site.run_shell("rm disk/values.bin disk/other/filler")
+    site.require_run(run)
+    return SIZE, path.stat().st_size
+
+
+enter_mount_namespace()
+run_scenario(get_results)

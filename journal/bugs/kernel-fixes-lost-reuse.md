@@ -11,6 +11,8 @@ message counted as a callback.
 **Fix.** An execution is another cell's only if that cell may still have the source. Figure formats and `autoreload` lines do not count. Late warnings
 are filtered and saved. Only comm messages with a handler count.
 
+A cell also prefers the occurrence that it has in the last checkpoint, so a pasted copy keeps its result after the original is deleted.
+
 **Test.** The scripts `restored_cell_executes_as_equal_cell.py`, `moved_cell_is_not_found_by_partner.py`,
 `display_setting_in_profile_blocks_partner.py`, `dask_warning_makes_persisting_cell_volatile.py` and `page_reload_changes_unsaved_variable.py` in
 `tests/known_bugs/scripts/jupyter/`.

@@ -1,5 +1,7 @@
 """Two cells with equal source are two evaluations."""
 
+import json
+
 import pytest
 
 from tests.notebook.test_jupyter_kernel import open_kernel, run_cells, save_notebook
@@ -36,6 +38,20 @@ def test_each_equal_cell_of_a_kernel_keeps_its_result(project):
             execution = kernel.execute_cell(project.instrument_cell(CELLS[index]), f"id{index}")
             assert execution.text == texts[index]
         assert kernel.execute_cell(project.instrument_cell(DRAW), "pasted").text not in texts
+
+
+def test_pasted_cell_keeps_its_result_after_the_original_is_deleted(project):
+    save_notebook(project, CELLS[:2])
+    with open_kernel(project) as kernel:
+        original = run_cells(kernel, project, CELLS[:2])[1].text
+        pasted = kernel.execute_cell(project.instrument_cell(DRAW), "id2").text
+        save_notebook(project, [CELLS[0], "", DRAW])
+        document = json.loads(project.notebook_path.read_text())
+        del document["cells"][1]
+        project.notebook_path.write_text(json.dumps(document))
+    for _ in range(2):
+        result = project.run(CELLS[:2])
+        assert (result.executed, result.texts[1]) == ([], pasted) and pasted != original
 
 
 def test_batch_front_end_without_ids_gets_two_results_for_adjacent_cells(project):

@@ -3,6 +3,7 @@
 Nothing here imports IPython, the serializer or a user's library. executor.py adds execution.
 """
 
+import contextlib
 import functools
 import itertools
 import os
@@ -41,6 +42,7 @@ if TYPE_CHECKING:
 
 INLINE_BACKEND = "module://matplotlib_inline.backend_inline"
 
+_MAX_KEPT_OCCURRENCES = 8
 _VOLATILE_PREFIX = "runs every time: "
 
 
@@ -111,7 +113,15 @@ class Engine:
             self.files.apply_deletions_seen_by(step.cell)
             return not self.index.find_changed_inputs(step.cell.entry)
 
-        candidates = map(source.with_occurrence, itertools.count())
+        # A cell that began as the copy of another keeps its result, also after that one is deleted.
+        positions = self._previous_positions
+        saved = (source.with_occurrence(occurrence) for occurrence in range(_MAX_KEPT_OCCURRENCES))
+        candidates = itertools.chain(
+            sorted(
+                (item for item in saved if item.digest in positions), key=lambda item: positions[item.digest]
+            ),
+            map(source.with_occurrence, itertools.count()),
+        )
         return next(
             item for item in candidates if item.is_empty or not any(map(is_rival, self.list_steps(item)))
         )
@@ -257,6 +267,15 @@ class Engine:
     @functools.cached_property
     def _previous_records(self) -> dict[bytes, CellRecord]:
         return {cell.record.code: cell.record for cell in self.list_previous_cells()}
+
+    @functools.cached_property
+    def _previous_positions(self) -> dict[bytes, int]:
+        """By code, the first position among the notebook's cells in its last checkpoint."""
+        cells, positions = self.list_previous_cells(), None
+        with contextlib.suppress(ContentMissingError):
+            positions = self.previous_checkpoint.notebook.cell_positions if self.previous_checkpoint else None
+        ordered = [cells[position] for position in positions] if cells and positions is not None else cells
+        return {cell.record.code: index for index, cell in reversed(list(enumerate(ordered)))}
 
     def explain_miss(self, source: CellSource, miss: Miss) -> str:
         """Return what changed since the most relevant earlier execution of `source`."""

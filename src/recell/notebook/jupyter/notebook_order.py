@@ -338,7 +338,7 @@ def _list_results(step: Step) -> list[object]:
 
 
 def _get_key(step: Step) -> str | Digest:
-    return step.cell_id or step.syntax_digest
+    return step.cell_id or step.cell.record.code
 
 
 def _take_saved_steps(steps: Sequence[Step]) -> list[Step]:

@@ -215,3 +215,42 @@ def test_new_file_beside_its_sources_does_not_refuse_an_unsaved_array(project):
     path = next(project.directory.rglob("*.nc"))
     shutil.copy(path, path.with_name(f"new{path.name}"))
     assert evaluate_in_checkpoint(project, "int(state['smoothed'].count())") == str(48 * 64 * 96)
+
+
+def test_file_that_changes_after_the_load_is_refused_at_the_computation(project):
+    project.write_file("counts.csv", "1\n2\n")
+    cell = """
+import dask, dask.bag as db, dask.dataframe as dd
+table, lines = dd.read_csv('counts.csv', names=['value']), db.read_text('counts.csv')
+call, persisted = dask.delayed(np.loadtxt)('counts.csv'), table.persist()
+"""
+    project.run([IMPORTS, cell, "print(call.compute(), lines.count().compute())"])
+    reader = f"""
+import dask, dask.dataframe as dd, recell
+from recell.formats.errors import InputChangedError
+state = dict(recell.load_checkpoint({project.name!r}))
+totals = [state['table'].value.sum(), state['lines'].map(int).sum(), state['call'].sum()]
+totals.append(state['persisted'].value.sum())
+del state
+def print_totals():
+    for scheduler in ('sync', recell.dask_get):
+        for total in totals:
+            try:
+                print(int(*dask.compute(total, scheduler=scheduler)))
+            except InputChangedError as error:
+                print('counts.csv' in str(error))
+print_totals()
+with open('counts.csv', 'w') as file:
+    file.write('70\\n8\\n')
+print_totals()
+print(dd.read_csv('counts.csv', names=['value']).value.sum().compute())
+"""
+    expected = ["3"] * 8 + ["True", "True", "True", "3"] * 2 + ["78"]
+    assert project.run_python("-c", reader).stdout.split() == expected
+
+
+def test_cell_computes_a_dataframe_that_an_earlier_cell_loaded(project):
+    project.write_file("counts.csv", "value\n1\n2\n")
+    project.run(["import dask.dataframe as dd\ntable = dd.read_csv('counts.csv')"])
+    cells = [f"import recell\nloaded = recell.load_checkpoint({project.name!r})['table']"]
+    assert project.run([*cells, "print(loaded.value.sum().compute())"]).texts[1] == "3\n"

@@ -67,7 +67,7 @@ class CheckpointMapping(Mapping[str, Any]):
 
     def _check_graphs(self, values: list[Any], module_names: set[str]) -> None:
         """Raise InputChangedError if the graphs in `values` may run edited code or read a changed file."""
-        from recell.client.dask.unbound_reads import check_collections
+        from recell.client.dask.loaded_graphs import bind_collections
 
         digests = {
             item.read.name.partition(" ")[0]: item.state
@@ -78,7 +78,7 @@ class CheckpointMapping(Mapping[str, Any]):
         for name in sorted(find_import_closure(filter(is_local_module, module_names)) & digests.keys()):
             if (path := find_source_path(name)) and hash_local_module(name) != digests[name]:
                 raise InputChangedError(path)
-        check_collections(search_references(values)[0].values(), self._inputs)
+        bind_collections(search_references(values)[0].values(), self._inputs)
 
     def _prepare_variable(self, binding: Binding, name: str) -> None:
         """Load the objects of libraries that `name` holds and that later cells changed."""

@@ -6,7 +6,7 @@ other files that the checkpoint's Dask cells read are as recorded.
 """
 
 import os
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 from dask._task_spec import Task
@@ -15,7 +15,7 @@ from dask.highlevelgraph import MaterializedLayer
 
 from recell.client.dask.graph.array_files import locate_container
 from recell.client.dask.graph.costs import Kind, estimate_profile, get_defining_package, is_opaque_function
-from recell.client.dask.graph.translation import list_constants
+from recell.client.dask.graph.translation import list_graph_constants
 from recell.client.dask.layers.packed_layer import load_object
 from recell.client.dask.layers.segments import LayerRecord, SavedLayer, Segment
 from recell.client.recorded_inputs import LoadedInputs, refuse_file
@@ -25,24 +25,25 @@ from recell.tracing.locations.paths import is_covered, iterate_ancestors
 from recell.tracing.scope import suspend_tracing
 
 
-def check_collections(objects: Iterable[Any], inputs: LoadedInputs) -> None:
-    """Raise InputChangedError if one of `objects` is a collection that may read a changed file.
-
-    An array that is saved by layer is checked only when it needs a block that is not saved.
-    """
-    collections = [
+def list_unbound_collections(objects: Iterable[Any]) -> list[Any]:
+    """An array that is saved by layer is omitted: it is checked when it needs a block that is not saved."""
+    return [
         item for item in objects if issubclass(type(item), DaskMethodsMixin) and not _has_saved_layers(item)
     ]
-    paths = inputs.list_changed_files() if collections else []
-    for collection in collections if paths else ():
-        try:
-            constants = list_constants(collection)
-        except OSError:  # A dataframe inspects its files to build its graph.
-            raise InputChangedError(paths[0]) from None
-        can_list = any(map(is_opaque_function, filter(callable, constants)))
-        relevant_paths = [path for path in paths if can_list or not path.endswith("/")]
-        if any(map(_may_read_files, constants)) and (path := _find_unbound_path(relevant_paths, constants)):
-            raise InputChangedError(path)
+
+
+def check_graph(build_graph: Callable[[], tuple[Any, list[Any]]], paths: list[str]) -> None:
+    """Raise InputChangedError if the graph and keys from `build_graph` may read the changed `paths`."""
+    if not paths:
+        return
+    try:
+        constants = list_graph_constants(*build_graph())
+    except OSError:  # A dataframe inspects its files to build its graph.
+        raise InputChangedError(paths[0]) from None
+    can_list = any(map(is_opaque_function, filter(callable, constants)))
+    relevant_paths = [path for path in paths if can_list or not path.endswith("/")]
+    if any(map(_may_read_files, constants)) and (path := _find_unbound_path(relevant_paths, constants)):
+        raise InputChangedError(path)
 
 
 def _has_saved_layers(collection: Any) -> bool:

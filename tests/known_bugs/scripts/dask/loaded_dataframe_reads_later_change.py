@@ -1,10 +1,13 @@
 """A dataframe from `load_checkpoint` silently reads a file that changes between the load and `compute()`.
 
 Trigger: a script loads the dataframe, the CSV file is rewritten, and the script then computes. The control rewrites
-the file before the load, which raises an error that names it.
+the file before the load, which raises an error that names it. With --optimized the script calls `optimize()` first.
 
-Cause: `client/dask/unbound_reads.py:check_collections` runs when the value loads. Its readers hold only a path.
+Cause: the readers hold only a path. `client/dask/loaded_graphs.py` recognizes a loaded expression by identity, which
+an optimized copy lacks.
 """
+
+import sys
 
 from harness import SetupError, run_case
 
@@ -13,7 +16,7 @@ READER = """
 import recell
 {before}
 try:
-    table = recell.load_checkpoint('analysis')['table']
+    table = recell.load_checkpoint('analysis')['table']{conversion}
     {after}
     print('RESULT', table.t.sum().compute())
 except Exception as error:
@@ -26,7 +29,8 @@ def run_scenario(project, is_control):
     cell = "import dask.dataframe as dd\ntable = dd.read_csv('data.csv')\nprint('RESULT', table.t.sum().compute())"
     if (recorded := project.run_notebook([cell])) != ["1"]:
         raise SetupError(recorded)
-    reader = READER.format(before=REWRITE * is_control, after=REWRITE * (not is_control))
+    conversion = ".assign(u=1)[['t']].optimize()" * ("--optimized" in sys.argv)
+    reader = READER.format(before=REWRITE * is_control, after=REWRITE * (not is_control), conversion=conversion)
     return ["1"], project.run_plain([reader], project.recell_directory)
 
 

@@ -1,0 +1,83 @@
+"""Checks the inputs of a collection from `load_checkpoint` again whenever Dask optimizes a graph with it.
+
+Every computation, under any scheduler, starts with `Expr.simplify`. Until then, a derived collection contains
+the loaded dataframe's expression, or the loaded output layer of another collection, as the same object.
+"""
+
+import contextvars
+import functools
+import weakref
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+from dask.core import flatten
+from dask.delayed import Delayed
+from dask.highlevelgraph import HighLevelGraph
+
+from recell.client.dask.internals import optimize_collection
+from recell.client.dask.unbound_reads import check_graph, list_unbound_collections
+from recell.client.recorded_inputs import LoadedInputs
+from recell.formats.context_variables import use_value
+from recell.libraries.patching import patch_function
+
+# By the id of a live expression or layer. Equal expressions of two checkpoints are one object.
+_bindings: dict[int, set[LoadedInputs]] = {}
+_is_checking = contextvars.ContextVar("is_checking", default=False)
+
+
+def bind_collections(objects: Iterable[Any], inputs: LoadedInputs) -> None:
+    """Raise InputChangedError, now or at a computation, if one of `objects` may read a changed file."""
+    collections = list_unbound_collections(objects)
+    paths = inputs.list_changed_files() if collections else []
+    with use_value(_is_checking, True):
+        for collection in collections:
+            check_graph(functools.partial(optimize_collection, collection), paths)
+    for root in (root for collection in collections for root in _list_roots(collection)):
+        _install_hook()
+        if id(root) not in _bindings:
+            weakref.finalize(root, _bindings.pop, id(root))
+        _bindings.setdefault(id(root), set()).add(inputs)
+
+
+def _list_roots(collection: Any) -> list[Any]:
+    if "_expr" in getattr(collection, "__dict__", {}):
+        return [collection._expr]
+    graph = collection.dask
+    names = collection.__dask_layers__() if isinstance(graph, HighLevelGraph) else ()
+    return [graph.layers[name] for name in names if name in graph.layers]
+
+
+@functools.cache
+def _install_hook() -> None:
+    patch_function("dask._expr", "Expr.simplify", _check_expression, is_optional=True)
+
+
+def _check_expression(original: Any, expression: Any) -> Any:
+    if _bindings and not _is_checking.get():
+        list_changed_files = functools.cache(LoadedInputs.list_changed_files)
+        with use_value(_is_checking, True):
+            for root, build_graph in _iterate_loaded_roots(expression):
+                for inputs in list(_bindings[id(root)]):
+                    check_graph(build_graph, list_changed_files(inputs))
+    return original(expression)
+
+
+def _iterate_loaded_roots(expression: Any) -> Iterator[tuple[Any, Any]]:
+    """Yield each bound part of `expression`, with a function that returns its graph and output keys."""
+    for node in expression.walk():
+        if id(node) in _bindings:
+            yield node, functools.partial(_optimize_expression, node)
+        for operand in node.operands:
+            graph = operand.dask if isinstance(operand, Delayed) else operand
+            for name, layer in graph.layers.items() if isinstance(graph, HighLevelGraph) else ():
+                if id(layer) in _bindings:
+                    yield layer, functools.partial(_select_layer, graph, name)
+
+
+def _optimize_expression(expression: Any) -> tuple[Any, list[Any]]:
+    optimized = expression.optimize()
+    return optimized, list(flatten(optimized.__dask_keys__()))
+
+
+def _select_layer(graph: HighLevelGraph, name: str) -> tuple[Any, list[Any]]:
+    return graph, list(graph.layers[name].get_output_keys())

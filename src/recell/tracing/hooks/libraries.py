@@ -63,6 +63,9 @@ def install_library_hooks() -> None:
     wrap_function("h5py._hl.files", "make_fid", _open_hdf5_file)
     call_after_import("zarr.storage", _adapt_zarr_2)
     wrap_function("xarray.backends.api", "_find_absolute_paths", _find_dataset_paths)
+    wrap_function(
+        "dask.dataframe.dask_expr.io.parquet", "_read_partition_stats_group", _read_parquet_statistics
+    )
     wrap_function("dask.bytes.core", "read_bytes", _read_with_paths)
     wrap_function("dask.bag.text", "file_to_blocks", _read_with_paths)
     for name in (
@@ -209,6 +212,15 @@ def _make_paths_portable(paths: Any) -> Any:
     if type(paths) is list:
         return list(map(_make_paths_portable, paths))
     return PortablePath(paths) if isinstance(paths, str) else paths
+
+
+def _read_parquet_statistics(original: Function, parts: list[Any], *args: Any, **kwargs: Any) -> Any:
+    """The absolute paths in `parts` belong to a dataframe, so they have its origin and are no literals."""
+    for part in parts if is_recording() else ():
+        for item in part if isinstance(part, list) else [part]:
+            if isinstance(path := item["piece"][0], str) and (origin := find_origin(path)):
+                state.path_origins[path] = origin
+    return original(parts, *args, **kwargs)
 
 
 def _read_with_paths(original: Function, /, *args: Any, **kwargs: Any) -> Any:

@@ -2,8 +2,8 @@
 
 Promise: BRIEF-2 and BRIEF-4. A partner without the inputs fails in that cell with FileNotFoundError.
 Trigger: `len(frame)` of `dd.read_parquet` with a relative path. The control computes the row count in tasks.
-Cause: not traced. The status line says "absolute path of the notebook directory", and the cell changes `frame`. Dask
-answers `len` from Parquet statistics, which it reads in the kernel by absolute paths.
+Cause: Dask answers `len` from Parquet statistics, which it reads in the kernel by absolute paths. These counted as
+literals.
 """
 
 import json

@@ -1,0 +1,14 @@
+# `len` of a Parquet dataframe tied its cell to the notebook's directory
+
+**Found by** the independent test of the Jupyter kernel.
+
+**Trigger.** A cell took `len` of `dd.read_parquet` with a relative path, and the project was copied.
+
+**Effect.** The copy executed that cell and its dependents.
+
+**Cause.** Dask reads the row counts in the kernel, by the absolute paths that the dataframe holds. fsspec's normalization
+recorded them as literals, which conflicted with their origin in the notebook's directory.
+
+**Fix.** The paths keep the dataframe's origin while Dask reads the statistics.
+
+**Test.** `dask/parquet_length_depends_on_directory.py` in `tests/known_bugs/fixed.txt`.

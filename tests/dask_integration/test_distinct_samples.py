@@ -1,5 +1,7 @@
 """Calls that Dask executes separately get separate samples, and keep them after an edit."""
 
+from tests.support.kernels import start_kernel
+
 IMPORTS = "import dask, numpy as np, subprocess, time"
 
 
@@ -64,3 +66,33 @@ futures += [client.map(draw, [0], key=prefix)[0] for prefix in "cd"] + [client.s
 print(len(set(client.gather(futures))))
 """
     assert project.run([IMPORTS, cell]).texts[1] == "4\n"
+
+
+SUBPROCESS_DRAW = "draw = dask.delayed(lambda: subprocess.check_output(['od', '-N8', '/dev/urandom']))"
+
+
+def test_cell_that_is_edited_in_a_kernel_keeps_its_subprocess_results(project):
+    cell = "sample = draw().compute()\nlength = len(sample) > {}\nprint(sample)"
+    with start_kernel(project.directory, project.environment) as kernel:
+        kernel.execute_cell(f"{IMPORTS}\n{SUBPROCESS_DRAW}", "definition")
+        earlier = kernel.execute_cell("print(draw().compute())", "earlier").text
+        texts = [kernel.execute_cell(cell.format(threshold), "edited").text for threshold in range(3)]
+        later = kernel.execute_cell("print(draw().compute(), end='\\n')", "later").text
+        assert len(set(texts)) == 1
+        assert len({earlier, texts[0], later}) == 3
+        assert kernel.execute_cell(cell.format(3), "edited").text not in (earlier, later)
+
+
+def test_edited_cell_draws_again_while_its_subprocess_results_remain_in_variables(project):
+    cells = [
+        "first = draw().compute()",
+        "second = draw().compute()",
+        "samples.append(draw().compute())",
+        "samples += [draw().compute()]",
+        "samples += (draw().compute(),)",
+    ]
+    with start_kernel(project.directory, project.environment) as kernel:
+        kernel.execute_cell(f"{IMPORTS}\n{SUBPROCESS_DRAW}\nsamples = []", "definition")
+        for cell in cells:
+            kernel.execute_cell(cell, "edited")
+        assert kernel.execute_cell("print(len({first, second, *samples}))", "count").text == "5\n"

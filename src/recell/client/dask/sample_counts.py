@@ -150,6 +150,16 @@ class SampleCounts(SavedSettings):
         self._changes |= {name: self._get_setting(name) for name in names}
         return bool(self._changes)
 
+    def release_call_counts(self, before: dict[str, bytes], after: dict[str, bytes]) -> None:
+        """Uncount the subprocess calls of a replaced cell, which changed the settings `before` to `after`.
+
+        A function stays counted if a later cell called it, whose ranks would otherwise be taken again.
+        """
+        for name, value in after.items():
+            is_call_count = name.startswith(_SETTING_PREFIX) and name.endswith(_CALLS_SUFFIX)
+            if is_call_count and value == self._settings.get(name) and not value.endswith(_UNDECIDED_TAG):
+                self._changes[name] = before.get(name, b"")
+
     def capture_changes(self) -> tuple[dict[str, bytes], set[str]]:
         """Return the changed settings, and the names of those whose earlier value had an effect."""
         self._count_finished_calls()

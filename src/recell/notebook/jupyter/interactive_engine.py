@@ -70,6 +70,14 @@ class CellRequest:
     start_time: float = field(default_factory=time.monotonic)
 
 
+def _replaces_results(source: CellSource, step: Step) -> bool:
+    """Return whether `source` is an edit of the cell of `step` that rebinds each variable that it wrote."""
+    record = step.cell.record
+    rebound_names = source.predict_names()[1] - source.predict_reads() - {*record.list_reads(ReadKind.VALUE)}
+    written_names = set(record.list_written_names()) - set(record.inherited_names)
+    return source.syntax_digest != step.syntax_digest and written_names <= rebound_names
+
+
 class InteractiveEngine:
     """`begin_request` and `finish_request` surround the shell's execution of each cell.
 
@@ -297,6 +305,8 @@ class InteractiveEngine:
             else None
         )
         settings = step.cell.record.settings if step else {}
+        if step and settings and _replaces_results(request.source, step):
+            sample_counts.release_call_counts(step.origin.state.settings, settings)
         return bool(settings) and persisted_blocks.release_labels(settings) | sample_counts.release_marks(
             settings
         )

@@ -2,7 +2,7 @@
 
 Promise: BRIEF-2. `recell run` reuses those tasks after the same edit.
 Trigger: delayed calls run a subprocess, and the edited cell computes them. The control restarts the kernel first.
-Cause: client/dask/sample_counts.py counts the superseded execution of the same cell as an earlier graph.
+Cause: client/dask/sample_counts.py counted the superseded execution of the same cell as an earlier graph.
 """
 
 import re

@@ -90,9 +90,11 @@ def test_edited_cell_draws_again_while_its_subprocess_results_remain_in_variable
         "samples.append(draw().compute())",
         "samples += [draw().compute()]",
         "samples += (draw().compute(),)",
+        "others = [draw().compute()]",
+        "others += [draw().compute()]",
     ]
     with start_kernel(project.directory, project.environment) as kernel:
         kernel.execute_cell(f"{IMPORTS}\n{SUBPROCESS_DRAW}\nsamples = []", "definition")
         for cell in cells:
             kernel.execute_cell(cell, "edited")
-        assert kernel.execute_cell("print(len({first, second, *samples}))", "count").text == "5\n"
+        assert kernel.execute_cell("print(len({first, second, *samples, *others}))", "count").text == "7\n"

@@ -73,6 +73,15 @@ class CellSource:
                 read |= loaded_names - bound
         return read
 
+    def predict_updates(self) -> set[str]:
+        """Return the names that an assignment at any depth derives from their own values."""
+        names: set[str] = set()
+        for node in ast.walk(self._tree) if self._tree else ():
+            if isinstance(node, ast.Assign | ast.AnnAssign | ast.AugAssign):
+                loaded, bound = _find_names([node])
+                names |= bound if isinstance(node, ast.AugAssign) else loaded & bound
+        return names
+
     def get_displayed_name(self) -> str:
         """Return the variable that is the cell's last expression, or "" if that is no plain name."""
         match self._tree.body[-1:] if self._tree else []:

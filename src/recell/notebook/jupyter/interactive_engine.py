@@ -74,6 +74,7 @@ def _replaces_results(source: CellSource, step: Step) -> bool:
     """Return whether `source` is an edit of the cell of `step` that rebinds each variable that it wrote."""
     record = step.cell.record
     rebound_names = source.predict_names()[1] - source.predict_reads() - {*record.list_reads(ReadKind.VALUE)}
+    rebound_names -= source.predict_updates() - CellSource(step.origin.source).predict_updates()
     written_names = set(record.list_written_names()) - set(record.inherited_names)
     return source.syntax_digest != step.syntax_digest and written_names <= rebound_names
 

@@ -217,6 +217,18 @@ def test_module_table_is_reached_indirectly(project, definition):
     project.check([imports, "sensors.calibrate(3)", reader + ";"])
 
 
+@pytest.mark.parametrize("lookup", ["sys.modules['settings']", "get_module('settings')"])
+def test_local_module_that_is_looked_up_by_name_is_used(project, lookup):
+    imports = "import settings, sys\ndef get_module(name): return sys.modules.get(name)"
+    reader = f"print({lookup}.LEVELS)"
+    for level in (1, 22):
+        project.write_file("settings.py", f"LEVELS = [{level}]")
+        project.check([imports, reader])
+    cells = [imports, f"{lookup}.LEVELS.append(3)"]
+    project.check([*cells, reader])
+    project.check([*cells, "print(settings.LEVELS)"], executed=[3])
+
+
 def test_second_attempt_at_a_failed_replay_repeats_no_library_change(project):
     cells = [
         "import os, sensors",

@@ -259,7 +259,7 @@ class Runtime:
         return module
 
     def _prepare_module_lookups(self, tracker: AccessTracker, code: CodeType) -> None:
-        """Count `code` as using all of the notebook's libraries if it can look one up unobserved."""
+        """Count `code` as using all of the notebook's modules if it can look one up unobserved."""
         names, state = find_code_names(code), self.variables.state
         global_names = state.find_global_closure(names.accessed)
         variables = filter(None, map(state.get_variable, global_names))
@@ -271,6 +271,8 @@ class Runtime:
             or any(_can_look_up_modules(name, state) for name in module_names)
         ):
             self._use_libraries(tracker, [item.module for item in state.imports if item.module])
+            tracker.imports.update(self.modules.import_digests)
+            self.prepare_use(state, [], set(self.modules.import_digests))
 
     def _use_libraries(self, tracker: AccessTracker, module_names: list[str]) -> None:
         packages = {

@@ -1,7 +1,7 @@
 """After an edit, a memory map reads the file that a later cell has renamed over the mapped one.
 
 Promise: a run gives the results and files of a fresh run.
-Trigger: cell 2 maps a file, and cell 3 replaces it with `os.replace`. Both are restored, and an edited cell reads the map.
+Trigger: cell 1 writes a file, cell 2 maps it, and cell 3 replaces it with `os.replace`. An edited cell reads the map.
 Cause: the map is saved as a path, and is loaded only when a cell needs it, after the replacement has been restored.
 Control: the array is read into memory.
 """

@@ -20,10 +20,18 @@ def is_known_text(text: str, known_source: str) -> bool:
     if text in known_source or text in public_values:
         return True
     with suspend_tracing():
-        parts = [part for part in text.split(os.pathsep) if not os.path.exists(part)]
+        parts = list(map(_remove_existing_prefix, text.split(os.pathsep)))
     known_words = set[str]().union(*map(_WORD.findall, [known_source, *public_values]))
     unknown = "".join(word for part in parts for word in _WORD.findall(part) if word not in known_words)
     return (
         bool(_WORD.search(text))
         and re.fullmatch(rf"\d{{0,{MAX_DIGIT_COUNT}}}|.{{0,{MAX_CHARACTER_COUNT}}}", unknown) is not None
     )
+
+
+def _remove_existing_prefix(path: str) -> str:
+    """Return the components of `path` below the deepest one that exists."""
+    prefix = path
+    while prefix and not os.path.exists(prefix):
+        prefix = prefix.rpartition("/")[0]
+    return path[len(prefix) :]

@@ -63,6 +63,7 @@ class NotebookFiles:
         self._uploads: dict[bytes, Content] = {}
         self._guarded_effects: list[FileEffect] = []
         self._guarded_names: set[str] = set()
+        self._hidden_subjects: set[str] = set()
 
     def begin_cell(self, saved: SavedCell, guarded_files: Sequence[GuardedFile]) -> None:
         """Hide `guarded_files` and the outputs that `saved` found absent, so that the cell computes them."""
@@ -73,9 +74,12 @@ class NotebookFiles:
             for item in load_record(store, saved.entry.observations if written else b"", list[Observation])
             if item.kind is ObservationKind.PROBE and item.state == ABSENT and item.subject in written
         ]
+        # The first cell that observes a guarded file computes it, and later ones only read it.
+        guarded_files = [item for item in guarded_files if item.path not in self._hidden_subjects]
         # A guarded file that has been replaced is an input.
         changes = self._session.create_validator().find_changes(item.content for item in guarded_files)
         subjects = [item.path for item in guarded_files if item.content not in changes]
+        self._hidden_subjects.update(subjects)
         guarded_paths = list(map(mapper.require_path, subjects))
         self._guarded_names = set(map(format_subject, subjects))
         self._guarded_effects = self._describe_existing_files(guarded_paths, mapper)

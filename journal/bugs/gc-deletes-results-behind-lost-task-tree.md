@@ -1,6 +1,6 @@
 # One damaged record of a checkpoint makes `gc` delete every intact task result of that cell
 
-**Found by** an independent test of the operator's tools and accounts. **Open.**
+**Found by** an independent test of the operator's tools and accounts.
 
 **Trigger.** With one copy, a bit flips in the task tree of a committed cell. Then `gc` runs. A scheduled cycle does the same to a notebook that has
 not run for 14 days. The script uses recell's modules only to find that blob's digest.
@@ -10,6 +10,4 @@ not run for 14 days. The script uses recell's modules only to find that blob's d
 **Cause.** cluster/gc/traversal.py, `_trace_records`, reports only a missing checkpoint manifest as UNREADABLE_CHECKPOINT. It skips a missing task
 tree, so nothing marks the entries that the tree lists.
 
-**Fix.** Not attempted.
-
-**Test.** `tests/known_bugs/scripts/operator/gc_deletes_results_behind_lost_task_tree.py`, an expected failure.
+**Fix and test.** See [gc-behind-lost-task-tree](gc-behind-lost-task-tree.md).

@@ -1,6 +1,6 @@
 # With pandas 2, `frame.columns.values[0] = name` no longer reaches a frame with the same labels
 
-**Found by** an independent test with the oldest supported libraries. **Open.**
+**Found by** an independent test with the oldest supported libraries.
 
 Needs pandas 2.
 
@@ -11,6 +11,4 @@ previous name. The control assigns to `columns`.
 **Cause.** `_reduce_index` in fingerprint/adapters/pandas.py marks an index's array as private and unaliased, so the two frames are separate groups.
 In pandas 2 that array is shared and writable.
 
-**Fix.** Not attempted.
-
-**Test.** `tests/known_bugs/scripts/dask/pandas_2_shared_labels_are_copied.py`, an expected failure.
+**Fix and test.** See [write-to-index-array-is-missed](write-to-index-array-is-missed.md).

@@ -1,6 +1,6 @@
 # The documented renewal cannot recover a cluster whose node certificates have expired
 
-**Found by** an independent test of the operator's tools and accounts. **Open.**
+**Found by** an independent test of the operator's tools and accounts.
 
 **Trigger.** The store nodes' certificates expire while they run. The operator runs `credential renew`, which says to run `cluster restart`. The
 script shortens the certificates' lifetime with the test cluster's own CA.
@@ -10,6 +10,4 @@ cluster stays unusable.
 
 **Cause.** server/launcher.py, `restart_cluster`, first waits for a TLS call to every old store process.
 
-**Fix.** Not attempted.
-
-**Test.** `tests/known_bugs/scripts/operator/restart_cannot_apply_renewal_after_expiry.py`, an expected failure.
+**Fix and test.** See [restart-after-expiry](restart-after-expiry.md).

@@ -1,6 +1,6 @@
 # `cluster restore` adds checkpoints that GC has collected, after which no `gc` runs and `log` fails
 
-**Found by** an independent test of the operator's tools and accounts. **Open.**
+**Found by** an independent test of the operator's tools and accounts.
 
 **Trigger.** After the backup, a notebook is edited, pruned and collected. The coordinator is then lost and restored as documented, and the notebook
 runs again.
@@ -10,6 +10,4 @@ runs again.
 **Cause.** server/coordinator_backup.py, `restore_records`, does not check the runs, and `fsck` does not drop them. cli/commands/log.py loads every
 run's manifest.
 
-**Fix.** Not attempted.
-
-**Test.** `tests/known_bugs/scripts/operator/restore_adds_collected_checkpoints.py`, an expected failure.
+**Fix and test.** See [restore-adds-collected-runs](restore-adds-collected-runs.md).

@@ -1,6 +1,6 @@
 # After `cluster restore`, a notebook imported since the backup computes on no inputs and commits the result
 
-**Found by** an independent test of the operator's tools and accounts. **Open.**
+**Found by** an independent test of the operator's tools and accounts.
 
 **Trigger.** A partner without the inputs runs `import -o` after the last backup. The coordinator is lost and restored. The partner runs the unchanged
 notebook, which globs its inputs.
@@ -11,6 +11,4 @@ neither the run nor docs/cluster.md says to.
 **Cause.** The notebook still names the namespace, but cluster/imports.py, `load_import_details`, returns empty details when the ImportRecord is
 absent. The absent inputs are then no longer assumed.
 
-**Fix.** Not attempted.
-
-**Test.** `tests/known_bugs/scripts/operator/restore_drops_assumed_inputs_of_import.py`, an expected failure.
+**Fix and test.** See [notebook-of-absent-import](notebook-of-absent-import.md).

@@ -5,6 +5,7 @@ That release wrote the fixture: `python -m tests.compatibility.test_unlinked_con
 
 import tarfile
 import tempfile
+import time
 from pathlib import Path
 
 from tests.fuzzing.campaign import create_project
@@ -45,11 +46,16 @@ def check_checkpoint_after_gc(project):
     assert result.texts[-1] == "2000 3000\n80200.0\n"
 
 
-def test_unlinked_contents_survive_gc_and_export(tmp_path, create_cluster):
-    cluster = initialize_cluster(tmp_path / "cluster")
-    with tarfile.open(STORE_PATH) as archive:
+def extract_cluster(store_path, directory):
+    cluster = initialize_cluster(directory)
+    with tarfile.open(store_path) as archive:
         archive.extraction_filter = getattr(tarfile, "data_filter", None)  # Absent before Python 3.11.4.
         archive.extractall(cluster.path)
+    return cluster
+
+
+def test_unlinked_contents_survive_gc_and_export(tmp_path, create_cluster):
+    cluster = extract_cluster(STORE_PATH, tmp_path / "cluster")
     try:
         cluster.start()
         author = create_fixture_project(tmp_path / "author", cluster)
@@ -62,17 +68,18 @@ def test_unlinked_contents_survive_gc_and_export(tmp_path, create_cluster):
     check_checkpoint_after_gc(partner)
 
 
-def create_fixture():
+def create_fixture(store_path, cells, idle_duration=0):
     with tempfile.TemporaryDirectory() as scratch:
         cluster = initialize_cluster(Path(scratch, "cluster"))
         cluster.start()
         try:
-            create_fixture_project(Path(scratch), cluster).run(CELLS)
+            create_fixture_project(Path(scratch), cluster).run(cells)
+            time.sleep(idle_duration)
         finally:
             cluster.stop()
-        with tarfile.open(STORE_PATH, "x:xz") as archive:
+        with tarfile.open(store_path, "x:xz") as archive:
             archive.add(cluster.path / "data", "data")
 
 
 if __name__ == "__main__":
-    create_fixture()
+    create_fixture(STORE_PATH, CELLS)

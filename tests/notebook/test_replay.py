@@ -17,8 +17,10 @@ EXPENSIVE = f"import time; time.sleep({MAX_CHEAP_DURATION})\n"
 LIBRARY = """
 import os
 _descriptor = os.memfd_create('gain')
-def store(gain): os.pwrite(_descriptor, bytes([gain]), 0)
-def fetch(): return list(os.pread(_descriptor, 1, 0))
+# recell sees a write to the descriptor, but not a change of its offset.
+def store(gain): os.lseek(_descriptor, gain + 1, os.SEEK_SET)
+def fetch(): return [offset - 1] if (offset := os.lseek(_descriptor, 0, os.SEEK_CUR)) else []
+def write(gain): os.write(_descriptor, bytes(gain + 1))
 class Model:
     def __init__(self): self.weight = __import__('random').random()
 offsets = []
@@ -341,10 +343,10 @@ def test_cheap_random_fit_is_in_the_lineage_of_its_library(project):
     project.check([*list_cells(2), "print(sensors.fetch())"], executed=[3], replayed=[2])
 
 
-def test_cheap_random_fit_that_writes_to_a_descriptor_is_replayed(project):
-    start = ["import sensors", "model = sensors.Model()\nweight = model.weight\nsensors.store(3)"]
+def test_cheap_random_fit_that_writes_to_a_descriptor_executes_again(project):
+    start = ["import sensors", "model = sensors.Model()\nweight = model.weight\nsensors.write(3)"]
     project.run(start)
-    project.check([*start, "print(model.weight == weight, sensors.fetch())"], executed=[3], replayed=[2])
+    project.check([*start, "print(model.weight == weight, sensors.fetch())"], executed=[2, 2, 3])
 
 
 def test_random_fit_is_not_repeated_after_its_model_was_used(project):

@@ -96,9 +96,33 @@ Every error was reproduced on one machine, with `python -m tests.fuzzing.campaig
 | Seed, edit | Error | State |
 | --- | --- | --- |
 | 60277, 8 | `recell run` crashed with a `KeyError` while it rebased a cell that had read only a part of a variable. | Fixed in ad8db85. The seed passes at ba8d53a. |
-| 70263, 17 | `recell run` executed a cell four times and then failed: it "cannot be replayed, because sqlite3 may have changed since it ran". The cell writes a Dask array to a temporary NetCDF file and opens a connection. | Open, not diagnosed |
-| 70129, 10 | Jupyter refused a replay that "gives other values each time". The cell calls `apply_ufunc` with a lambda on a Dask array. | Open, not diagnosed |
-| 70139, 5 | The same refusal, for a cell that sets a plot's title and assigns a file handle to another name. | Open, not diagnosed |
+| 70263, 17 | `recell run` executed a cell four times and then failed: it "cannot be replayed, because sqlite3 may have changed since it ran". The cell writes a Dask array to a temporary NetCDF file and opens a connection. | [Fixed](bugs/run-went-back-until-it-failed.md). The seed passes 17 edits. |
+| 70129, 10 | Jupyter refused a replay that "gives other values each time". The cell calls `apply_ufunc` with a lambda on a Dask array. | Open; see below. |
+| 70139, 5 | The same refusal, for a cell that sets a plot's title and assigns a file handle to another name. | [Fixed](bugs/loaded-figure-had-another-digest.md). The seed passes 6 edits. |
 
 Stopping at a fixed time favours quick notebooks: Jupyter has a fifth of the seeds, but a tenth of the finished notebooks. No unfinished one had been
 silent for more than 23 s. The inputs were few and on a local disk, and each cluster had 3 store nodes, so neither campaign used a speculative edit or a proxy queue.
+
+In seed 70129, the cell also calls `DataFrame.query`, which reads every variable, and the Dask arrays end up in one group with a connection. The replay's graphs
+differ from the saved ones, which is accepted only if the group can be loaded instead. `known_kernel_refuses_replay_of_grouped_graph.py` shows that refusal.
+No fix was built. Keeping the replayed graph would give it other keys than the saved values that derive from it, and putting the saved graph into the replayed
+array would cut its links to the group's other arrays.
+
+## Indirect inputs
+
+`--indirect` adds a symbolic link that edits retarget, `recell.File`, shell programs, caught errors, memory maps, threads, process state, computed names and
+Dask graphs with equal layer names. Without the option, each seed has the same program as before. It has no bundles, URLs, permissions, magics or widgets.
+
+Each notebook had 10 edits, and ran to its end or its first failure. The machine was under other load.
+
+| Seeds | Options | Source | Edits passed | Wrong answers | Other failures | Needless, of executed cells |
+| --- | --- | --- | --- | --- | --- | --- |
+| 81000–81035 | `--opaque` | a2c9fde | 360 | 0 | 0 | 9 of 480 |
+| 82000–82035 | `--indirect` | a3c7741, with the changes of 3d0a8e5 | 360 | 0 | 0 | 64 of 404 |
+| 83000–83011 | `--opaque --indirect` | 0534bf9, with the same changes | 120 | 0 | 0 | 24 of 238 |
+| 84000–84014 | `--opaque --indirect` | 466e072 | 148 | 1 | 0 | 6 of 200 |
+| 85000–85019 | `--indirect` | 519e3ed | 200 | 0 | 0 | 34 of 218 |
+
+The wrong answer, at seed 84003, was [a local module taken from `sys.modules`](bugs/local-module-from-module-table-was-no-input.md). After the fix, the failing
+edit passes. These campaigns are about a tenth of the size of earlier ones. The needless executions under `--indirect` were not examined, and the reference
+does not model most of the new state.

@@ -11,3 +11,15 @@ The two commits alternated, without a warm-up.
 Every edit restored cells 1 to 8. Both medians rose by about 5%, which is inside the range of the release's runs.
 Confirming references costs a lookup for each task, so the difference should grow with the task count. Neither 40,000 files nor
 a replicated cluster was timed, and the fixes in [bugs/](bugs) were not timed separately.
+
+## After the fixes of inputs, kernels and staging
+
+The same command and machine, alternating after one warm-up of each commit.
+
+| Step | 8bcbccd (0.2.0) | 065b15c |
+| --- | --- | --- |
+| First run, 8,400 tasks | 8.9, 8.7, 8.5 s | 9.7, 9.2, 8.4 s |
+| Edit of cell 9, 100 tasks | 2.0, 1.8, 2.1 s | 2.1, 2.1, 2.3 s |
+
+The medians are 6% and 5% higher, and the ranges overlap. Every edit restored cells 1 to 8.
+Submitting a `map` over a Series of 40,000 items takes 0.34 s instead of 0.03 s, in one measurement ([why](bugs/map-trusts-len.md)).

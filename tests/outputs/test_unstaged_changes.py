@@ -212,6 +212,22 @@ def test_task_with_a_lock_in_an_ignored_directory_is_not_restarted(run_map, tmp_
     assert (tmp_path / "out/log").read_text() == "1"
 
 
+def test_reader_under_a_lock_sees_no_partial_update(run_map, tmp_path):
+    (tmp_path / "pair").write_text("00")
+    update = """
+with open("pair", "r+b" if index % 2 else "rb", buffering=0) as file:
+    values = []
+    for position in range(2):
+        values.append(int(os.pread(file.fileno(), 1, position)))
+        if index % 2:
+            os.pwrite(file.fileno(), b"%d" % (values[-1] + 1), position)
+        time.sleep(0.15 if index % 2 else 0.1)
+"""
+    assert run_map(LOCKS["lockf"].format(update=update) + "\nreturn values[0] - values[1]", count=16) == str(
+        [0] * 16
+    )
+
+
 def test_reader_whose_private_lock_missed_an_update_starts_again(run_map, tmp_path):
     (tmp_path / "value").write_text("old")
     # The write through an untracked path stands for another task, which holds the real lock.

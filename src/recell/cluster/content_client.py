@@ -13,6 +13,7 @@ from recell.formats.blob import Blob, Node, decode_blob, encode_blob, hash_node
 from recell.formats.content import Content, Payload, get_digest, get_roots, get_size, is_stored
 from recell.formats.digest import Buffer, Digest, split_digests
 from recell.formats.errors import ContentMissingError, CorruptDataError
+from recell.formats.file_locks import open_preserving_locks
 from recell.formats.merkle import (
     CHUNK_SIZE,
     ONE_FRAME_HEADER,
@@ -77,7 +78,7 @@ class ContentClient:
             pass
 
     async def put_file(self, path: str) -> Content:
-        with open(path, "rb") as file:
+        with open_preserving_locks(path) as file:
             tree = StreamTree(file)
             nodes = iter(tree)
             while batch := await asyncio.to_thread(list, itertools.islice(nodes, 8 * BATCH_CHUNK_COUNT)):

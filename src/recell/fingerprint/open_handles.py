@@ -13,6 +13,14 @@ OPEN_FILE_PREFIX = "open file "
 
 # For each of xarray's read-only file managers, the status of the file that it last opened.
 opened_statuses: weakref.WeakKeyDictionary[Any, os.stat_result] = weakref.WeakKeyDictionary()
+# The file managers that the notebook has closed and not read since. Eviction from the cache does not count.
+closed_managers: weakref.WeakSet[Any] = weakref.WeakSet()
+
+
+def create_closed_manager(manager_class: type[Any]) -> Any:
+    """Return an uninitialized member of `closed_managers`. Saved variables refer to this function by name."""
+    closed_managers.add(manager := object.__new__(manager_class))
+    return manager
 
 
 def reduce_held_file(path: str, encoder: Encoder) -> Reduction:

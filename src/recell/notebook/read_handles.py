@@ -11,7 +11,7 @@ import signal
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 
-from recell.fingerprint.open_handles import OPEN_FILE_PREFIX
+from recell.fingerprint.open_handles import OPEN_FILE_PREFIX, has_replaced_files
 from recell.formats.content import get_digest
 from recell.formats.trace import EffectKind, FileEffect, Observation, ObservationKind, View
 from recell.notebook.records import CellRecord, ReadKind, split_part_name
@@ -97,6 +97,9 @@ def observe_handles(
     inputs = {item.subject for item in observations if item.kind is ObservationKind.FILE}
     with suspend_tracing():
         record.volatile_reasons += _describe_outdated_handles(inputs | subjects, mapper)
+        if new_names and log and log.writes and has_replaced_files():
+            # A replay could not rebuild those variables, because the file that they read has no path.
+            record.volatile_reasons.append("left a dataset open on a replaced or removed file")
         outputs = {item.path for item in log.writes} if log else set()
         paths = {
             item: path for item in subjects - inputs if (path := mapper.to_path(item)) not in outputs and path

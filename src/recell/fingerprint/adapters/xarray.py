@@ -16,7 +16,7 @@ from recell.fingerprint.atoms import ATOM_ENCODERS, is_flat
 from recell.fingerprint.classes import is_user_class
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.files import bind_relative_path, reduce_file, reduce_path
-from recell.fingerprint.open_handles import holds_replaced_file
+from recell.fingerprint.open_handles import closed_managers, create_closed_manager, holds_replaced_file
 from recell.fingerprint.registry import (
     Reduction,
     Reference,
@@ -194,6 +194,8 @@ def _reduce_file_manager(manager: Any, encoder: Encoder) -> Reduction:
         arguments = (make_call(bind_relative_path, arguments[0]), *arguments[1:])
     # A manager id of None makes the restored manager draw a new one, so it never gets a cached handle.
     state = (opener, arguments, mode, dict(keyword_arguments), lock, None, *other_state)
+    if encoder.context.namespace is not None and manager in closed_managers:
+        return Reduction(create_closed_manager, (type(manager),), state, sharing=Sharing.PRESERVED)
     return reduce_with_state(manager, state, Sharing.PRESERVED)
 
 

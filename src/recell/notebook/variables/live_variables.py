@@ -19,6 +19,7 @@ from recell.notebook.libraries.deferred_imports import DeferredImports
 from recell.notebook.records import Variable, get_owner_module
 from recell.notebook.replay.errors import record_engine_errors
 from recell.notebook.replay.stopwatch import preparation_time
+from recell.notebook.restored_datasets import install_dataset_hooks
 from recell.notebook.state import Binding, Origin, State
 from recell.notebook.variables.external_variables import install_external_values
 from recell.notebook.variables.group_values import deserialize_group
@@ -94,6 +95,7 @@ class LiveVariables:
         imports: DeferredImports,
         restorer: ValueRestorer,
     ) -> None:
+        install_dataset_hooks()
         self.namespace = namespace
         self.imports = imports
         self.indexes = SharedIndexes()

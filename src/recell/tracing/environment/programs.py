@@ -5,6 +5,7 @@ import os
 import re
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 
+from recell.formats.file_locks import open_preserving_locks
 from recell.tracing.environment.variables import is_session_variable
 
 # Work whose scripts refer to more variables depends on all of them.
@@ -125,7 +126,7 @@ def _read_text_blocks(path: str) -> Iterator[bytes]:
     with contextlib.suppress(OSError):
         if not os.path.isfile(path):
             return
-        with open(path, "rb") as stream:
+        with open_preserving_locks(path) as stream:
             if is_text(block := stream.read(_HEAD_SIZE)):
                 while block := block + stream.read(_BLOCK_SIZE) + stream.readline(_BLOCK_SIZE):
                     yield block
@@ -135,7 +136,7 @@ def _read_text_blocks(path: str) -> Iterator[bytes]:
 def _read_script(path: str, is_script: bool = False) -> str:
     """Return the text of `path` if `is_script`, or if its name or first line shows a script, or else ""."""
     try:
-        with open(path, "rb") as stream:
+        with open_preserving_locks(path) as stream:
             is_script = is_script or path.endswith(_SCRIPT_SUFFIXES) or stream.read(2) == b"#!"
             return stream.read().decode(errors="replace") if is_script else ""
     except OSError:

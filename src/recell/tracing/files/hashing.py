@@ -1,7 +1,6 @@
 """Hashing files on this machine. A large file is hashed in ranges, which threads or machines can share."""
 
 import os
-import posix
 import time
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
@@ -11,8 +10,8 @@ import msgspec
 from recell.formats.blob import hash_node
 from recell.formats.content import Payload, get_digest
 from recell.formats.digest import Digest
+from recell.formats.file_locks import open_descriptor
 from recell.formats.merkle import CHUNK_SIZE, build_stream_root, build_tree
-from recell.formats.untraced_files import UNTRACED_DESCRIPTOR
 from recell.tracing.files.signatures import get_file_size, get_signature, get_version_signature, is_verifiable
 from recell.tracing.files.status import StatusReader, fetch_status
 from recell.tracing.files.threads import map_file_operation, map_on_threads
@@ -64,8 +63,7 @@ def hash_ranges(ranges: Sequence[FileRange], max_delay: float) -> list[FileVersi
 
     def hash_range(item: FileRange) -> FileVersion | None:
         try:
-            descriptor = posix.open(item.path, os.O_RDONLY | os.O_NONBLOCK, dir_fd=UNTRACED_DESCRIPTOR)
-            try:
+            with open_descriptor(item.path, is_untraced=True) as descriptor:
                 status = os.fstat(descriptor)
                 if not item.signature.startswith(get_signature(status)):
                     status = fetch_status(descriptor)  # The cached attributes may be the older ones.
@@ -75,8 +73,6 @@ def hash_ranges(ranges: Sequence[FileRange], max_delay: float) -> list[FileVersi
                 digests = _hash_chunks(descriptor, item)
                 if get_signature(fetch_status(descriptor)) != get_signature(status):
                     return None
-            finally:
-                os.close(descriptor)
         except (OSError, EOFError):
             return None
         signature = get_version_signature(item.path, status, reader)

@@ -9,7 +9,7 @@ import threading
 from typing import Any
 
 from recell.fingerprint.files import PortablePath
-from recell.fingerprint.open_handles import opened_statuses
+from recell.fingerprint.open_handles import closed_managers, opened_statuses
 from recell.formats.untraced_files import UNTRACED_DESCRIPTOR
 from recell.libraries.import_hooks import call_after_import
 from recell.tracing.files.mounts import get_mount_table
@@ -253,6 +253,8 @@ def _acquire_file(original: Function, manager: Any, *args: Any, **kwargs: Any) -
     """Report a read through xarray's cache of open files, which makes no system call on the path."""
     next_descriptor = _find_free_descriptor() if get_mount_table().has_shared_mounts else -1
     file, is_cached = original(manager, *args, **kwargs)
+    if closed_managers and is_recording():
+        closed_managers.discard(manager)
     path = manager._args[0] if manager._args else None
     if isinstance(path, str) and "://" in path and is_recording():
         add_note(NoteKind.NATIVE_URL, path)

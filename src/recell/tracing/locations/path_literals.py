@@ -12,6 +12,7 @@ import re
 import sys
 from collections.abc import Iterable, Iterator
 
+from recell.formats.file_locks import open_preserving_locks
 from recell.formats.trace import ObservationKind, View
 from recell.tracing.environment.programs import LOCATION_REFERENCE
 from recell.tracing.locations.paths import NOTEBOOK_ROOT
@@ -116,7 +117,7 @@ def mark_exposed_paths(log: AccessLog) -> None:
 
 def _read_text(path: str) -> bytes:
     """Return the content of `path`, or b"" if it is a binary file."""
-    with suspend_tracing(), contextlib.suppress(OSError), open(path, "rb") as file:
+    with suspend_tracing(), contextlib.suppress(OSError), open_preserving_locks(path) as file:
         if b"\0" not in (head := file.read(_HEAD_SIZE)):
             return head + file.read(_MAX_TEXT_SIZE)
     return b""

@@ -9,6 +9,7 @@ from collections.abc import Iterable, Sequence
 import msgspec
 
 from recell.formats.digest import Buffer
+from recell.formats.file_locks import open_preserving_locks
 from recell.formats.trace import EffectKind, Observation, ObservationKind, View
 from recell.tracing.environment.library_graph import resolve_providers
 from recell.tracing.environment.library_inputs import PROGRAM_PREFIX, SOURCE_PREFIX, LibraryInputs
@@ -86,7 +87,7 @@ def is_written(texts: Iterable[str], writes: Iterable[Write]) -> bool:
         if write.kind is EffectKind.SYMLINK and any(item in os.fsencode(write.source) for item in patterns):
             return True
         if write.kind is EffectKind.WRITE:
-            with contextlib.suppress(OSError), open(write.source, "rb") as file:
+            with contextlib.suppress(OSError), open_preserving_locks(write.source) as file:
                 data = b""
                 while block := file.read(_SEARCH_BLOCK_SIZE):
                     data = data[-max(map(len, patterns)) :] + block

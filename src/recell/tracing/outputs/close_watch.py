@@ -27,6 +27,7 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
 from recell.formats.digest import hash_parts
+from recell.formats.file_locks import open_preserving_locks
 from recell.formats.system_calls import check_result, libc
 from recell.tracing.files.status import fetch_status
 from recell.tracing.locations.paths import is_covered
@@ -288,7 +289,7 @@ def read_version(path: str) -> _Version:
         return None
     sample_digest = b""
     if status.st_ctime_ns % 10**9 == 0 and stat.S_ISREG(status.st_mode):
-        with contextlib.suppress(OSError), open(path, "rb") as file:
+        with contextlib.suppress(OSError), open_preserving_locks(path) as file:
             head = file.read(SAMPLE_SIZE)
             file.seek(max(status.st_size - SAMPLE_SIZE, len(head)))
             sample_digest = hash_parts(head, file.read(SAMPLE_SIZE))

@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterable, Sequence
 from typing import Protocol
 
 from recell.formats.content import INLINE_TAG, Content, ContentStore, Payload, get_size
+from recell.formats.file_locks import open_preserving_locks
 from recell.formats.merkle import ContentTree, build_tree
 from recell.formats.trace import EffectKind, FileEffect, View
 from recell.tracing.files.digests import FileDigests
@@ -37,7 +38,7 @@ class BatchedFiles:
         self._lock = threading.RLock()
 
     def put_file(self, path: str) -> Content:
-        with open(path, "rb", buffering=0) as file:
+        with open_preserving_locks(path) as file:
             if os.fstat(file.fileno()).st_size > MAX_BATCHED_FILE_SIZE:
                 return self._store.put_file(path)
             tree = build_tree(Payload([file.read()]))

@@ -1,0 +1,80 @@
+"""Reading a user's file without releasing the user's locks on it.
+
+Closing any descriptor of a file releases all POSIX record locks of the process on that file, such as those of
+a SQLite connection. So a descriptor of a locked file is retained, and reused, until the file has no lock.
+"""
+
+import contextlib
+import fcntl
+import os
+import posix
+import struct
+from collections.abc import Iterator
+from typing import BinaryIO
+
+from recell.formats.untraced_files import UNTRACED_DESCRIPTOR
+
+_LOCK_STRUCT = struct.Struct("hhqqi4x")  # struct flock
+
+# The status of each retained descriptor. A thread owns a descriptor once it has popped it.
+_retained_statuses: dict[int, os.stat_result] = {}
+os.register_at_fork(after_in_child=_retained_statuses.clear)  # A child would share their offsets.
+
+
+@contextlib.contextmanager
+def open_descriptor(path: str, is_untraced: bool = False) -> Iterator[int]:
+    """Yield a read-only descriptor of `path` at offset 0. If `is_untraced`, `path` must be absolute."""
+    dir_fd = UNTRACED_DESCRIPTOR if is_untraced else None
+    if (descriptor := _take_retained_descriptor(path, dir_fd)) is None:
+        descriptor = posix.open(path, os.O_RDONLY | os.O_NONBLOCK, dir_fd=dir_fd)
+    try:
+        yield descriptor
+    finally:
+        _release_descriptor(descriptor)
+
+
+@contextlib.contextmanager
+def open_preserving_locks(path: str) -> Iterator[BinaryIO]:
+    """As `open(path, "rb")`, for a regular file."""
+    with open_descriptor(path) as descriptor, open(descriptor, "rb", closefd=False) as file:
+        yield file
+
+
+def _take_retained_descriptor(path: str, dir_fd: int | None) -> int | None:
+    """Return a retained descriptor of `path`, if any, and close those whose files have no lock."""
+    if not _retained_statuses:
+        return None
+    status, result = posix.stat(path, dir_fd=dir_fd), None
+    for descriptor in list(_retained_statuses):
+        retained_status = _retained_statuses.pop(descriptor, None)
+        if retained_status is None or not _refers_to_file(descriptor, retained_status):
+            continue
+        if result is None and os.path.samestat(status, retained_status):
+            os.lseek(result := descriptor, 0, os.SEEK_SET)
+        else:
+            _release_descriptor(descriptor)
+    return result
+
+
+def _release_descriptor(descriptor: int) -> None:
+    if _may_hold_lock(descriptor):
+        _retained_statuses[descriptor] = os.fstat(descriptor)
+    else:
+        os.close(descriptor)
+
+
+def _may_hold_lock(descriptor: int) -> bool:
+    """F_OFD_GETLK also reports this process's POSIX locks, but only the first lock of any owner."""
+    with contextlib.suppress(AttributeError, OSError):
+        request = _LOCK_STRUCT.pack(fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
+        if _LOCK_STRUCT.unpack(fcntl.fcntl(descriptor, fcntl.F_OFD_GETLK, request))[0] != fcntl.F_UNLCK:
+            status = os.fstat(descriptor)
+            others = set(map(int, os.listdir("/dev/fd"))) - {descriptor, *_retained_statuses.copy()}
+            return any(_refers_to_file(item, status) for item in others)
+    return False
+
+
+def _refers_to_file(descriptor: int, status: os.stat_result) -> bool:
+    with contextlib.suppress(OSError):
+        return os.path.samestat(os.fstat(descriptor), status)
+    return False

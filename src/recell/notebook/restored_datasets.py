@@ -1,0 +1,87 @@
+"""Gives a restored xarray dataset the open file that its saved original had.
+
+An open file stays readable after its path is removed or replaced. A restored file manager opens its path at
+the first read, so it is opened before an operation that may unlink that path.
+"""
+
+import contextlib
+import functools
+import os
+import weakref
+from typing import Any
+
+from recell.fingerprint.open_handles import closed_managers
+from recell.tracing.hooks.audit_events import set_audit_handler
+from recell.tracing.hooks.patching import Function, wrap_function, wrap_permanently
+from recell.tracing.locations.paths import is_covered
+from recell.tracing.scope import is_recording, suspend_tracing
+
+_MANAGER_MODULE = "xarray.backends.file_manager"
+_MANAGER_ID_INDEX = 5
+_PROGRAM_EVENTS = ("os.forkpty", "os.posix_spawn", "os.system", "subprocess.Popen")
+
+_unopened_managers: weakref.WeakSet[Any] = weakref.WeakSet()
+_real_paths: weakref.WeakKeyDictionary[Any, str] = weakref.WeakKeyDictionary()
+
+
+@functools.cache
+def install_dataset_hooks() -> None:
+    wrap_permanently(_MANAGER_MODULE, "CachingFileManager.__setstate__", _restore_manager)
+    wrap_function(_MANAGER_MODULE, "CachingFileManager.close", _close_manager)
+    set_audit_handler("os.remove", lambda path, dir_fd: _open_before_unlink((path, dir_fd)))
+    set_audit_handler("os.rename", _open_before_rename)
+    for event in _PROGRAM_EVENTS:
+        set_audit_handler(event, _open_before_program)
+
+
+def _restore_manager(original: Function, manager: Any, state: tuple[Any, ...]) -> None:
+    """Only the states that recell encodes have no manager id."""
+    original(manager, state)
+    path = manager._args[0] if manager._args else None
+    is_local = isinstance(path, str) and os.path.isabs(path)
+    if state[_MANAGER_ID_INDEX] is None and is_local and manager._mode == "r":
+        _unopened_managers.add(manager)
+
+
+def _close_manager(original: Function, manager: Any, *args: Any, **kwargs: Any) -> None:
+    original(manager, *args, **kwargs)
+    closed_managers.add(manager)
+
+
+def _open_before_rename(source: Any, target: Any, source_dir_fd: int, target_dir_fd: int) -> None:
+    _open_before_unlink((source, source_dir_fd), (target, target_dir_fd))
+
+
+def _open_before_unlink(*entries: tuple[Any, int]) -> None:
+    """Each of `entries` is a path and the directory descriptor that it is relative to, or -1."""
+    if not (_unopened_managers and is_recording()):
+        return
+    with suspend_tracing():
+        paths = {
+            os.path.realpath(os.path.join("" if dir_fd < 0 else f"/proc/self/fd/{dir_fd}", os.fsdecode(path)))
+            for path, dir_fd in entries
+        }
+        for manager in list(_unopened_managers):
+            if is_covered(_resolve_path(manager), paths):
+                _open_manager(manager)
+
+
+def _resolve_path(manager: Any) -> str:
+    """Resolve each path once, because a cell may remove thousands of files."""
+    if manager not in _real_paths:
+        _real_paths[manager] = os.path.realpath(manager._args[0])
+    return _real_paths[manager]
+
+
+def _open_before_program(*arguments: Any) -> None:
+    if _unopened_managers and is_recording():
+        with suspend_tracing():
+            for manager in list(_unopened_managers):
+                _open_manager(manager)
+
+
+def _open_manager(manager: Any) -> None:
+    _unopened_managers.discard(manager)
+    if manager not in closed_managers:
+        with contextlib.suppress(OSError):  # The first read raises it again.
+            manager.acquire()

@@ -1,0 +1,52 @@
+"""Hashing and storing a file leave the notebook's POSIX locks on it in place."""
+
+import contextlib
+import fcntl
+import os
+import sqlite3
+import subprocess
+import sys
+
+import pytest
+
+from recell.formats.file_content import hash_file
+from tests.support.notebooks import Project
+
+TRY_LOCK = "import fcntl, sys; fcntl.lockf(open(sys.argv[1], 'r+'), fcntl.LOCK_EX | fcntl.LOCK_NB)"
+INSERT_PROGRAM = """import sqlite3
+connection = sqlite3.connect('a.db')
+connection.execute('insert into t values(2)')
+connection.commit()
+connection.close()
+"""
+
+
+def test_hashing_keeps_a_lock_with_one_descriptor(tmp_path):
+    path, other_path = tmp_path / "locked", tmp_path / "other"
+    for item in (path, other_path):
+        item.write_text("content")
+    expected, descriptor_count = hash_file(str(path)), len(os.listdir("/dev/fd"))
+    with open(path, "r+") as file:
+        fcntl.lockf(file, fcntl.LOCK_EX)
+        assert [hash_file(str(path)) for _ in range(5)] == [expected] * 5
+        process = subprocess.run([sys.executable, "-c", TRY_LOCK, path], capture_output=True, text=True)
+        assert "BlockingIOError" in process.stderr
+        assert len(os.listdir("/dev/fd")) <= descriptor_count + 2
+    hash_file(str(other_path))
+    assert str(path) not in [os.path.realpath(f"/dev/fd/{name}") for name in os.listdir("/dev/fd")]
+
+
+@pytest.mark.parametrize("exists", [True, False])
+def test_wal_database_keeps_the_commits_of_other_processes(cluster, tmp_path, exists):
+    project, schema = Project(tmp_path), "pragma journal_mode=wal; create table if not exists t(x)"
+    project.write_file("insert.py", INSERT_PROGRAM)
+    if exists:
+        with contextlib.closing(sqlite3.connect(project.directory / "a.db")) as connection:
+            connection.executescript(schema)
+    connect = f"connection = sqlite3.connect('a.db')\nconnection.executescript({schema!r})\n"
+    insert = "connection.execute('insert into t values(1)')\nconnection.commit()"
+    program = "subprocess.check_call([sys.executable, 'insert.py'])"
+    cells = ["import sqlite3, subprocess, sys", connect + insert, program, insert, program]
+    project.run([*cells, "connection.close()"])
+    with contextlib.closing(sqlite3.connect(project.directory / "a.db")) as connection:
+        assert connection.execute("select x from t").fetchall() == [(1,), (2,), (1,), (2,)]

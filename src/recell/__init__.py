@@ -61,3 +61,19 @@ def _observe_numba(module: object) -> None:
 
 
 _call_after_import("numba", _observe_numba)
+
+
+def _is_imported_by_name() -> bool:
+    """Return whether the importer names this package itself. recell's own processes import a submodule."""
+    import sys
+
+    frame = sys._getframe(1).f_back
+    while frame and frame.f_code.co_filename.startswith("<frozen importlib"):
+        frame = frame.f_back
+    return frame is not None and __name__ in frame.f_code.co_names
+
+
+if _is_imported_by_name():
+    from recell.tracing.library_state.script_watch import start_script_watch as _start_script_watch
+
+    _start_script_watch()

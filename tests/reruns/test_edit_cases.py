@@ -9,6 +9,7 @@ directory of the first run, and `ROOT_DIRECTORY` for its parent. The keys of a c
     prepare      Python source that runs in the directory before the first run, and again if edited
     verify       Python source that runs in the directory after each run
     colleague    whether the second run is another user's, in a copy of the directory
+    own_cluster  whether to start a cluster whose worker also has the files in site-packages
     subdirectory where in that directory the notebook is
     executed     the cells that the second run executes, if that matters
     replayed     the cells that it then replays
@@ -81,7 +82,11 @@ def copy_project(project, case):
 
 
 @pytest.mark.parametrize("case", list(load_cases()))
-def test_edited_notebook_equals_fresh_run(cluster, tmp_path, case):
+def test_edited_notebook_equals_fresh_run(cluster, tmp_path, create_cluster, monkeypatch, case):
+    if case.get("own_cluster"):
+        (site_directory := tmp_path / "project/site-packages").mkdir(parents=True)
+        monkeypatch.setenv("PYTHONPATH", str(site_directory), prepend=os.pathsep)
+        monkeypatch.setenv("RECELL_CLUSTER", str(create_cluster(stores=1, workers=1).cluster_file))
     project = Project(tmp_path, f"project/{case.get('subdirectory', '')}")
     check_version(project, case, is_edited=False)
     result = check_version(copy_project(project, case) if case.get("colleague") else project, case, True)

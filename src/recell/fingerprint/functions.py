@@ -11,7 +11,7 @@ from recell.fingerprint.definitions import assign_token, resolve_token
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.function_caches import list_stateful_entries, set_cache_entries
 from recell.fingerprint.local_references import reduce_extension_reference, reduce_local_reference
-from recell.fingerprint.modules import MAIN_MODULE, find_attribute, is_local_module
+from recell.fingerprint.modules import MAIN_MODULE, find_attribute, is_local_module, is_user_module
 from recell.fingerprint.registry import Reduction, Reference, Sharing, make_call, register_reducer
 from recell.fingerprint.scopes import capture_references, get_scope
 from recell.formats.digest import Digest
@@ -38,7 +38,12 @@ def reduce_importable(value: Any, encoder: Encoder) -> Reduction | Reference | N
 def _reduce_function(function: Any, encoder: Encoder) -> Reduction | Reference:
     # A notebook's wrapper that replaced a library function has that function's name.
     is_notebook_function = function.__globals__.get("__name__") == MAIN_MODULE
-    if not is_notebook_function and (reference := reduce_importable(function, encoder)):
+    is_local_wrapper = (
+        encoder.context.namespace is None
+        and is_user_module(function.__globals__.get("__name__"))
+        and not is_user_module(function.__module__)
+    )
+    if not (is_notebook_function or is_local_wrapper) and (reference := reduce_importable(function, encoder)):
         return reference
     code = function.__code__
     if code.co_qualname == "singledispatch.<locals>.wrapper":

@@ -38,10 +38,12 @@ class ObjectDirectory(Protocol):
         """Return those of `packages` whose state notebook code has changed."""
 
     def list_settings(self, packages: Set[str], dependencies: Set[str]) -> list[Setting]:
-        """Return the literals that notebook code has assigned in `packages` and in their `dependencies`."""
+        """Return the values that notebook code has assigned in `packages` and in their `dependencies`."""
 
 
 _directory: ObjectDirectory | None = None
+# In a script, this holds the function that lists the settings of the given packages.
+script_setting_sources: list[Callable[[Set[str]], list[Setting]]] = []
 # If set, it replaces the directory. It returns the object for a holder key and the copy in the payload.
 copy_selector = contextvars.ContextVar[Callable[[str, Any], Any]]("copy_selector")
 
@@ -51,6 +53,10 @@ def set_object_directory(directory: ObjectDirectory) -> None:
     _directory = directory
 
 
+def has_object_directory() -> bool:
+    return _directory is not None
+
+
 def find_changed_packages(packages: Set[str]) -> set[str]:
     """Return those of `packages` whose state notebook code has changed. A script's changes are unknown."""
     return _directory.find_changed_packages(packages) if _directory and packages else set()
@@ -58,10 +64,13 @@ def find_changed_packages(packages: Set[str]) -> set[str]:
 
 def list_settings(module_names: Iterable[str], distribution_names: Iterable[str]) -> list[Setting]:
     """Return the settings that a task adopts if it uses `module_names`, which need `distribution_names`."""
-    if _directory is None:
-        return list(adopted_settings)
+    if _directory is None and not script_setting_sources:
+        return list(adopted_settings.values())
+    packages = set(map(get_package, module_names))
     dependencies = {package for name in distribution_names for package in get_packages(name)}
-    return _directory.list_settings(set(map(get_package, module_names)), dependencies)
+    if _directory is None:
+        return script_setting_sources[0](packages | dependencies)
+    return _directory.list_settings(packages, dependencies)
 
 
 def encode_with_addresses(value: object, context: EncodingContext) -> Encoder:

@@ -3,7 +3,6 @@
 import functools
 import mmap
 import os
-import pickle
 import types
 import weakref
 from collections.abc import Callable, Sequence
@@ -24,11 +23,12 @@ from recell.fingerprint.environment import get_environment
 from recell.fingerprint.library_objects import list_settings
 from recell.fingerprint.locators import Locator
 from recell.fingerprint.modules import is_user_module, replace_modules
+from recell.fingerprint.packed_settings import PackedSetting, pack_settings, unpack_settings
 from recell.fingerprint.quoted_functions import unbind_functions
 from recell.fingerprint.registry import Reduction
 from recell.fingerprint.scopes import list_scopes
 from recell.fingerprint.shared_scopes import SharedScopes
-from recell.fingerprint.task_patches import adopt_setting, revert_patches
+from recell.fingerprint.task_patches import revert_patches
 from recell.fingerprint.values import hash_value, set_constant_classes, set_shared_scopes
 from recell.fingerprint.verification import encode_verified
 from recell.formats.content import Payload
@@ -49,7 +49,7 @@ class FunctionSnapshot(msgspec.Struct, frozen=True):
     source positions. `components` has a digest per global and function, to explain a changed identity.
     `modules` are the libraries that the callable uses, and `scopes` the live globals of its user code.
     `assigned_variables` are those of CodeReferences, if the code also has an import statement.
-    `settings` is a pickled list of Setting, or empty. It is no part of `payload`, as one may be a secret.
+    `settings` is the result of `pack_settings`. It is no part of `payload`, as one may be a secret.
     """
 
     identity: Digest
@@ -88,11 +88,11 @@ def snapshot_function(
     findings = encoder.findings
     modules = sorted(name for name in findings.modules if not is_user_module(name))
     environment = get_environment(modules)
-    settings = list_settings(modules, environment)
+    settings, setting_digests = pack_settings(list_settings(modules, environment))
     identity = hash_parts(
         msgspec.msgpack.encode((FINGERPRINT_VERSION, environment)),
         encoder.compute_digest(),
-        *(repr(setting).encode() for setting in settings),
+        *(name.encode() + digest for name, digest in setting_digests.items()),
     )
     is_stateful = bool(findings.objects or findings.borrowed or findings.has_mutable_code_state)
     has_plain_state = MUTABLE_CONTAINER_TYPES.issuperset(map(type, findings.objects.values())) and not (
@@ -110,8 +110,7 @@ def snapshot_function(
     payload = encoder.build_payload()
     payload.frames = [*map(bytes, payload.frames), trailer_data]
     locators = [value for value in findings.global_values.values() if type(value) is Locator]
-    components = _hash_components(findings)
-    components |= {".".join(map(str, (name, *path))): hash_value(value) for name, path, value in settings}
+    components = _hash_components(findings) | setting_digests
     references = list(map(analyze_code, findings.code_objects))
     has_imports = any(item.imports for item in references)
     assigned_variables = {name for item in references if has_imports for name in item.assigned_variables}
@@ -124,7 +123,7 @@ def snapshot_function(
         locators,
         list_scopes(encoder),
         assigned_variables,
-        pickle.dumps(settings) if settings else b"",
+        settings,
     )
 
 
@@ -138,9 +137,13 @@ def _encode_function(function: Callable[..., Any], roots: dict[str, str]) -> Enc
 
 
 class LoadedFunction:
-    """A snapshot in a process that runs its tasks."""
+    """A snapshot in a process that runs its tasks.
 
-    def __init__(self, frames: Sequence[Buffer]) -> None:
+    `patches` are loaded for each call, like arguments, so they share the globals of that call.
+    """
+
+    def __init__(self, frames: Sequence[Buffer], patches: Sequence[PackedSetting] = ()) -> None:
+        self._patches = patches
         self._trailer = msgspec.msgpack.decode(frames[-1], type=_Trailer)
         self._code_objects = load_sidecar(self._trailer.sidecar)
         self._pickle = bytes(frames[0])
@@ -171,6 +174,8 @@ class LoadedFunction:
             set_snapshot_classes(self._context.classes)
             set_constant_classes(() if self._trailer.is_stateful else self._context.classes.values())
             install_serializers(self._trailer.serializers)
+        for patch in self._patches:
+            patch.adopt_value()
         return self._function
 
     def _load_function(self) -> None:
@@ -188,9 +193,12 @@ _displaced_modules: dict[str, types.ModuleType | None] = {}
 def load_function(frames: Sequence[Buffer], settings: bytes = b"") -> LoadedFunction:
     """Load the frames of `FunctionSnapshot.payload`. This imports the libraries that it uses."""
     revert_patches()
-    for setting in pickle.loads(settings) if settings else ():
-        adopt_setting(setting)
-    return LoadedFunction(frames)
+    set_shared_scopes(None)
+    packed_settings = unpack_settings(settings)
+    for setting in packed_settings:
+        if not setting.is_callable:
+            setting.adopt_value()
+    return LoadedFunction(frames, [setting for setting in packed_settings if setting.is_callable])
 
 
 def _create_buffer_factory(frame: Buffer) -> Callable[[], Buffer]:

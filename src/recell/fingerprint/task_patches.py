@@ -1,8 +1,9 @@
 """What a client has added to a library and a task's code names: accessors, methods and colormaps.
 
-A task also adopts the literals that a notebook has assigned in the libraries that it uses.
+A task also adopts the values that its client has assigned in the libraries that it uses.
 """
 
+import collections
 import functools
 import importlib
 import sys
@@ -12,12 +13,18 @@ from typing import Any
 
 from recell.fingerprint.code_analysis import iterate_code
 
-# The name of a module, the attribute names or dictionary keys that lead on from it, and a literal value.
+# The name of a module, the attribute names or dictionary keys that lead on from it, and a value.
 Setting = tuple[str, tuple[Any, ...], Any]
+# As the last key of a Setting, this stands for the content of a list or set.
+ALL_ITEMS = ...
 
 # In a task process, those of the loaded function. Its nested tasks adopt them too.
-adopted_settings: list[Setting] = []
+adopted_settings: dict[object, Setting] = {}
 _reverters: dict[tuple[object, str], Callable[[], object]] = {}
+
+
+class Absent:
+    """As the value of a Setting, this class removes the attribute or entry."""
 
 
 def patch_class(owner: type, name: str, value: object) -> None:
@@ -32,12 +39,14 @@ def patch_class(owner: type, name: str, value: object) -> None:
 
 def adopt_setting(setting: Setting) -> None:
     module_name, (*path, key), value = setting
-    owner = functools.reduce(_get_item, path, importlib.import_module(module_name))
-    _reverters.setdefault(
-        (id(owner), repr(key)), functools.partial(_set_item, owner, key, _get_item(owner, key))
-    )
+    owner: Any = functools.reduce(_get_item, path, importlib.import_module(module_name))
+    if key is ALL_ITEMS:
+        old_value = list(owner)
+    else:
+        old_value = dict.get(owner, key, Absent) if isinstance(owner, dict) else vars(owner).get(key, Absent)
+    _reverters.setdefault((id(owner), repr(key)), functools.partial(_set_item, owner, key, old_value))
     _set_item(owner, key, value)
-    adopted_settings.append(setting)
+    adopted_settings[setting[:2]] = setting
 
 
 def _get_item(owner: Any, key: Any) -> Any:
@@ -45,7 +54,14 @@ def _get_item(owner: Any, key: Any) -> Any:
 
 
 def _set_item(owner: Any, key: Any, value: Any) -> None:
-    (dict.__setitem__ if isinstance(owner, dict) else setattr)(owner, key, value)
+    """Assign `value`, or remove `key` if it is Absent. An OrderedDict has its own list of keys."""
+    base: Any = collections.OrderedDict if isinstance(owner, collections.OrderedDict) else dict
+    if key is ALL_ITEMS:
+        owner.__init__(value)
+    elif value is not Absent:
+        (base.__setitem__ if isinstance(owner, dict) else setattr)(owner, key, value)
+    elif key in (owner if isinstance(owner, dict) else vars(owner)):
+        (base.__delitem__ if isinstance(owner, dict) else delattr)(owner, key)
 
 
 def extend_module_path(directory: str) -> None:

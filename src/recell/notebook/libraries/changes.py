@@ -16,12 +16,12 @@ from recell.formats.module_names import get_package
 from recell.libraries.packages import is_audited
 from recell.notebook.libraries.local_modules import hash_local_module
 from recell.notebook.libraries.names import get_library
-from recell.notebook.libraries.objects import LibraryObjects, is_literal, list_path
+from recell.notebook.libraries.objects import LibraryObjects
 from recell.notebook.records import Import
 from recell.notebook.replay.lineage import UNHASHED_CHANGE
 from recell.notebook.variables.value_description import describe_value
 from recell.tracing.library_state.containers import Items
-from recell.tracing.library_state.nodes import Difference, Node, compute_difference
+from recell.tracing.library_state.nodes import Difference, Node, compute_difference, is_literal, list_path
 from recell.tracing.library_state.sections import Change
 from recell.tracing.library_state.watch import IMPORT_EPOCH
 

@@ -8,22 +8,21 @@ Any other exists only because some cell ran, so it is not saved, and its lineage
 import contextlib
 import importlib
 import itertools
-import sys
 import types
 from collections.abc import Iterable, Iterator, Mapping, Set
 from typing import Any
 
 from recell.fingerprint.accessors import ACCESSOR_OWNERS
 from recell.fingerprint.library_objects import Address
-from recell.fingerprint.modules import is_user_module
 from recell.fingerprint.task_patches import Setting
 from recell.formats.errors import SerializationError
 from recell.formats.module_names import get_package
 from recell.libraries.generators import NUMBA_GENERATORS
 from recell.libraries.packages import is_audited
 from recell.notebook.libraries.accessors import list_registered_accessors
-from recell.tracing.library_state.containers import ATTRIBUTES_KEY, NAMESPACE, Items
-from recell.tracing.library_state.nodes import ATOM_TYPES, Node
+from recell.tracing.library_state.assignments import Assignments
+from recell.tracing.library_state.containers import NAMESPACE, Items
+from recell.tracing.library_state.nodes import Node, is_literal, list_path
 from recell.tracing.library_state.owners import find_singleton_name
 from recell.tracing.library_state.plugins import record_plugins
 from recell.tracing.library_state.sections import Change
@@ -37,6 +36,7 @@ class LibraryObjects:
 
     def __init__(self, watch: LibraryWatch) -> None:
         self.watch = watch
+        self.assignments = Assignments(watch)
         # The items that each node had before a cell first changed it.
         self._imported_items: dict[Node, Items] = {}
         self._changed_packages: set[str] = set()
@@ -49,6 +49,7 @@ class LibraryObjects:
             record_plugins(change.node.package, values, are_attributes=change.node.accessor is NAMESPACE)
         for change in changes if epoch != IMPORT_EPOCH else ():
             self._imported_items.setdefault(change.node, change.old_items)
+            self.assignments.record_changes([change])
             if _is_missing_in_tasks(change):
                 self._changed_packages.add(change.node.package)
 
@@ -57,17 +58,7 @@ class LibraryObjects:
         return self._changed_packages.union(change.node.package for change in uncommitted) & packages
 
     def list_settings(self, packages: Set[str], dependencies: Set[str]) -> list[Setting]:
-        """Only `packages` are compared again, so a change of the running cell counts in them alone."""
-        imported_items = {change.node: change.old_items for change in self.watch.find_changes(packages)}
-        settings = [
-            (path[0].key, (*(item.key for item in path[1:]), key), value)
-            for node, old_items in (imported_items | self._imported_items).items()
-            if (node.package in packages or node.package in dependencies)
-            and _is_shared_with_tasks(path := list_path(node))
-            for key, value in node.accessor.read(node.value).items()
-            if key in old_items and _is_setting(node.package, key, old_items[key], value)
-        ]
-        return sorted(settings, key=repr)
+        return self.assignments.list_settings(packages, dependencies)
 
     def find_holding_packages(self, objects: Mapping[int, object]) -> set[str]:
         return {node.package for _, node in self._iterate_held_objects(objects)}
@@ -140,43 +131,6 @@ class LibraryObjects:
             return address if self.resolve_address(address) is node.value else None
         except LookupError:
             return None
-
-
-def list_path(node: Node) -> list[Node]:
-    """Return the nodes from a module to `node`."""
-    path = [node]
-    while (parent := path[-1].parent) is not None:
-        path.append(parent)
-    return path[::-1]
-
-
-def is_literal(key: object) -> bool:
-    """Return whether another process can recognize `key`."""
-    return all(map(is_literal, key)) if type(key) is tuple else type(key) in ATOM_TYPES
-
-
-def _is_shared_with_tasks(path: list[Node]) -> bool:
-    """Return whether a task finds the end of `path` after importing an installed module."""
-    return (
-        path[0].package not in sys.stdlib_module_names
-        and not is_user_module(path[0].key)
-        and all(node.accessor is NAMESPACE or isinstance(node.value, dict) for node in path)
-        and all(node.epoch in (INITIAL_EPOCH, IMPORT_EPOCH) and is_literal(node.key) for node in path[1:])
-        and all(node.key != ATTRIBUTES_KEY for node in path)
-    )
-
-
-def _is_setting(package: str, key: object, old_value: object, value: object) -> bool:
-    """Return whether replacing `old_value` is meaningful without the other changes of `package`.
-
-    In an unaudited package, a private flag, counter or lazily set value may describe a cache.
-    """
-    if not (is_literal(key) and is_literal(value)) or (
-        is_literal(old_value) and repr(value) == repr(old_value)
-    ):
-        return False
-    is_private = isinstance(key, str) and key.startswith("_")
-    return is_audited(package) or not is_private or not isinstance(old_value, int | None)
 
 
 def _is_missing_in_tasks(change: Change) -> bool:

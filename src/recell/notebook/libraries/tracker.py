@@ -279,6 +279,7 @@ class LibraryTracker:
                     self._listener.commit_changes()
                 elif changes := self.watch.find_changes():
                     self.patching_modules.add(self._local_imports[0])
+                    self.objects.assignments.record_changes(changes)
                     self._listener.commit_import(self._local_imports[0], changes)
 
     def _prepare_library_import(self, importer: str) -> set[Node]:

@@ -69,6 +69,19 @@ def compute_difference(node: Node, old: Items, new: Items) -> Difference | None:
     return Difference(removed_keys, assigned) if removed_keys or assigned else None
 
 
+def list_path(node: Node) -> list[Node]:
+    """Return the nodes from a module to `node`."""
+    path = [node]
+    while (parent := path[-1].parent) is not None:
+        path.append(parent)
+    return path[::-1]
+
+
+def is_literal(key: object) -> bool:
+    """Return whether another process can recognize `key`."""
+    return all(map(is_literal, key)) if type(key) is tuple else type(key) in ATOM_TYPES
+
+
 def has_identical_items(old: Items, new: Items) -> bool:
     return (
         len(old) == len(new)

@@ -1,9 +1,9 @@
 """A task silently uses a library without a change that its client made.
 
---added-entry, --replaced-function: a cell adds a dictionary entry or replaces a function.
---script: a script assigns a literal.
-  Cause: a task gets only literals that replaced an attribute or entry, as a kernel's watch finds them.
+--private-entry: a cell makes the library add an entry to a private dictionary.
+  Cause: a cache looks the same, and sending caches would rerun tasks after every call of the library.
   The control makes the change inside the task.
+--added-entry, --replaced-function, --script: these are fixed.
 --library-variable: a library sets an environment variable in the task, before an import that reads it.
   Cause: only an assignment in the task's own bytecode prevents preloading. The control has that assignment.
 """
@@ -14,7 +14,9 @@ LIBRARY = """
 offset = 0
 factors = {"m": 1}
 def round_value(value): return value
-def convert(value): return round_value(value * factors.get("km", 1) + offset)
+_offsets = {}
+def register_offset(name, value): _offsets[name] = value
+def convert(value): return round_value(value * factors.get("km", 1) + _offsets.get("kelvin", offset))
 """
 
 
@@ -32,6 +34,7 @@ def get_backend():
     return grids.backend
 """
 CASES = {
+    "--private-entry": build_change_steps("units.register_offset('kelvin', 273)"),
     "--added-entry": build_change_steps("units.factors['km'] = 1000"),
     "--replaced-function": build_change_steps("units.round_value = round"),
     "--script": build_change_steps("units.offset = 273", "script"),

@@ -1,0 +1,139 @@
+"""Selects the changes to a client's libraries that its tasks adopt."""
+
+import itertools
+import sys
+import types
+from collections.abc import Iterable, Set
+from typing import Any
+
+from recell.fingerprint.accessors import ACCESSOR_OWNERS
+from recell.fingerprint.modules import find_attribute, is_user_module
+from recell.fingerprint.task_patches import ALL_ITEMS, Absent, Setting
+from recell.formats.module_names import get_package
+from recell.libraries.packages import ENGINE_PACKAGES, is_audited
+from recell.tracing.library_state.containers import ATTRIBUTES_KEY, NAMESPACE, SEQUENCE, Items
+from recell.tracing.library_state.nodes import Node, is_literal, list_path
+from recell.tracing.library_state.owners import get_class_module
+from recell.tracing.library_state.sections import Change
+from recell.tracing.library_state.watch import IMPORT_EPOCH, INITIAL_EPOCH, LibraryWatch
+
+_MAX_DATA_DEPTH = 8
+
+
+class Assignments:
+    """The attributes and dictionary entries that were assigned in the libraries of `watch`."""
+
+    def __init__(self, watch: LibraryWatch) -> None:
+        self._watch = watch
+        # By node and key, the value before the first assignment, or Absent.
+        self._old_values: dict[Node, Items] = {}
+
+    def record_changes(self, changes: Iterable[Change]) -> None:
+        for change in changes:
+            self._old_values[change.node] = self._merge_old_values(change)
+
+    def list_settings(self, packages: Set[str], dependencies: Set[str]) -> list[Setting]:
+        """Only `packages` are compared again, so an uncommitted change counts in them alone."""
+        pending = {
+            change.node: self._merge_old_values(change) for change in self._watch.find_changes(packages)
+        }
+        settings = [
+            (path[0].key, (*(item.key for item in path[1:]), key), value)
+            for node, old_values in (self._old_values | pending).items()
+            if (node.package in packages or node.package in dependencies)
+            and _is_shared_with_tasks(path := list_path(node))
+            for key, value in _list_assignments(path, old_values)
+        ]
+        # The entries of one dictionary keep their order.
+        return sorted(settings, key=lambda setting: (setting[0], repr(setting[1][:-1])))
+
+    def _merge_old_values(self, change: Change) -> Items:
+        if change.node.accessor is SEQUENCE:
+            return self._old_values.get(change.node, change.old_items)
+        keys = [*change.difference.assigned_items, *change.old_items.keys() - change.new_items.keys()]
+        old_values = {key: change.old_items.get(key, Absent) for key in keys}
+        return old_values | self._old_values.get(change.node, {})
+
+
+def _list_assignments(path: list[Node], old_values: Items) -> list[tuple[Any, Any]]:
+    """Return the keys and values that turn the `old_values` at the end of `path` into the present ones."""
+    node = path[-1]
+    if node.accessor is SEQUENCE and (cls := type(node.value)) in (list, set):
+        if any(_is_private(item.key) for item in path[1:]) or not _is_plain_data(node.value):
+            return []
+        old_value = cls(old_values.values())
+        return [] if _is_plain_data(old_value) and old_value == node.value else [(ALL_ITEMS, node.value)]
+    if node.accessor is not NAMESPACE and not isinstance(node.value, dict):
+        return []
+    items = node.accessor.read(node.value)
+    removed_items = dict.fromkeys(
+        sorted(filter(is_literal, old_values.keys() - items.keys()), key=repr), Absent
+    )
+    return [
+        (key, value)
+        for key, value in (removed_items | items).items()
+        if key in old_values and _is_setting(path, key, old_values[key], value)
+    ]
+
+
+def _is_shared_with_tasks(path: list[Node]) -> bool:
+    """Return whether a task finds the end of `path` after importing an installed module."""
+    return (
+        path[0].package not in sys.stdlib_module_names
+        and not is_user_module(path[0].key)
+        and all(node.accessor is NAMESPACE or isinstance(node.value, dict) for node in path[:-1])
+        and all(node.epoch in (INITIAL_EPOCH, IMPORT_EPOCH) and is_literal(node.key) for node in path[1:])
+        and all(node.key != ATTRIBUTES_KEY for node in path)
+        and all(
+            parent.accessor.read(parent.value).get(node.key) is node.value
+            for parent, node in itertools.pairwise(path)
+        )
+    )
+
+
+def _is_setting(path: list[Node], key: object, old_value: object, value: object) -> bool:
+    """Return whether assigning `value` is meaningful without the other changes of its package.
+
+    In an unaudited package, a private flag, counter, table or lazily set value may describe a cache.
+    """
+    if value is old_value or not is_literal(key) or key == ATTRIBUTES_KEY:
+        return False
+    package = path[0].package
+    if is_literal(value) and old_value is not Absent:
+        if is_literal(old_value) and repr(value) == repr(old_value):
+            return False
+        return is_audited(package) or not _is_private(key) or not isinstance(old_value, int | None)
+    is_public = not any(map(_is_private, [key, *(node.key for node in path[1:])]))
+    if value is Absent or not callable(value):
+        return is_public and (value is Absent or _is_plain_data(value))
+    owner = path[-1].value
+    if issubclass(type(owner), type) and owner.__name__ in ACCESSOR_OWNERS.get(package, ()):
+        return False  # `capture_accessors` sends these to the tasks that name them.
+    module_name = _get_defining_module(value)
+    if is_user_module(module_name):
+        return True
+    if get_package(module_name) in ENGINE_PACKAGES:
+        return False
+    if callable(old_value) and get_package(module_name) != package:
+        return True
+    return is_public and find_attribute(module_name, str(getattr(value, "__qualname__", ""))) is value
+
+
+def _is_private(key: object) -> bool:
+    return isinstance(key, str) and key.startswith("_")
+
+
+def _is_plain_data(value: Any, depth: int = 0) -> bool:
+    if type(value) not in (dict, frozenset, list, set, tuple):
+        return is_literal(value)
+    items = [*value, *value.values()] if type(value) is dict else value
+    return depth < _MAX_DATA_DEPTH and all(_is_plain_data(item, depth + 1) for item in items)
+
+
+def _get_defining_module(value: Any) -> str:
+    """A wrapper has the `__module__` of the function that it wraps, but its own globals."""
+    if type(value) is types.FunctionType:
+        return str(dict.get(value.__globals__, "__name__"))
+    if type(value) is types.BuiltinFunctionType:
+        return str(value.__module__)
+    return get_class_module(value if issubclass(type(value), type) else type(value))

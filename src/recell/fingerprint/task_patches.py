@@ -41,7 +41,7 @@ def adopt_setting(setting: Setting) -> None:
     module_name, (*path, key), value = setting
     owner: Any = functools.reduce(_get_item, path, importlib.import_module(module_name))
     if key is ALL_ITEMS:
-        old_value = list(owner)
+        old_value: object = list(owner)
     else:
         old_value = dict.get(owner, key, Absent) if isinstance(owner, dict) else vars(owner).get(key, Absent)
     _reverters.setdefault((id(owner), repr(key)), functools.partial(_set_item, owner, key, old_value))

@@ -6,7 +6,7 @@ inaccurate sentence, which was corrected, or a defect of the product, which no s
 | # | Subject | Outcome |
 | --- | --- | --- |
 | 1 | Two copies against the embedded cluster | Sentence: P1 needs several machines, and `--stores 1` keeps one copy. |
-| 2, 18 | `import --attach` commits before its results are copied or verified | Product. See the README's known issues while `known_attach_commits_before_results_are_saved.py` is open. |
+| 2, 18 | `import --attach` commits before its results are copied or verified | Product: the checkpoint is [pending](bugs/attach-commits-before-results.md), and a [corrupt result](bugs/damaged-attached-bundle.md) is a miss. |
 | 3 | One result for each fingerprint | Imports have their own namespace, and a lost result is replaced; both are stated limits of P3. Racing kernels are a defect, `known_racing_cells_keep_two_results.py`. |
 | 4 | What a fingerprint includes | Sentence: P3 means the fingerprint with its variant. |
 | 5, 15 | A third outcome of a read | Sentence: an unreachable copy is not a miss, and the read fails after 120 s. Recomputing would give a nondeterministic task a second result. |

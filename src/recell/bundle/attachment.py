@@ -8,6 +8,7 @@ from collections.abc import Awaitable, Callable
 import msgspec
 
 from recell.bundle.distribution import broadcast_request
+from recell.bundle.errors import CorruptPackError
 from recell.bundle.ingestion import confirm_contents, confirm_import, ingest_entries, ingest_packs
 from recell.bundle.manifest import PackKind
 from recell.bundle.reader import BundleReader
@@ -123,9 +124,16 @@ class Attachment(_ImportSteps):
 
         async def copy_packs(store: StoreClient) -> None:
             packs = [pack for pack in await self._reader.list_packs() if pack.kind is not PackKind.INPUT]
-            await ingest_packs(store, self._reader, packs, {pack.footer.name for pack in packs}, on_progress)
+            names = {pack.footer.name for pack in packs}
+            await ingest_packs(store, self._reader, packs, names, on_progress, salvages_packs=True)
             await confirm_contents(store, self._reader)
 
         bases = [await find_import(self._coordinator, base) for base in self._reader.manifest.bases]
         if not any(base and base.is_attached for base in bases):
-            await self.run_step(copy_packs, msgspec.structs.replace(self._record, is_attached=False))
+            try:
+                await self.run_step(copy_packs, msgspec.structs.replace(self._record, is_attached=False))
+            except CorruptPackError:
+                if not self._record.is_damaged:
+                    successor = msgspec.structs.replace(self._record, is_damaged=True)
+                    await self.run_step(lambda store: asyncio.sleep(0), successor)
+                raise

@@ -9,3 +9,7 @@ class InvalidBundleError(InvalidInputError):
 
 class BundleAccessError(RecellError):
     """This process cannot read or write a bundle's location. Another process may be able to."""
+
+
+class CorruptPackError(InvalidBundleError):
+    """A pack of an attached bundle is readable and has its recorded size, but fails its checksums."""

@@ -4,7 +4,7 @@ import functools
 from collections.abc import Callable, Container, Iterable, Sequence
 
 from recell.bundle.distribution import distribute_requests, find_replicas
-from recell.bundle.errors import InvalidBundleError
+from recell.bundle.errors import CorruptPackError, InvalidBundleError
 from recell.bundle.manifest import Pack
 from recell.bundle.reader import BundleReader
 from recell.bundle.records import load_record
@@ -16,6 +16,7 @@ from recell.bundle.transfer import (
     IngestRequest,
     ingest_entry_file,
     ingest_pack,
+    salvage_pack,
 )
 from recell.bundle.writer import ProgressCallback
 from recell.cluster.catalog_messages import ImportRecord
@@ -40,8 +41,14 @@ async def ingest_packs(
     verified_names: Container[str],
     on_progress: ProgressCallback,
     on_finish: Callable[[Pack, int], None] = lambda pack, added_size: None,
+    *,
+    salvages_packs: bool = False,
 ) -> None:
-    """Ingest `packs` under the GC session of `store`, calling `on_finish(pack, bytes added)` for each."""
+    """Ingest `packs` under the GC session of `store`, calling `on_finish(pack, bytes added)` for each.
+
+    With `salvages_packs`, InvalidBundleError is raised only after every intact blob is stored.
+    """
+    errors: list[InvalidBundleError] = []
     url = reader.location.url
     finished_size, total_size = 0, sum(pack.footer.end for pack in packs)
 
@@ -50,6 +57,15 @@ async def ingest_packs(
         finished_size += packs[index].footer.end
         on_finish(packs[index], added_size)
         on_progress(finished_size, total_size)
+
+    async def ingest_locally(request: IngestRequest) -> int:
+        try:
+            return await ingest_pack(store, request)
+        except InvalidBundleError as error:
+            if not salvages_packs:
+                raise
+            errors.append(CorruptPackError(str(error)) if await salvage_pack(store, request) else error)
+        return 0
 
     replicas = await find_replicas(store, [pack.median_digest for pack in packs])
     requests = [
@@ -63,10 +79,12 @@ async def ingest_packs(
         store,
         INGEST_PACK,
         requests,
-        functools.partial(ingest_pack, store),
+        ingest_locally,
         finish_pack,
         max_stolen_count=STOLEN_PACKS_PER_NODE,
     )
+    if errors:
+        raise max(errors, key=lambda error: isinstance(error, CorruptPackError))
 
 
 async def ingest_entries(store: StoreClient, reader: BundleReader) -> None:

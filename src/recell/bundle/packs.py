@@ -1,5 +1,6 @@
 """A bundle's pack: the records of formats/pack.py, then a footer with the digest and size of each."""
 
+import contextlib
 import struct
 from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
@@ -114,6 +115,19 @@ def read_records(location: BundleLocation, name: str, records: Sequence[Record])
             raise CorruptDataError("it holds other blobs than its table lists")
     except CorruptDataError as error:
         raise InvalidBundleError(f"{location.url}/{name} is corrupt: {error}") from error
+    return blobs
+
+
+def read_intact_records(location: BundleLocation, name: str, records: Sequence[Record]) -> list[Blob]:
+    """As `read_records`, but omit the records that fail their checksums. An unreadable pack still raises."""
+    start = records[0].offset
+    if (size := records[-1].offset + records[-1].size - start) > MAX_READ_SIZE:
+        return read_records(location, name, records)
+    data, blobs = memoryview(location.read_range(name, start, size)), []
+    for item in records:
+        with contextlib.suppress(CorruptDataError):
+            if (blob := parse_record(data[item.offset - start :][: item.size])).digest == item.digest:
+                blobs.append(blob)
     return blobs
 
 

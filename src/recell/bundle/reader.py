@@ -9,7 +9,7 @@ from typing import NoReturn
 from recell.bundle.errors import BundleAccessError, InvalidBundleError
 from recell.bundle.location import BundleLocation, map_requests, run_request
 from recell.bundle.manifest import PACK_DIRECTORY, Pack, PackKind, read_extent, read_index_file, read_manifest
-from recell.bundle.packs import Record, read_records
+from recell.bundle.packs import Record, read_intact_records, read_records
 from recell.bundle.table_of_contents import get_shard_index, search_shard
 from recell.cluster.content_client import ContentClient
 from recell.cluster.pipeline import map_concurrently
@@ -93,9 +93,11 @@ class BundleReader:
         }
         return list(map(found.get, digests))
 
-    async def get_blobs(self, digests: list[Digest]) -> list[Blob | None]:
+    async def get_blobs(self, digests: list[Digest], *, omits_corrupt: bool = False) -> list[Blob | None]:
+        """With `omits_corrupt`, a record that fails its checksum is None instead of InvalidBundleError."""
+        read_run = read_intact_records if omits_corrupt else read_records
         runs = _merge_adjacent(filter(None, await self.locate_blobs(digests)))
-        blob_lists = await map_requests(lambda run: read_records(self.location, *run), runs)
+        blob_lists = await map_requests(lambda run: read_run(self.location, *run), runs)
         found = {blob.digest: blob for blobs in blob_lists for blob in blobs}
         return list(map(found.get, digests))
 

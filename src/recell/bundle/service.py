@@ -24,6 +24,7 @@ from recell.cluster.imports import (
     FIND_ATTACHED_BLOBS,
     GET_ATTACHED_BLOBS,
     INDEX_IMPORT,
+    IS_BUNDLE_READABLE,
     AttachedRequest,
     get_driver_name,
 )
@@ -53,10 +54,12 @@ class _Search:
     """The readable attached bundles, and the sizes of the requested blobs that they hold.
 
     `error` is set if another one is unreadable. A blob that was not found must then not be reported as
-    absent, or its task would run again and replace the author's result.
+    absent, or its task would run again and replace the author's result. `unverified` blobs are in a
+    damaged bundle.
     """
 
-    readers: list[BundleReader] = dataclasses.field(default_factory=list)
+    sources: list[BlobSource] = dataclasses.field(default_factory=list)
+    unverified: set[Digest] = dataclasses.field(default_factory=set)
     sizes: dict[Digest, int] = dataclasses.field(default_factory=dict)
     error: ClusterUnavailableError | None = None
 
@@ -85,6 +88,7 @@ class BundleService:
         server.register(transfer.INGEST_ENTRIES, self._ingest_entries)
         server.register(INDEX_IMPORT, lambda namespace, peer: self._index_import(namespace))
         server.register(transfer.CHECK_ACCESS, self._check_access)
+        server.register(IS_BUNDLE_READABLE, _is_bundle_readable)
         server.register(transfer.START_INGEST, self._start_ingestion)
         server.register(transfer.GET_PROGRESS, self._get_progress)
         server.register(GET_ATTACHED_BLOBS, self._get_attached_blobs)
@@ -146,7 +150,7 @@ class BundleService:
         )
         async with self._clients.borrow_client() as store:
             # An import may have become durable since the caller's own read missed.
-            sources: list[BlobSource] = [store.get_blobs, *(item.get_blobs for item in search.readers)]
+            sources: list[BlobSource] = [store.get_blobs, *search.sources]
             blobs = await _search_sources(sources, digests)
         if search.error and request.uses_import and not all(blobs):
             raise search.error
@@ -158,7 +162,10 @@ class BundleService:
             return [False] * len(digests)
         search = await self._locate_blobs(imports, digests)
         async with self._clients.borrow_client() as store:
-            missing = set(await store.confirm_blobs([item for item in digests if item not in search.sizes]))
+            located = search.sizes.keys() - search.unverified
+            missing = set(await store.confirm_blobs([item for item in digests if item not in located]))
+        for batch in split_by_size(missing & search.unverified, search.sizes.__getitem__, _MAX_RESPONSE_SIZE):
+            missing -= {blob.digest for blob in await _search_sources(search.sources, batch) if blob}
         if search.error and request.uses_import and missing:
             raise search.error
         return [digest not in missing for digest in digests]
@@ -181,8 +188,10 @@ class BundleService:
                         f"{error}; restore the bundle, or give it up with `recell delete {names[0]}`"
                     )
             else:
-                search.sizes |= {item.digest: item.size for _, item in rows}
-                search.readers.append(reader)
+                sizes = {item.digest: item.size for _, item in rows}
+                search.sizes |= sizes
+                search.sources.append(functools.partial(reader.get_blobs, omits_corrupt=record.is_damaged))
+                search.unverified.update(sizes if record.is_damaged else ())
         return search
 
     async def _open_attachment(self, record: ImportRecord) -> Attachment:
@@ -224,6 +233,14 @@ class BundleService:
 
 async def _open_location(url: str, peer: Connection) -> None:
     await run_request(lambda: BundleLocation(url).get_size(MARKER_NAME))
+
+
+async def _is_bundle_readable(request: tuple[str, str], peer: Connection) -> bool:
+    try:
+        await run_request(BundleReader, *request)
+    except RecellError:
+        return False
+    return True
 
 
 async def _search_sources(sources: list[BlobSource], digests: list[Digest]) -> list[Blob | None]:

@@ -1,13 +1,21 @@
 """Copying one pack or file of entries between the store and a bundle, in a store node or in the client."""
 
 import asyncio
+import contextlib
 
 import msgspec
 
 from recell.bundle.errors import BundleAccessError, InvalidBundleError
 from recell.bundle.location import BundleLocation, run_request
 from recell.bundle.manifest import MARKER_NAME, Extent
-from recell.bundle.packs import WrittenPack, list_records, read_records, verify_blobs, write_pack
+from recell.bundle.packs import (
+    WrittenPack,
+    list_records,
+    read_intact_records,
+    read_records,
+    verify_blobs,
+    write_pack,
+)
 from recell.bundle.reader import BundleReader
 from recell.bundle.verification import check_entries
 from recell.cluster.content_client import BlobSource, BlobStore
@@ -107,6 +115,21 @@ async def ingest_pack(store: BlobStore, request: IngestRequest) -> int:
         except CorruptDataError as error:
             raise InvalidBundleError(f"{request.url}/{name} is corrupt: {error}") from error
     return sum(item.size for item in new_records)
+
+
+async def salvage_pack(store: BlobStore, request: IngestRequest) -> bool:
+    """Store the intact blobs of a corrupt pack. Return False if the pack is absent or truncated instead."""
+    location = await run_request(BundleLocation, request.url)
+    if await run_request(location.get_size, request.footer.name) != request.footer.end:
+        return False
+    with contextlib.suppress(InvalidBundleError, CorruptDataError):
+        records = await run_request(list_records, location, request.footer)
+        missing = set(await store.confirm_blobs([item.digest for item in records]))
+        if records := [item for item in records if item.digest in missing]:
+            await store.put_blobs(
+                await run_request(read_intact_records, location, request.footer.name, records)
+            )
+    return True
 
 
 async def ingest_entry_file(store: StoreClient, reader: BundleReader, request: EntriesRequest) -> None:

@@ -8,7 +8,7 @@ from typing import Any
 import click
 
 from recell.client.session import Session, start_session
-from recell.cluster.catalog_messages import Run
+from recell.cluster.catalog_messages import Run, is_run_pending
 from recell.formats.content import get_digest
 from recell.notebook.checkpoints import get_default_name
 from recell.notebook.document import Document, read_document
@@ -36,16 +36,16 @@ def open_notebook(
 
 
 def describe_runs(session: Session, runs: Sequence[Run]) -> list[dict[str, Any]]:
-    """Return the JSON fields of committed checkpoints. An attached one still reads from its bundle."""
-    imports = session.store.run(session.catalog.list_imports()) if any(run.namespace for run in runs) else []
-    attached_namespaces = {record.namespace for record in imports if record.is_attached}
+    """Return the JSON fields of checkpoints. An attached one is pending: it still reads from a bundle."""
+    uses_import = any(run.namespace or run.required_imports for run in runs)
+    imports = session.store.run(session.catalog.list_imports()) if uses_import else []
     return [
         {
             "name": run.name,
             "checkpoint": get_digest(run.checkpoint).hex(),
             "user": run.user,
             "committed_at": datetime.datetime.fromtimestamp(int(run.committed_at)).astimezone().isoformat(),
-            "is_attached": run.namespace in attached_namespaces,
+            "is_attached": is_run_pending(run, imports),
         }
         for run in runs
     ]
@@ -53,4 +53,4 @@ def describe_runs(session: Session, runs: Sequence[Run]) -> list[dict[str, Any]]
 
 def format_checkpoint(fields: dict[str, Any]) -> str:
     """Return the short form of one result of `describe_runs`."""
-    return f"{fields['checkpoint'][:12]}{' (attached)' if fields['is_attached'] else ''}"
+    return f"{fields['checkpoint'][:12]}{' (attached, pending)' if fields['is_attached'] else ''}"

@@ -7,7 +7,8 @@ from dataclasses import dataclass, field
 from recell.client.lost_results import confirm_task_tree, find_unsaved_tasks, load_task_results
 from recell.cluster.blocking_store import BlockingStore
 from recell.cluster.catalog_client import CatalogClient
-from recell.cluster.catalog_messages import SessionToken
+from recell.cluster.catalog_messages import ImportRecord, SessionToken
+from recell.cluster.imports import IS_BUNDLE_READABLE
 from recell.cluster.reachability import find_incomplete_blobs, load_unlinked_contents
 from recell.formats.checkpoint import Checkpoint
 from recell.formats.content import NO_CONTENT, Content, get_roots
@@ -31,7 +32,7 @@ class _Confirmations:
 
 
 class ReferenceConfirmer:
-    """The cells of an attached import count as complete: its record protects them until they are copied."""
+    """The cells of an undamaged attached import count as complete: its record protects them meanwhile."""
 
     def __init__(self, store: BlockingStore, catalog: CatalogClient) -> None:
         self._store = store
@@ -95,6 +96,11 @@ class ReferenceConfirmer:
             self.clear_cache()
         return self._cache
 
+    async def _has_lost_blobs(self, record: ImportRecord) -> bool:
+        """An unreadable bundle proves no loss, because an intact copy may be replacing it."""
+        request = (record.location, record.namespace)
+        return record.is_damaged and await self._store.client.call_any(IS_BUNDLE_READABLE, request)
+
     async def _load_attached_cells(self) -> dict[Entry, bool]:
         """Return the cells of the attached imports, each with whether the index has its tasks yet."""
         cache = self._get_cache()
@@ -104,6 +110,7 @@ class ReferenceConfirmer:
             item for item in await self._catalog.list_imports() if item.is_attached and item.checkpoint
         ]
         cache.are_imports_durable = not records
+        records = [record for record in records if not await self._has_lost_blobs(record)]
         checkpoints = await self._store.contents.load_records(
             [item.checkpoint for item in records], Checkpoint
         )

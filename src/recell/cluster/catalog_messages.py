@@ -1,6 +1,7 @@
 """The catalog's records and RPC methods. Times are Unix seconds, and no safety property depends on them."""
 
 import enum
+from collections.abc import Iterable
 
 import msgspec
 
@@ -100,6 +101,14 @@ class ImportRecord(msgspec.Struct, frozen=True):
     """False until the index has the task entries of an attached bundle."""
     bases: tuple[str, ...] | None = None
     """The namespaces of the imports that it extends. Releases 0.1.0 and 0.2.0 did not record them."""
+    is_damaged: bool = False
+    """The attached bundle has corrupt records, which count as lost. Its intact ones have been copied."""
+
+
+def is_run_pending(run: Run, imports: Iterable[ImportRecord]) -> bool:
+    """Return whether `run` needs one of the attached `imports`. Detaching the last of them commits it."""
+    namespaces = {run.namespace, *run.required_imports}
+    return any(record.is_attached and record.namespace in namespaces for record in imports)
 
 
 class AuditEvent(msgspec.Struct, frozen=True):

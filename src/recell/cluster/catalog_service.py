@@ -4,6 +4,7 @@ Each change reads a snapshot and writes conditionally on it, and repeats if the 
 same transaction records the request in its session, so a repeated or delayed copy has no second effect.
 """
 
+import itertools
 import os
 import time
 from collections.abc import Awaitable, Callable, Mapping
@@ -139,12 +140,14 @@ class CatalogService:
         ref_key = NOTEBOOKS.make_key(request.name)
         dropped_count = 0
         while True:
-            snapshot = await self._read_with_session(request.session, ref_key, RUNS.make_key(request.name))
+            snapshot = await self._read_with_session(
+                request.session, ref_key, RUNS.make_key(request.name), IMPORTS.prefix
+            )
             if response := _require_session(snapshot, request.session).response:
                 return decode(response, type=int)
             _authorize_change(snapshot, request.name, peer)
             run_keys = list(RUNS.get_records(snapshot))
-            excess_keys = run_keys[: max(len(run_keys) - request.keep_count, 0)]
+            excess_keys = _select_excess_runs(snapshot, request.keep_count)
             keys = excess_keys[:_RUNS_PER_TRANSACTION]
             writes: dict[str, bytes | None] = {}
             if keys:
@@ -255,6 +258,15 @@ class CatalogService:
         self, peer: Connection, action: str, name: str, detail: str
     ) -> dict[str, bytes | None]:
         return make_audit_write(AuditEvent(self._get_time(), peer.identity.user, action, name, detail))
+
+
+def _select_excess_runs(snapshot: Snapshot, keep_count: int) -> list[str]:
+    """Return the keys of the oldest runs. Pending runs do not displace the last committed one."""
+    runs, imports = RUNS.get_records(snapshot), IMPORTS.get_records(snapshot).values()
+    committed_keys = [key for key, run in runs.items() if not messages.is_run_pending(run, imports)]
+    spared_keys = committed_keys[-1:] if keep_count else []
+    excess_keys = list(runs)[: max(len(runs) - keep_count, 0)]
+    return list(itertools.takewhile(lambda key: key not in spared_keys, excess_keys))
 
 
 def _require_session(snapshot: Snapshot, session: SessionToken) -> SessionRecord:

@@ -27,6 +27,8 @@ GET_ATTACHED_BLOBS = Method("bundle.get_attached_blobs", AttachedRequest, list[B
 FIND_ATTACHED_BLOBS = Method("bundle.find_attached_blobs", AttachedRequest, list[bool])
 # Takes a namespace, and returns once the index has the task entries of its import.
 INDEX_IMPORT = Method("bundle.index_import", str, None)
+# Takes the URL and digest of a bundle.
+IS_BUNDLE_READABLE = Method("bundle.is_readable", tuple[str, str], bool)
 
 _indexed_namespaces: weakref.WeakKeyDictionary[StoreClient, set[str]] = weakref.WeakKeyDictionary()
 

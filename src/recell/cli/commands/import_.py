@@ -81,7 +81,10 @@ def command(
         print_json(report)
         return
     if report.is_attached:
-        print_line(f"Attached {report.name}. Keep {bundle} until `recell import --wait` returns.")
+        print_line(
+            f"Attached {report.name}. Its checkpoint is pending, and commits once the results are copied. "
+            f"Keep {bundle} until `recell import --wait` returns."
+        )
     else:
         print_line(f"Imported {report.name}: {format_size(report.added_bytes)} were new to the store")
     print_line(f"Digest: {report.digest}")

@@ -7,7 +7,7 @@ import time
 import click
 import msgspec
 
-from recell.cli.notebook_options import name_option, open_notebook, parameters_option
+from recell.cli.notebook_options import describe_runs, name_option, open_notebook, parameters_option
 from recell.cli.options import cluster_option
 from recell.cli.process_exit import close_writable_files, exit_without_finalizing
 from recell.cli.units import DURATION
@@ -103,6 +103,10 @@ def command(
             write_file_atomically(output, document.encode())
         if report:
             write_file_atomically(report, msgspec.json.format(msgspec.json.encode(runner.report)) + b"\n")
+    if session.store.client.uses_import and runner.report.checkpoint:
+        head = session.store.run(session.catalog.get_head(name))
+        if head and describe_runs(session, [head])[0]["is_attached"]:
+            observer.write_line("The checkpoint is pending until `recell import --wait` returns.")
     observer.write_line(_summarize_run(runner.report))
     if runner.report.count_cells("failed"):
         raise click.exceptions.Exit(1)

@@ -1,0 +1,20 @@
+# An attached import counted as committed before its results were saved
+
+**Found by** the review of the known limits.
+
+**Symptom.** The bundle's disk was unmounted right after `import --attach`. `list` showed the checkpoint, which could not be read.
+`prune --keep 1` then dropped the name's last complete checkpoint in its favour.
+
+**Cause.** The catalog did not distinguish a checkpoint that needs a bundle from a committed one. `list` marked only the runs in the
+import's namespace, and not other runs that reference its results.
+
+**Fix.** A run is pending while any import that it needs is attached (`is_run_pending`). The transaction that detaches the import, after
+all its content is confirmed, is the commit. `import`, `run`, `list`, `log` and `show` say that a checkpoint is pending, and `prune`
+keeps the last committed run of a name.
+
+**What cannot change.** The command returns before it has read the results, which is its purpose. Results that were never read cannot
+survive the loss of their only copy. A plain import returns only after the commit, and is the default.
+
+**Test.** `tests/bundle/test_pending_imports.py`.
+
+**Cost.** `prune` may keep more runs than requested while the newer ones are pending.

@@ -1,0 +1,102 @@
+"""Attached imports whose bundles are damaged."""
+
+import asyncio
+import shutil
+
+import pytest
+
+from recell.bundle.manifest import PackKind
+from recell.bundle.packs import list_records
+from recell.bundle.reader import BundleReader
+from tests.support.bundles import create_partner
+
+CELLS = [
+    "import random, zlib, recell",
+    "blocks = recell.task(lambda seed: COUNT('draw') and random.Random(seed).randbytes(2**22)).map(range(3))",
+]
+
+
+def damage_record(bundle_path):
+    """Flip one bit in the largest record of the bundle."""
+    reader = BundleReader(str(bundle_path))
+    footers = [pack.footer for pack in asyncio.run(reader.list_packs()) if pack.kind is PackKind.DATA]
+    size, offset, name = max(
+        (item.size, item.offset, footer.name)
+        for footer in footers
+        for item in list_records(reader.location, footer)
+    )
+    data = bytearray((bundle_path / name).read_bytes())
+    data[offset + size // 2] ^= 1
+    (bundle_path / name).write_bytes(data)
+
+
+@pytest.fixture
+def attach_damaged_bundle(author, create_cluster, bundle_path):
+    def attach_bundle(cells, earlier_cells=None):
+        partner = create_partner(author, create_cluster(stores=1, workers=1))
+        if earlier_cells:
+            partner.run(earlier_cells)
+        author.run(cells)
+        author.run_command("export", author.name, bundle_path)
+        damage_record(bundle_path)
+        partner.run_command("import", bundle_path, "--attach", "--name", partner.name)
+        assert "corrupt" in partner.run_command("import", "--wait", exit_code=1).stderr
+        return partner
+
+    return attach_bundle
+
+
+@pytest.mark.parametrize(
+    "new_cell",
+    [
+        "print(sum(map(zlib.crc32, blocks.result())))",
+        "print(recell.task(lambda data: zlib.crc32(data)).map(blocks).result())",
+    ],
+)
+def test_damaged_result_is_recomputed_and_completes_the_import(
+    author, attach_damaged_bundle, bundle_path, new_cell
+):
+    partner = attach_damaged_bundle(CELLS)
+    result = partner.run([*CELLS, new_cell])
+    assert (result.texts[-1], result.counts) == (author.run([*CELLS, new_cell]).texts[-1], {"draw": 1})
+    partner.run_command("import", "--wait")
+    shutil.rmtree(bundle_path)
+    assert "pending" not in partner.run_command("log", partner.name).stdout
+    partner.run_command("fsck")
+
+
+def test_damaged_variable_is_recomputed(author, attach_damaged_bundle):
+    cells = [CELLS[0], "data = random.Random(0).randbytes(2**22)", "print(zlib.crc32(data))"]
+    partner = attach_damaged_bundle(cells[:2])
+    assert partner.run(cells).texts[-1] == author.run(cells).texts[-1]
+
+
+def test_prune_keeps_the_committed_run_before_an_attached_one(attach_damaged_bundle):
+    partner = attach_damaged_bundle(CELLS, ["value = 7"])
+    partner.run_command("prune", partner.name, "--keep", 1)
+    assert partner.run_command("log", partner.name).stdout.count("pending") == 1
+    source = f"import recell; print(recell.load_checkpoint({partner.name + '~1'!r})['value'])"
+    assert partner.run_python("-c", source).stdout == "7\n"
+
+
+def test_checkpoint_stays_uncommitted_until_its_bundle_returns(author, create_cluster, bundle_path, tmp_path):
+    partner = create_partner(author, create_cluster(stores=1, workers=1))
+    author.run(CELLS)
+    author.run_command("export", author.name, bundle_path)
+    shutil.copytree(bundle_path, tmp_path / "intact")
+    damage_record(bundle_path)  # Keeps the bundle attached.
+    result = partner.run_command(
+        "import", bundle_path, "--attach", "--name", partner.name, "-o", partner.directory
+    )
+    assert "is pending" in result.stdout
+    (notebook_path,) = partner.directory.glob("*.ipynb")
+    shutil.rmtree(bundle_path)
+    assert "is pending" in partner.run_command("run", notebook_path, "--name", partner.name).stderr
+    for arguments in (["list"], ["log", partner.name], ["show", partner.name]):
+        assert "(attached, pending)" in partner.run_command(*arguments).stdout
+    (tmp_path / "intact").rename(bundle_path)
+    partner.run_command("import", "--wait")
+    shutil.rmtree(bundle_path)
+    assert "pending" not in partner.run_command("log", partner.name).stdout
+    result = partner.run([*CELLS, "print(sum(map(len, blocks.result())))"])
+    assert (result.texts[-1], result.counts) == (f"{3 * 2**22}\n", {})

@@ -4,7 +4,7 @@ Promise: BUNDLE-1, BUNDLE-6 and BRIEF-13.
 Trigger: a local module reads a settings file when it is imported. `--editable-from 3` omits that file, so the partner's
 edit of cell 3 fails; `--edit` checks only that. The partner undoes the edit and imports the bundle again. The notebook
 that was restored before now fails in cell 1.
-Cause: the edit imports the module again, without its file. The engine takes the difference for an outdated cell, and
+Cause: the edit imports the module again, without its file. After the RepeatedImportError, `take_replay_failure`
 removes the cell's entry from the import's namespace. `Selection._select_editable_inputs` does not include what the
 modules of earlier cells read.
 Control: the bundle is exported with `--with-inputs`.

@@ -78,3 +78,14 @@ def test_temporary_directory_in_a_given_parent_is_restored_and_removed(project, 
         )
         assert result.texts[-1] == "2\n" and (holder != "scratch" or result.executed == [3])
         assert not os.listdir(user.directory / "scratch")
+
+
+def test_directory_locks_take_no_descriptor_each_and_change_no_mode(project):
+    cells = [
+        "import os, tempfile\nscratch = tempfile.TemporaryDirectory(dir='scratch')",
+        "paths = [tempfile.mkdtemp(dir='scratch') for _ in range(120)]",
+        "print(len(os.listdir('/proc/self/fd')) < 120, oct(os.stat(scratch.name).st_mode & 0o1777))",
+    ]
+    assert project.run(cells).texts[-1] == "True 0o700\n"
+    result = project.run([*cells[:2], f"pass\n{cells[2]}"])
+    assert (result.texts[-1], result.executed) == ("True 0o700\n", [3])

@@ -19,7 +19,7 @@ from recell.formats.arguments import Argument
 from recell.formats.content import Content
 from recell.formats.digest import Digest, hash_parts
 from recell.formats.merkle import ContentTree
-from recell.formats.trace import Effects, Observation, ObservationKind, View
+from recell.formats.trace import Effects, Observation, ObservationKind, UpdatedFile, View
 
 # Is awaited with the fingerprints of calls and their view, before they are looked up.
 ResultDiscarder = Callable[[list[Digest], View], Awaitable[None]]
@@ -73,6 +73,7 @@ class Batch(ResultColumn):
         self.subtrees: set[Content] = set()
         self.effects: dict[int, Effects] = {}
         self.volatile_reasons: dict[int, list[str]] = {}
+        self.updated_files: list[UpdatedFile] = []
         self.withdrawn_indices: set[int] = set()
         self.retry_counts: dict[int, int] = collections.defaultdict(int)
         self._group: TaskGroup | None = None

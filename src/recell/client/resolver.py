@@ -196,6 +196,7 @@ class Resolver:
         for volatile in outcomes.volatile:
             index = indices[volatile.index]
             batch.volatile_reasons[index] = volatile.reasons
+            batch.updated_files += volatile.updated_files
             batch.subtrees.add(volatile.entry.tasks)
             if volatile.entry.effects:
                 entry = msgspec.structs.replace(volatile.entry, flags=0)

@@ -13,7 +13,7 @@ from recell.formats.content import NO_CONTENT, Content
 from recell.formats.digest import Digest, hash_parts
 from recell.formats.errors import RecellError
 from recell.formats.task_tree import TaskTable, encode_task_tree
-from recell.formats.trace import FileEffect, Observation, observe_versions
+from recell.formats.trace import FileEffect, Observation, UpdatedFile, observe_versions
 
 if TYPE_CHECKING:
     from recell.client.batch import Batch, ResultDiscarder
@@ -60,6 +60,9 @@ class TaskLog:
 
     def get_counts(self) -> TaskCounts:
         return self._count_tasks(self.batches)
+
+    def list_updated_files(self) -> list[UpdatedFile]:
+        return [item for batch in self.batches for item in batch.updated_files]
 
     def describe_first_failure(self) -> str:
         """Return the call and the traceback of a task that has failed, or "" if none has."""

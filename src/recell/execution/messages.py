@@ -8,7 +8,7 @@ from recell.formats.arguments import Argument
 from recell.formats.content import NO_CONTENT, Content
 from recell.formats.digest import Digest
 from recell.formats.entry import Entry, Key
-from recell.formats.trace import View
+from recell.formats.trace import UpdatedFile, View
 
 
 class TaskGroup(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -85,6 +85,7 @@ class Volatile(msgspec.Struct, array_like=True, gc=False):
     entry: Entry
     reasons: list[str]
     has_modified_in_place: bool = False
+    updated_files: list[UpdatedFile] = []
 
 
 class Failure(msgspec.Struct, frozen=True, omit_defaults=True):

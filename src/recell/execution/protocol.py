@@ -13,6 +13,7 @@ from recell.formats.content import Content
 from recell.formats.digest import Digest
 from recell.formats.entry import KEY_SIZE, Entry, Key
 from recell.formats.errors import ClusterError
+from recell.formats.trace import UpdatedFile
 from recell.rpc.method import Method
 
 # The index key of the task, plus a suffix if it must not merge with ordinary calls of that key.
@@ -205,6 +206,7 @@ class VolatileResult(msgspec.Struct, array_like=True):
     entry: Entry
     reasons: list[str]
     has_modified_in_place: bool = False
+    updated_files: list[UpdatedFile] = []
 
 
 class TaskFailure(msgspec.Struct, array_like=True):

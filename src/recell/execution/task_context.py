@@ -11,7 +11,7 @@ import msgspec
 
 from recell.execution.messages import Ancestor
 from recell.formats.content import NO_CONTENT, Content
-from recell.formats.trace import FileEffect, Observation, View
+from recell.formats.trace import FileEffect, Observation, UpdatedFile, View
 
 
 class TaskContext(msgspec.Struct):
@@ -28,6 +28,7 @@ class TaskContext(msgspec.Struct):
     observations: list[Observation] = []
     effects: list[FileEffect] = []
     volatile_reasons: list[str] = []
+    updated_files: list[UpdatedFile] = []
     task_tree: Content = NO_CONTENT
     cleanups: list[Callable[[], None]] = []
     attempt_id: bytes = b""  # Set by the first nested submission.

@@ -14,7 +14,7 @@ from typing import BinaryIO
 
 from recell.formats.untraced_files import UNTRACED_DESCRIPTOR
 
-_LOCK_STRUCT = struct.Struct("hhqqi4x")  # struct flock
+LOCK_STRUCT = struct.Struct("hhqqi4x")  # struct flock
 
 # The status of each retained descriptor. A thread owns a descriptor once it has popped it.
 _retained_statuses: dict[int, os.stat_result] = {}
@@ -66,8 +66,8 @@ def _release_descriptor(descriptor: int) -> None:
 def _may_hold_lock(descriptor: int) -> bool:
     """F_OFD_GETLK also reports this process's POSIX locks, but only the first lock of any owner."""
     with contextlib.suppress(AttributeError, OSError):
-        request = _LOCK_STRUCT.pack(fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
-        if _LOCK_STRUCT.unpack(fcntl.fcntl(descriptor, fcntl.F_OFD_GETLK, request))[0] != fcntl.F_UNLCK:
+        request = LOCK_STRUCT.pack(fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
+        if LOCK_STRUCT.unpack(fcntl.fcntl(descriptor, fcntl.F_OFD_GETLK, request))[0] != fcntl.F_UNLCK:
             status = os.fstat(descriptor)
             others = set(map(int, os.listdir("/dev/fd"))) - {descriptor, *_retained_statuses.copy()}
             return any(_refers_to_file(item, status) for item in others)

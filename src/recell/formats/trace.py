@@ -132,6 +132,17 @@ class FileEffect(msgspec.Struct, array_like=True, frozen=True, gc=False):
     mode: int = 0
 
 
+class UpdatedFile(msgspec.Struct, array_like=True, frozen=True):
+    """The root-relative `path` had `signature` and `digest` before an update in place.
+
+    Both are empty if the file was absent. `digest` is also empty if it was not computed.
+    """
+
+    path: str
+    signature: bytes = b""
+    digest: bytes = b""
+
+
 class Effects(msgspec.Struct, omit_defaults=True):
     """What a hit replays: file changes in order, and a task's captured output.
 

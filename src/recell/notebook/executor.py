@@ -38,6 +38,7 @@ from recell.notebook.process.library_options import add_task_options
 from recell.notebook.process.settings import UNSAVED_VALUE, list_unsaved_variables
 from recell.notebook.read_handles import observe_handles
 from recell.notebook.records import RAISED_EXCEPTION, compute_cell_fingerprint
+from recell.notebook.replay.completed_work import FileUpdate
 from recell.notebook.replay.decision import is_reproduction
 from recell.notebook.replay.errors import RepeatedImportError, ReplayError
 from recell.notebook.replay.files import isolate_files, isolate_imports
@@ -58,6 +59,7 @@ from recell.tracing.observations.assumptions import AbsentInputError
 from recell.tracing.observations.nested_work import merge_effects, merge_observations
 from recell.tracing.outputs.effects import BatchedFiles, save_effects
 from recell.tracing.outputs.updates import add_updated_inputs, convert_updates
+from recell.tracing.recording.access_log import AccessLog
 from recell.tracing.scope import mark_volatile
 from recell.tracing.seccomp.launcher import Supervisor
 from recell.tracing.tracer import install_hooks, start_tracer
@@ -231,10 +233,16 @@ class Executor:
         capture.variables.trees += files.take_trees()
         return capture
 
-    def record_updates(self, cell: RunningCell) -> None:
-        """Note the files that the captured `cell` updated in place, in case the run goes back to it."""
-        if self._tracer.log is not None:
-            self._engine.completed_work.record_updates(cell.index, self._tracer.log)
+    def record_updates(self, cell: RunningCell) -> AccessLog:
+        """Note the files that the captured `cell` and its tasks updated in place, and return its log."""
+        log, mapper = self._tracer.log or AccessLog(), PathMapper(cell.view)
+        task_updates = [
+            FileUpdate(cell.index, path, item.signature, item.digest)
+            for item in cell.tasks.list_updated_files()
+            if (path := mapper.to_path(item.path))
+        ]
+        self._engine.completed_work.record_updates(cell.index, log, task_updates)
+        return log
 
     def find_replaced_input(self, first_index: int, cell: RunningCell | None) -> str | None:
         """Return an input of the cells from `first_index` to the failed `cell` that one of them replaced."""

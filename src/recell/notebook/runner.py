@@ -14,7 +14,7 @@ from recell.client.cell_reporter import CellReporter
 from recell.client.session import Session, close_session
 from recell.formats.content import get_digest
 from recell.formats.cyclic_gc import pause_cyclic_gc
-from recell.formats.errors import ContentMissingError, InvalidInputError
+from recell.formats.errors import ContentMissingError, InvalidInputError, RecellError
 from recell.formats.idle_work import use_idle_work
 from recell.notebook.cell_index import LOST_RESULTS, Miss, create_unindexed_cell
 from recell.notebook.cell_source import CellSource
@@ -27,6 +27,7 @@ from recell.notebook.outputs import OutputConverter
 from recell.notebook.prediction import predict_state
 from recell.notebook.records import RAISED_EXCEPTION, CellRecord, Message, get_owner_module
 from recell.notebook.replay.errors import ReplayError
+from recell.notebook.replay.file_journal import FileJournal
 from recell.notebook.replay.restart import ProcessRestarter, RunProgress
 from recell.notebook.report import CellReport, RunReport
 from recell.notebook.reporting.guarded_files import GuardedFiles
@@ -104,6 +105,7 @@ class NotebookRunner:
         self._engine = Engine(session, name, document.namespace, self._handle_notice)
         self._engine.required_executions = self.progress.required_executions
         self._engine.completed_work = self.progress.completed_work
+        self._journal = FileJournal(self.progress.completed_work)
         self._writer = CheckpointWriter(session, name)
         self._first_index, self._continuation = options.first_index, self._continue_checkpoint(options)
         self._guarded_files = GuardedFiles(self._engine)
@@ -122,8 +124,10 @@ class NotebookRunner:
             self._reruns.check_plan()
         engine.files.postpones_deletions = True
         try:
-            while len(engine.steps) < self._last_index and self._run_next_cell():
-                _raise_if_interrupted()
+            with self._journal.record_changes():
+                while len(engine.steps) < self._last_index and self._run_next_cell():
+                    self._journal.finish_cell(len(engine.steps))
+                    _raise_if_interrupted()
             engine.files.apply_deletions()
         except SystemExit:
             _raise_if_interrupted()
@@ -230,7 +234,7 @@ class NotebookRunner:
 
     def _execute_cell(self, source: CellSource, report: CellReport) -> None:
         executor = self._executor
-        self._report_undone_updates(self._engine.completed_work.prepare_execution(report.index))
+        self._undo_changes(self._engine.completed_work.prepare_execution, report.index)
         cell, error = self._run_source(report.index)
         self._messages[report.index] = self._shell.output_recorder.get_messages()
         _raise_if_interrupted()
@@ -258,7 +262,7 @@ class NotebookRunner:
                 # Capturing loads the holders of a mutated class, which may need a replay.
                 with contextlib.suppress(ReplayError):
                     capture = executor.capture_cell(cell, error)
-                executor.record_updates(cell)
+                self._journal.finish_cell(cell.index, executor.record_updates(cell))
             if failure := executor.take_replay_failure():
                 error, is_expected = failure, False
             if cell is None or capture is None or (error is not None and not is_expected):
@@ -315,6 +319,7 @@ class NotebookRunner:
                 self._handle_notice(f"{error}. The run continues from cell {index}")
                 self._return_to_cell(index)
                 return
+            self._preserve_temporary_files()
         report.error = f"{type(error).__name__}: {error}"
         for message in self._messages[report.index]:
             if message.type == "error":
@@ -338,11 +343,13 @@ class NotebookRunner:
         )
         for step in engine.steps[index - 1 :]:
             for reason in step.cell.record.volatile_reasons:
-                if reason.startswith("ran task ") and reason.endswith(" in place"):
+                is_task_update = reason.startswith("ran task ") and reason.endswith(" in place")
+                if is_task_update and not engine.completed_work.has_updated_files(step.origin.index):
                     self._handle_notice(f"Cell {step.origin.index} {reason}. That update is made again")
         engine.truncate_steps(index - 1)
         self.progress.shown_count = index - 1
-        self._report_undone_updates(engine.completed_work.discard_cells(index))
+        self._undo_changes(self._journal.truncate_logs, index)
+        self._undo_changes(engine.completed_work.discard_cells, index)
         runtime = self._executor.runtime
         if (
             has_module_data
@@ -352,15 +359,35 @@ class NotebookRunner:
             for step in engine.steps:
                 engine.session.store.put_trees(step.cell.unsaved_trees)
                 engine.completed_work.add_cell(step.origin.index, step.cell)
+            self._undo_changes(self._journal.truncate_logs, 1)  # The new process writes every line again.
+            if engine.completed_work.has_uncaptured_removals():
+                self._preserve_temporary_files()
             self._writer.finish_commits()
             close_session()
             self._restarter.replace_process(self.progress)
         engine.files.reinstall_effects([step.cell for step in engine.steps])
 
-    def _report_undone_updates(self, notices: list[str]) -> None:
-        for notice in notices:
+    def _undo_changes(self, undo: Callable[[int], list[str]], index: int) -> None:
+        """Call `undo` with `index`, and show the notices that it returns."""
+        entry_changes = self._engine.completed_work.entry_changes
+        try:
+            notices = undo(index)
+        except OSError as error:
+            self._preserve_temporary_files()
+            raise RecellError(
+                f"Cannot put back the files as they were before cell {index}: {error}"
+            ) from None
+        if notices or self._engine.completed_work.entry_changes is not entry_changes:
             self._engine.session.files.invalidate_all()
+        for notice in notices:
             self._handle_notice(notice)
+
+    def _preserve_temporary_files(self) -> None:
+        """This process ends where a fresh run would continue, and might move a file's only copy back."""
+        from recell.notebook.temporary_directories import preserve_directories
+
+        for path in preserve_directories():
+            self._handle_notice(f"The files of a temporary directory were kept in {path}")
 
     def _report_replay(self, replay: "Replay") -> None:
         report = self.report.cells[replay.cell_index - 1]

@@ -9,33 +9,33 @@ Saved values name `restore_directory` by its module, so this file cannot move.
 
 import atexit
 import contextlib
-import fcntl
 import os
 import shutil
 import stat
 import tempfile
 import weakref
 from collections.abc import Iterable
+from pathlib import Path
 from typing import Any
 
+from recell.cluster.embedded import get_home_directory
+from recell.formats.digest import hash_parts
 from recell.formats.trace import EffectKind, View
+from recell.notebook.name_locks import lock_name, may_have_other_holder, unlock_name
 from recell.notebook.records import CellRecord, ExclusiveDirectory
 from recell.notebook.state import State
-from recell.tracing.files.mounts import find_device_mount
 from recell.tracing.locations.paths import PathMapper
 from recell.tracing.recording.access_log import Write
 from recell.tracing.scope import suspend_tracing
 
-# A record may name any path. The sticky bit, useless on a private directory, marks those that may be emptied.
-_MARKED_MODE = 0o1700
-_MODE_MASK = 0o1777
-# Each lock takes a descriptor.
+_MARKER_DIRECTORY = get_home_directory() / "temporary"
 _MAX_EXCLUSIVE_COUNT = 128
 
 # The directories that this process has locked, and those of them that no cell's record lists yet.
-_locked_paths: set[str] = set()
+_adopted_paths: set[str] = set()
 _new_paths: list[str] = []
 _claimed_paths: set[str] = set()
+_marked_paths: set[str] = set()
 # What `mkdtemp` has made for the running cell, by base name. The subjects are not known yet.
 created_directories: dict[str, ExclusiveDirectory] = {}
 
@@ -78,7 +78,7 @@ def record_exclusive_directories(record: CellRecord, writes: Iterable[Write], vi
             return
         item.subject = write.path
         record.exclusive_directories.append(item)
-        _lock_directory(PathMapper(view).require_path(write.path), is_new=True, is_marked=item.is_removed)
+        _adopt_directory(PathMapper(view).require_path(write.path), is_marked=item.is_removed)
 
 
 def _create_directory(path: str) -> bool:
@@ -90,25 +90,20 @@ def _create_directory(path: str) -> bool:
 
 def _renew_directory(path: str) -> bool:
     """Make `path` a new directory of this process. An earlier run's files stay beside it."""
-    if not _create_directory(path):
-        if (descriptor := _lock_directory(path, is_new=False, is_marked=False)) is None:
-            return False
-        if not os.listdir(path):
-            return True
-        try:
-            parent, name = os.path.split(path)
-            os.rename(path, tempfile.mkdtemp(prefix=f"{name}-", dir=parent))
+    if not _acquire_directory(path, is_marked=False):
+        return False
+    try:
+        if os.listdir(path):
+            _rename_directory(path)
             os.mkdir(path, 0o700)
-        except OSError:
-            return False
-        finally:
-            os.close(descriptor)
-    return _lock_directory(path, is_new=True, is_marked=False) is not None
+    except OSError:
+        return False
+    return True
 
 
 def _claim_directory(path: str, is_held: bool) -> bool:
     """Make `path` an empty directory until exit or, if it `is_held`, until no variable holds it."""
-    if _lock_directory(path, _create_directory(path)) is None:
+    if not _acquire_directory(path, is_marked=True):
         return False
     if is_held:
         _claimed_paths.add(path)
@@ -146,7 +141,7 @@ def register_directory_reducer() -> None:
         if os.path.dirname(path) != tempfile.gettempdir():
             if item := created_directories.get(os.path.basename(path)):
                 item.is_held = True
-        elif path not in _locked_paths and _lock_directory(path, is_new=True) is not None:
+        elif path not in _adopted_paths and _adopt_directory(path, is_marked=True):
             _new_paths.append(path)
         encoder.findings.global_names.add(path)  # Marks the variables that hold it.
         return Reduction(restore_directory, (path, directory._ignore_cleanup_errors))
@@ -163,26 +158,70 @@ def restore_directory(path: str, ignores_cleanup_errors: bool) -> object:
     return directory
 
 
-def _lock_directory(path: str, is_new: bool, is_marked: bool = True) -> int | None:
-    """Lock `path`, if it is a directory of this user that `is_new` or abandoned. Return the descriptor.
+def is_removed_at_exit(path: str) -> bool:
+    """Return whether the physical `path` belongs to a TemporaryDirectory of this process."""
+    return path in _marked_paths
 
-    If it `is_marked`, a new directory gets the mark, and an abandoned one must have it.
-    """
-    try:
-        with suspend_tracing():
-            descriptor = os.open(path, os.O_DIRECTORY | os.O_NOFOLLOW)
-    except OSError:
-        return None
+
+def preserve_directories() -> list[str]:
+    """Rename the directories that have entries and would be removed. Return their new paths."""
+    paths = []
+    for path in sorted(_marked_paths):
+        with contextlib.suppress(OSError):
+            if os.listdir(path):
+                paths.append(_rename_directory(path))
+    return paths
+
+
+def _rename_directory(path: str) -> str:
+    """Give `path` a random suffix, and return the new path."""
+    os.rename(path, destination := f"{path}-{os.urandom(4).hex()}")
+    return destination
+
+
+def _adopt_directory(path: str, is_marked: bool) -> bool:
+    """Lock `path`, which the running cell has created, and mark it if it `is_marked`."""
     with contextlib.suppress(OSError), suspend_tracing():
-        status = os.fstat(descriptor)
-        is_local = find_device_mount(status.st_dev).is_local
-        is_claimable = not is_marked or status.st_mode & _MODE_MASK == _MARKED_MODE
-        if status.st_uid == os.geteuid() and (is_new or (is_claimable and is_local)):
-            if is_local:
-                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        if _is_own_directory(path):
+            lock_name(path)
+            _adopted_paths.add(path)
             if is_marked:
-                os.fchmod(descriptor, status.st_mode | stat.S_ISVTX)
-            _locked_paths.add(path)
-            return descriptor
-    os.close(descriptor)
-    return None
+                _mark_directory(path)
+            return True
+    return False
+
+
+def _acquire_directory(path: str, is_marked: bool) -> bool:
+    """Lock `path`, and create it unless it is abandoned. If it `is_marked`, it needs or gets the marker."""
+    with contextlib.suppress(OSError), suspend_tracing():
+        lock_name(path)  # First, so that no other run finds the new directory unlocked.
+        if _create_directory(path) or (path not in _adopted_paths and _is_abandoned(path, is_marked)):
+            return _adopt_directory(path, is_marked)
+        if path not in _adopted_paths:
+            unlock_name(path)
+    return False
+
+
+def _is_own_directory(path: str) -> bool:
+    status = os.lstat(path)
+    return stat.S_ISDIR(status.st_mode) and status.st_uid == os.geteuid()
+
+
+def _is_abandoned(path: str, is_marked: bool) -> bool:
+    is_claimable = _is_own_directory(path) and (not is_marked or _get_marker_path(path).exists())
+    return is_claimable and not may_have_other_holder(path)
+
+
+def _get_marker_path(path: str) -> Path:
+    """A record may name any path, so only a directory that has a marker file may be emptied."""
+    key = hash_parts(os.fsencode(os.path.realpath(path)), str(os.lstat(path).st_ino).encode())
+    return _MARKER_DIRECTORY / key.hex()
+
+
+def _mark_directory(path: str) -> None:
+    _marked_paths.add(os.path.realpath(path))
+    with contextlib.suppress(OSError):  # Without a marker, the cell executes after a killed run.
+        _MARKER_DIRECTORY.parent.mkdir(0o700, parents=True, exist_ok=True)
+        _MARKER_DIRECTORY.mkdir(0o700, exist_ok=True)
+        (marker_path := _get_marker_path(path)).touch()
+        atexit.register(marker_path.unlink, missing_ok=True)

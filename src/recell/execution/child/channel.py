@@ -13,7 +13,7 @@ from recell.formats.blob import Blob
 from recell.formats.content import NO_CONTENT, Content
 from recell.formats.digest import Digest
 from recell.formats.entry import Entry, Key
-from recell.formats.trace import FileEffect, Observation
+from recell.formats.trace import FileEffect, Observation, UpdatedFile
 from recell.tracing.recording.access_log import AccessLog
 
 HEADER_SIZE = 8
@@ -133,6 +133,7 @@ class TaskDetails(msgspec.Struct, omit_defaults=True):
     observations: list[Observation] = []
     effects: list[FileEffect] = []
     volatile_reasons: list[str] = []
+    updated_files: list[UpdatedFile] = []
     task_tree: Content = NO_CONTENT
 
 

@@ -124,7 +124,13 @@ class TaskRunner:
         record = TaskRecord(NO_CONTENT, [], 0.0, 0, None)
         details = TaskDetails()
         context = TaskContext(
-            group.view, self._set_blocked, [], details.observations, details.effects, details.volatile_reasons
+            group.view,
+            self._set_blocked,
+            [],
+            details.observations,
+            details.effects,
+            details.volatile_reasons,
+            details.updated_files,
         )
         set_task_context(context)
         values: list[Any] = []

@@ -413,7 +413,9 @@ class TaskQueue:
         """Answer the owner, and give every other call an execution of its own."""
         if owner := task.owner:
             index = owner.get_index(result.task_id)
-            outcome = Volatile(index, result.entry, result.reasons, result.has_modified_in_place)
+            outcome = Volatile(
+                index, result.entry, result.reasons, result.has_modified_in_place, result.updated_files
+            )
             self._delivery.answer_waiter(owner).volatile.append(outcome)
         self.table.set_state(task, _FINISHED)
         for waiter in list(task.waiters):

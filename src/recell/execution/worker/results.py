@@ -32,6 +32,7 @@ from recell.formats.trace import (
     Effects,
     Observation,
     ObservationKind,
+    UpdatedFile,
     compute_variant,
     encode_effects,
 )
@@ -187,7 +188,12 @@ class ResultWriter:
                 if write.kind is EffectKind.WRITE
             ]
         if reasons:
-            return VolatileResult(task_id, entry, reasons, has_modified_in_place)
+            log = details.log or AccessLog()
+            updated_files = details.updated_files + [
+                UpdatedFile(mapper.to_subject(path), *log.versions_before_update.get(path, (b"", b"")))
+                for path in set(log.modified_in_place).intersection(log.opened_for_update)
+            ]
+            return VolatileResult(task_id, entry, reasons, has_modified_in_place, updated_files)
         return TaskResult(task_id, entry)
 
     def _offer_files(self, offers: list[_Offer]) -> None:

@@ -4,18 +4,21 @@ The index does not list a cell that runs every time, so a new process would exec
 file or send a request twice. The run therefore has that process restore its completed cells.
 
 Some cells have to execute again all the same: those from the cell that the run goes back to, and those that
-left something in the old process. Their appends are undone first. Other side effects cannot be undone.
+left something in the old process. Their appends and those of their tasks are undone first, and the entries
+that they changed are rolled back (file_rollback.py). Other side effects cannot be undone.
 """
 
 import contextlib
 import os
 import shutil
+import stat
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from io import BytesIO
 from typing import TYPE_CHECKING
 
 import msgspec
+from msgspec.structs import replace
 
 from recell.formats.checkpoint import IndexedEntry
 from recell.formats.content import get_digest
@@ -25,6 +28,7 @@ from recell.formats.trace import EffectKind, ObservationKind
 from recell.notebook.cell_index import SavedCell
 from recell.notebook.dependencies import resolve_reads
 from recell.notebook.records import CellRecord
+from recell.notebook.replay.file_rollback import EntryChange, FileRollback, read_entry_version
 from recell.notebook.state import State
 from recell.tracing.files.signatures import get_signature, get_signature_size
 from recell.tracing.locations.paths import is_covered
@@ -57,13 +61,15 @@ class CompletedWork(msgspec.Struct):
     """`cells` has the steps of the previous process by index, and `updates` those of the run in order.
 
     `signatures` has the signature of each updated file as the run left it. `replaced_inputs` has, by
-    index, the files that an executed cell read and then replaced or removed.
+    index, the files that an executed cell read and then replaced or removed. `entry_changes` has, by
+    physical path and then by index, the changes of directory entries.
     """
 
     cells: dict[int, CompletedCell] = {}
     updates: list[FileUpdate] = []
     signatures: dict[str, bytes] = {}
     replaced_inputs: dict[int, list[str]] = {}
+    entry_changes: dict[str, dict[int, EntryChange]] = {}
 
     def add_cell(self, index: int, cell: SavedCell) -> None:
         self.cells[index] = CompletedCell(cell.record, cell.entry, cell.index_entries)
@@ -82,19 +88,49 @@ class CompletedWork(msgspec.Struct):
         """Return whether the cell at `index` updated a file in place, which a replay would do again."""
         return any(update.index == index for update in self.updates)
 
-    def record_updates(self, index: int, log: "AccessLog") -> None:
+    def record_updates(self, index: int, log: "AccessLog", task_updates: Iterable[FileUpdate] = ()) -> None:
         """Is called when the cell at `index`, whose accesses are in `log`, has ended."""
         paths = list_replaced_paths(log)
         subjects = (item.subject for item in log.inputs if paths and item.kind is ObservationKind.FILE)
         self.replaced_inputs[index] = [path for path in subjects if is_covered(path, paths)]
-        for path in dict.fromkeys([*log.modified_in_place, *log.logged_texts]):
-            if path in log.opened_for_update:  # Otherwise the handle is an earlier cell's.
-                signature, digest = log.versions_before_update.get(path, (b"", b""))
-                if self.signatures.get(path) != signature:  # What another writer added has to stay.
-                    self.updates = [update for update in self.updates if update.path != path]
-                self.updates.append(FileUpdate(index, path, signature, digest))
-            with contextlib.suppress(OSError):
-                self.signatures[path] = get_signature(os.stat(path))
+        updates = [
+            FileUpdate(index, path, *log.versions_before_update.get(path, (b"", b"")))
+            for path in log.modified_in_place
+            if path in log.opened_for_update  # Otherwise the handle is an earlier cell's.
+        ]
+        # Of concurrent appends, the first found the smallest file.
+        ordered = sorted([*updates, *task_updates], key=lambda item: (_get_size(item), item.digest))
+        earliest = {item.path: item for item in reversed(ordered)}
+        for path, update in earliest.items():
+            if self.signatures.get(path) != update.signature:  # What another writer added has to stay.
+                self.updates = [item for item in self.updates if item.path != path]
+            self.updates.append(update)
+        self.record_versions({*earliest, *log.modified_in_place, *log.logged_texts})
+
+    def record_versions(self, paths: Iterable[str]) -> None:
+        """Record that this run has made the present version of each of `paths` by an update in place."""
+        for path in paths:
+            self.signatures[path] = read_entry_version(os.path.realpath(path))
+            if changes := self.entry_changes.get(os.path.realpath(path)):
+                change = changes[max(changes)]
+                change.version, change.is_published = self.signatures[path], False
+
+    def has_uncaptured_removals(self) -> bool:
+        """Return whether the run has moved or removed an earlier file or tree whose content it lacks."""
+        for changes in filter(None, self.entry_changes.values()):
+            entry = changes[min(changes)].previous
+            is_uncaptured = entry.is_incomplete or (stat.S_ISREG(entry.mode) and entry.content is None)
+            if is_uncaptured and not changes[max(changes)].version:
+                return True
+        return False
+
+    def plan_rollback(self, first_index: int) -> FileRollback:
+        """Return the plan that undoes the `entry_changes` of the cells from `first_index` on."""
+        merged = {}
+        for path, changes in self.entry_changes.items():
+            if indices := [index for index in changes if index >= first_index]:
+                merged[path] = replace(changes[max(indices)], previous=changes[min(indices)].previous)
+        return FileRollback(merged)
 
     def prepare_execution(self, index: int) -> list[str]:
         """Discard the work that a second execution of the cell at `index` invalidates. Return notices."""
@@ -105,12 +141,30 @@ class CompletedWork(msgspec.Struct):
         return self.discard_cells(index)
 
     def discard_cells(self, first_index: int) -> list[str]:
-        """Drop the cells from `first_index` on and undo their appends. Return a notice for each file."""
+        """Drop the cells from `first_index` on and undo their changes. Return notices. Raises OSError."""
         self.cells = {index: cell for index, cell in self.cells.items() if index < first_index}
         self.replaced_inputs = {key: item for key, item in self.replaced_inputs.items() if key < first_index}
         earliest = {item.path: item for item in reversed(self.updates) if item.index >= first_index}
         self.updates = [item for item in self.updates if item.index < first_index]
-        return list(self._undo_updates(list(earliest.values())))
+        rollback = self.plan_rollback(first_index)
+        backup_directory = rollback.restore_entries()
+        for path, update in list(earliest.items()):
+            if (physical_path := os.path.realpath(path)) in rollback.paths:
+                self.signatures[path] = read_entry_version(physical_path)
+                if any(first_index <= index <= update.index for index in self.entry_changes[physical_path]):
+                    del earliest[path]
+        notices = list(self._undo_updates(list(earliest.values())))
+        rollback.remove_directories()
+        self.entry_changes = {
+            path: {index: item for index, item in changes.items() if index < first_index}
+            for path, changes in self.entry_changes.items()
+        }
+        self.record_versions(filter(self.entry_changes.get, rollback.paths))
+        if backup_directory:
+            notices.append(
+                f"The cells from {first_index} on run again, so their files were moved to {backup_directory}"
+            )
+        return notices
 
     def _undo_updates(self, updates: list[FileUpdate]) -> Iterator[str]:
         for update in updates:
@@ -118,7 +172,7 @@ class CompletedWork(msgspec.Struct):
             with contextlib.suppress(OSError):
                 backup_path = _undo_append(update, self.signatures.pop(update.path, b""))
                 if backup_path:
-                    self.signatures[update.path] = get_signature(os.stat(update.path))
+                    self.record_versions([update.path])
             yield f"Cell {update.index} executes again, " + (
                 f"so what this run appended to {update.path} was moved to {backup_path}"
                 if backup_path
@@ -129,6 +183,11 @@ class CompletedWork(msgspec.Struct):
 def list_replaced_paths(log: "AccessLog") -> set[str]:
     """Return the files that the work of `log` wrote whole, and the trees that it removed."""
     return {write.path for write in log.writes if write.kind is not EffectKind.MAKE_DIRECTORY}
+
+
+def _get_size(update: FileUpdate) -> int:
+    """Return the size of the file before `update`, or -1 if it was absent."""
+    return get_signature_size(update.signature) if update.signature else -1
 
 
 def _depends_on_process(record: CellRecord) -> bool:
@@ -143,7 +202,7 @@ def _undo_append(update: FileUpdate, expected_signature: bytes) -> str | None:
     if update.signature and not update.digest:
         return None
     with open(update.path, "r+b") as file:
-        size = get_signature_size(update.signature) if update.signature else 0
+        size = max(_get_size(update), 0)
         if size and get_digest(hash_stream(BytesIO(file.read(size)))) != update.digest:
             return None
         with tempfile.NamedTemporaryFile(prefix="recell-append-", delete=False) as backup:

@@ -1,8 +1,10 @@
 """Finds the inputs that a run has itself rewritten, moved or deleted.
 
-Their earlier content is not saved. A run that went back to a cell that read one would give another result
-than a fresh run, and would repeat the rewrite on its own output.
+If the earlier content cannot be restored, a run that went back to a cell that read one would give another
+result than a fresh run, and would repeat the rewrite on its own output.
 """
+
+import os
 
 from recell.formats.records import load_record
 from recell.formats.trace import EffectKind, Effects, ObservationKind
@@ -13,7 +15,7 @@ from recell.tracing.recording.access_log import AccessLog
 
 
 def find_replaced_input(engine: Engine, first_index: int, interrupted_log: AccessLog | None) -> str | None:
-    """Return the path of a file that a cell from `first_index` on has read, and one has then replaced.
+    """Return the path of a file that a cell from `first_index` on has read, and one has replaced for good.
 
     `interrupted_log` is that of the cell after the last step.
     """
@@ -37,4 +39,13 @@ def find_replaced_input(engine: Engine, first_index: int, interrupted_log: Acces
         read_paths = own_inputs.get(len(engine.steps) + 1, [])
         inputs.update(path for path in read_paths if not is_covered(path, outputs))
         discarded_outputs |= list_replaced_paths(interrupted_log)
-    return min((path for path in inputs if is_covered(path, discarded_outputs)), default=None)
+    restored_paths = engine.completed_work.plan_rollback(first_index).paths
+
+    def is_restored(path: str) -> bool:
+        parent, name = os.path.split(path)
+        return not restored_paths.isdisjoint(
+            [os.path.realpath(path), os.path.join(os.path.realpath(parent), name)]
+        )
+
+    replaced_paths = (path for path in inputs if is_covered(path, discarded_outputs))
+    return min((path for path in replaced_paths if not is_restored(path)), default=None)

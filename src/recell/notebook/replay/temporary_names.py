@@ -17,6 +17,7 @@ from pathlib import Path
 from typing import Any
 
 from recell.formats.digest import Buffer
+from recell.formats.errors import ContentMissingError
 from recell.formats.module_names import get_package
 from recell.libraries.packages import ENGINE_PACKAGES
 from recell.notebook.records import CellRecord, ExclusiveDirectory
@@ -57,6 +58,7 @@ def install_name_hooks() -> None:
     wrap_permanently("tempfile", "_gettempdir", _get_root)
     wrap_permanently("tempfile", "mkdtemp", _create_directory)
     wrap_permanently("tempfile", "TemporaryDirectory.__init__", _initialize_directory)
+    wrap_permanently("tempfile", "TemporaryDirectory.__exit__", _exit_directory)
 
 
 def take_drawn_names() -> dict[str, list[str]]:
@@ -147,6 +149,24 @@ def _initialize_directory(
         vars(directory)["_finalizer"].detach()  # Dropping the replay's objects must not remove it.
     elif item := created_directories.get(os.path.basename(os.fsdecode(directory.name))):
         item.is_removed = getattr(directory, "_delete", True)
+
+
+def _exit_directory(
+    original: Function,
+    directory: tempfile.TemporaryDirectory[str],
+    error_type: Any,
+    error: Any,
+    traceback: Any,
+) -> Any:
+    """Keep the files of a block that recell has interrupted. It may have been about to move them out."""
+    item = created_directories.get(os.path.basename(os.fsdecode(directory.name)))
+    with contextlib.suppress(OSError):
+        if item and isinstance(error, ContentMissingError) and os.listdir(directory.name):
+            vars(directory)["_finalizer"].detach()
+            item.is_removed = False
+            error.add_note(f"The files of a temporary directory were kept in {item.name}")
+            return None
+    return original(directory, error_type, error, traceback)
 
 
 def _list_directory_names() -> list[str]:

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from recell.formats.trace import EffectKind
 from recell.tracing.files.states import get_status
-from recell.tracing.locations.paths import iterate_ancestors
+from recell.tracing.locations.paths import is_utf8, iterate_ancestors
 from recell.tracing.outputs.free_space import may_be_truncated
 from recell.tracing.outputs.overlay import Overlay
 from recell.tracing.outputs.permissions import (
@@ -19,7 +19,8 @@ from recell.tracing.outputs.permissions import (
     REPLACES_INPUT,
     infer_creation_mode,
 )
-from recell.tracing.recording.access_log import Write
+from recell.tracing.outputs.previous_entries import PreviousEntries
+from recell.tracing.recording.access_log import PreviousEntry, Write
 
 
 class _Output(NamedTuple):
@@ -36,7 +37,10 @@ class OutputSet:
     and one that has a file which a quota may have truncated in `suspect_directories`.
     """
 
-    def __init__(self, overlay: Overlay, temporary_prefix: str) -> None:
+    def __init__(
+        self, overlay: Overlay, temporary_prefix: str, captures_previous_entries: bool = False
+    ) -> None:
+        self._previous_entries = PreviousEntries() if captures_previous_entries else None
         self.change_times: dict[str, float] = {}
         self.on_change: Callable[[str], None] = lambda path: None
         self.directories_by_device: dict[int, str] = {}
@@ -76,6 +80,23 @@ class OutputSet:
     def locate(self, path: str) -> str:
         """Return the real path that holds the state of `path`."""
         return self._overlay.locate(self.resolve_parents(path)) if self._outputs else path
+
+    def capture_previous_entry(self, path: str) -> None:
+        """Call this before `path` is first changed."""
+        if self._previous_entries:
+            self._previous_entries.capture_entry(self.resolve_parents(path))
+
+    def add_untraced_removal(self, path: str) -> None:
+        """Record that the entries below `path` are about to be removed without being captured."""
+        if self._previous_entries:
+            entry = PreviousEntry(stat.S_IFDIR, is_incomplete=True)
+            known = self._previous_entries.entries.setdefault(self.resolve_parents(path), entry)
+            known.is_incomplete = stat.S_ISDIR(known.mode)
+
+    def get_previous_entries(self) -> dict[str, PreviousEntry]:
+        """Return what the outputs replaced. A file that was only updated in place is no output."""
+        entries = self._previous_entries.entries if self._previous_entries else {}
+        return {path: entry for path, entry in entries.items() if path in self._outputs and is_utf8(path)}
 
     def add_entry(self, path: str, is_new: bool | None = None) -> None:
         """Record that `path` is about to be replaced by another entry, or opened if `is_new` is given."""
@@ -199,6 +220,7 @@ class OutputSet:
 
     def _add_output(self, path: str, is_new: bool) -> None:
         physical_path = self.resolve_parents(path)
+        self.capture_previous_entry(path)
         self.change_times[path] = time.monotonic()
         self._outputs.setdefault(physical_path, _Output(path, is_new))
         directory, name = os.path.split(physical_path)

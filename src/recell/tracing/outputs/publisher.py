@@ -16,7 +16,7 @@ import contextlib
 import os
 import posix
 import stat
-from collections.abc import Iterable
+from collections.abc import Callable, Collection, Iterable
 
 from recell.formats.batches import split_by_size
 from recell.formats.content import ContentStore, get_digest, get_size
@@ -61,6 +61,9 @@ DOWNLOAD_BATCH_SIZE = 64 * 2**20
 MAX_BATCHED_FILE_SIZE = 4 * 2**20
 
 _swept_directories: set[str] = set()
+# Each is called with the paths that are about to change, and with the directories that were created. It
+# returns a function to call after the publication.
+change_listeners: list[Callable[[Iterable[str], Collection[str]], Callable[[], None]]] = []
 
 
 class Publisher:
@@ -72,6 +75,7 @@ class Publisher:
         self._files = files
         self._backups = backups
         self._new_directories: set[str] = set()
+        self._callbacks: list[Callable[[], None]] = []
         self._default_permissions: dict[tuple[str, int], Permissions] = {}
         self._large_files: list[tuple[str, os.stat_result, Digest]] = []
 
@@ -86,6 +90,7 @@ class Publisher:
             # These cannot wait until the files are written, so even fresh work keeps backups.
             types = {path: removals.pop(path) for path in list(removals) if is_covered(path, obstacles)}
             self._backups.save_files(_list_regular_files(types), includes_stored=self._is_fresh)
+            self._announce_changes(types)
             remove_paths(types)
         files, directories, links = (
             {path: effect for path, effect in entries.items() if effect.kind == kind}
@@ -115,17 +120,26 @@ class Publisher:
         if removals:
             types = {path: removals[path] for path in removals.keys() - list_kept_paths(entries)}
             self._backups.save_deleted_files(_list_regular_files(types))
+            self._announce_changes(types)
             remove_paths(types)
         for path, effect in sorted(directories.items(), reverse=True):  # A directory may become read-only.
             if effect.mode & EXACT_MODE:
                 adjust_mode(path, effect.mode, os.stat(path))
+        for callback in self._callbacks:
+            callback()
 
     def _create_directories(self, paths: Iterable[str], modes: dict[str, int]) -> None:
         self._new_directories |= create_directories(paths, modes)
+        self._announce_changes(())
+
+    def _announce_changes(self, paths: Iterable[str]) -> None:
+        for listener in change_listeners:
+            self._callbacks.append(listener(paths, self._new_directories))
 
     def _publish_link(self, path: str, target: bytes) -> None:
         if read_link(path) != target:
             self._backups.save_files([path] if os.path.isfile(path) and not os.path.islink(path) else [])
+            self._announce_changes([path])
             os.symlink(os.fsdecode(target), temporary_path := _make_temporary_path(path))
             os.replace(temporary_path, path)
 
@@ -133,6 +147,7 @@ class Publisher:
         sizes = {path: get_size(effect.content) for path, effect in effects.items()}
         with Handoffs(effects, self._new_directories) as handoffs:
             replaced = self._examine_destinations(effects)
+            self._announce_changes(replaced)
             directories = {path.rpartition("/")[0] or "/" for path in replaced}
             map_requests(_sweep_directory, list(directories - self._new_directories - _swept_directories))
             _swept_directories.update(directories)

@@ -11,6 +11,7 @@ by its signature.
 import contextlib
 import os
 from collections.abc import Callable, Mapping
+from io import BytesIO
 from typing import TYPE_CHECKING
 
 from recell.formats.content import get_digest
@@ -34,11 +35,13 @@ def add_cell_outputs(log: AccessLog) -> None:
 
 
 def hash_before_update(path: str, status: os.stat_result) -> bytes:
-    """Return the digest of a file that a cell is about to update, or b"" if it is not worth computing."""
+    """Return the digest of a file that work is about to update, or b"" if it is not worth computing."""
     if status.st_size < MAX_ALWAYS_HASHED_SIZE or path in _cell_outputs:
         from recell.formats.merkle import hash_stream
 
         with contextlib.suppress(OSError), open(path, "rb") as stream:
+            if status.st_size < MAX_ALWAYS_HASHED_SIZE:  # Another task may have appended since `status`.
+                return get_digest(hash_stream(BytesIO(stream.read(status.st_size))))
             return get_digest(hash_stream(stream))
     return b""
 

@@ -1,6 +1,8 @@
 """What a tracer records about one cell or task, before any file is hashed. Paths are absolute."""
 
 import enum
+import os
+import time
 
 import msgspec
 
@@ -62,6 +64,30 @@ class Write(msgspec.Struct, array_like=True, frozen=True):
     mode: int = 0
 
 
+class PreviousEntry(msgspec.Struct, array_like=True):
+    """A directory entry before a change. `mode` is 0 if there was none.
+
+    `content` is None if it was not captured. A directory `is_incomplete` if untraced calls then emptied it.
+    """
+
+    mode: int = 0
+    inode: tuple[int, int] = (0, 0)  # The device and inode numbers.
+    size: int = 0
+    modification_time: int = 0
+    content: bytes | None = None
+    is_incomplete: bool = False
+    capture_time: float = msgspec.field(default_factory=time.monotonic)
+
+    @classmethod
+    def from_status(cls, status: os.stat_result) -> "PreviousEntry":
+        modification_time = max(-(2**63), min(status.st_mtime_ns, 2**63 - 1))  # The range of MessagePack.
+        return cls(status.st_mode, (status.st_dev, status.st_ino), status.st_size, modification_time)
+
+    def get_identity(self) -> tuple[object, ...]:
+        """Return the fields that a rename keeps and a write changes."""
+        return self.mode, self.inode, self.size, self.modification_time
+
+
 class PausedWork(msgspec.Struct):
     """What the work of a paused observation has done so far. `running_programs` has their names."""
 
@@ -76,6 +102,7 @@ class AccessLog(msgspec.Struct, omit_defaults=True):
     that ends in "/" covers a tree. `commands` holds each executed program's path and arguments.
     `modified_in_place` lists files that were appended to or updated: repeating the work is unsafe.
     `versions_before_update` has their earlier signature and, if it was computed, their digest.
+    `previous_entries` has what the outputs of a cell replaced, by physical path, if the policy asks for it.
     `transient_paths` may be locks: they were opened with O_CREAT and no data, or created and removed again.
     `logged_texts` were written to log files that earlier work left open (outputs/log_files.py).
     `literal_paths` are in the notebook's directory, and were not seen to be derived from its location.
@@ -110,6 +137,7 @@ class AccessLog(msgspec.Struct, omit_defaults=True):
     transient_paths: set[str] = set()
     modified_in_place: list[str] = []
     versions_before_update: dict[str, tuple[bytes, bytes]] = {}
+    previous_entries: dict[str, PreviousEntry] = {}
     logged_texts: dict[str, str] = {}
     volatile_reasons: list[str] = []
     new_paths: list[str] = []

@@ -81,7 +81,9 @@ class Recorder:
         self._area = StagingArea(staging_directory, policy.staging_directory)
         self._account = policy.account if staging_directory else None
         self.overlay = self.overlay_class(self._area, self._account, self._authorize_materialization)
-        self.outputs = OutputSet(self.overlay, policy.temporary_prefix)
+        self.outputs = OutputSet(
+            self.overlay, policy.temporary_prefix, policy.captures_previous_entries and not staging_directory
+        )
         self.log = AccessLog()
         self.paths = PathNormalizer(policy, self.outputs, self.log, self.record_link_read)
         self.inputs = InputSet(policy, self.overlay, self.outputs, self.log)
@@ -132,6 +134,7 @@ class Recorder:
                 self.record_listing(path, "*" if note.detail == MODULE_SEARCH_PATTERN else note.detail)
             elif note.kind == NoteKind.TREE_REMOVAL and self._close_watch:
                 self.outputs.change_times[path + "/"] = time.monotonic()
+                self.outputs.add_untraced_removal(path)
                 self._close_watch.add_tree_removal(self.outputs.resolve_parents(path))
             elif note.kind == NoteKind.OPTIONAL_FILE:
                 self.inputs.add_weak_probe(path, ABSENT_OR_FILE)
@@ -207,6 +210,7 @@ class Recorder:
         elif is_exclusive if status else not flags & os.O_CREAT:
             self.record_probe(path)
         elif self._check_writable(path if status else os.path.dirname(path)):
+            self.outputs.capture_previous_entry(path)
             if self._close_watch and flags & os.O_ACCMODE:
                 self._space.add_write(self.outputs.resolve_parents(path))
                 self._close_watch.add_open(self.outputs.resolve_parents(path))
@@ -238,10 +242,11 @@ class Recorder:
             )
             if self._last_request is None or self._last_request < request:
                 self.request_permission(request)
-            if status and not self.overlay.directory and path not in self.log.versions_before_update:
+            if status and path not in self.log.versions_before_update and not self.is_created_in_place(path):
+                is_hashed = not self.overlay.directory or flags & os.O_APPEND
                 self.log.versions_before_update[path] = (
                     get_signature(status),
-                    hash_before_update(path, status),
+                    hash_before_update(path, status) if is_hashed else b"",
                 )
             self.outputs.on_change(path)
             self.signatures_before_update.setdefault(path, get_signature(status) if status else ABSENT)
@@ -513,6 +518,7 @@ class Recorder:
         log = self.log
         add_cell_outputs(log)
         log.change_times = self.outputs.change_times
+        log.previous_entries = self.outputs.get_previous_entries()
         if close_watch := vars(self).get("_close_watch"):
             log.overwritten_paths, log.closed_versions = close_watch.close()
         existing_paths = (

@@ -1,0 +1,152 @@
+"""Returns the entries that discarded cells created, replaced, moved or removed to their previous state.
+
+No bytes are lost, at whichever step the process is killed. A moved file is moved back, and any other file
+that a cell wrote is first put in a backup directory. Only files that came from the store are deleted.
+"""
+
+import contextlib
+import functools
+import os
+import shutil
+import stat
+
+import msgspec
+
+from recell.cluster.embedded import get_home_directory
+from recell.tracing.files.signatures import get_signature
+from recell.tracing.locations.paths import is_covered
+from recell.tracing.outputs.backups import copy_file
+from recell.tracing.recording.access_log import PreviousEntry
+
+
+class EntryChange(msgspec.Struct, array_like=True):
+    """A path had the entry `previous`, and was left with `version`. If `is_published`, the store has that."""
+
+    previous: PreviousEntry
+    version: bytes
+    is_published: bool
+
+
+def read_entry_version(path: str) -> bytes:
+    """Return bytes that differ after a change of the entry at `path`, other than of a directory's content."""
+    with contextlib.suppress(OSError):
+        status = os.lstat(path)
+        return b"directory" if stat.S_ISDIR(status.st_mode) else get_signature(status)
+    return b""
+
+
+class FileRollback:
+    """The plan that undoes `changes`. `paths` are those that it restores, and nobody else has changed."""
+
+    def __init__(self, changes: dict[str, EntryChange]) -> None:
+        lost_trees = {path for path, item in changes.items() if item.previous.is_incomplete}
+        self._changes = {
+            path: item
+            for path, item in changes.items()
+            if not is_covered(path, lost_trees) and read_entry_version(path) == item.version
+        }
+        self._backup_directory = str(get_home_directory() / "backups" / f"discarded-{os.urandom(4).hex()}")
+        self._present = {path: _read_entry(path) for path in self._changes}
+        self._moved_files = self._find_moved_files()
+        self.paths = set(filter(self._can_restore, self._changes))
+        self.paths -= {location for path, location in self._moved_files.items() if path not in self.paths}
+        # An output may be all that remains of a file that cannot be restored, as after a compression.
+        lost_paths = [path for path in changes.keys() - self.paths if changes[path].previous.mode]
+        self._needs_all_backups = bool(lost_paths)
+        if not all(map(os.path.lexists, lost_paths)):
+            self.paths = {path for path in self.paths if changes[path].previous.mode}
+
+    def restore_entries(self) -> str | None:
+        """Carry out the plan. Return the backup directory, if it was needed. Raises OSError."""
+        paths = sorted(path for path in self.paths if self._moved_files.get(path) != path)
+        moves = {path: self._moved_files[path] for path in paths if self._can_move_back(path)}
+        for path in paths:
+            previous = self._changes[path].previous
+            if stat.S_ISDIR(previous.mode) and not stat.S_ISDIR(self._present[path].mode):
+                self._remove_file(path)
+                os.makedirs(path)
+                os.chmod(path, stat.S_IMODE(previous.mode) | stat.S_IRWXU)
+        for path, location in moves.items():
+            self._remove_file(path)
+            os.rename(location, path)
+        for path in paths:
+            previous = self._changes[path].previous
+            if previous.content is not None and path not in moves:
+                self._restore_content(path, previous, previous.content)
+        for path in paths:
+            is_file = not stat.S_ISDIR(self._present[path].mode)
+            if is_file and not self._changes[path].previous.mode:
+                self._remove_file(path)
+        return self._backup_directory if os.path.isdir(self._backup_directory) else None
+
+    def remove_directories(self) -> None:
+        """Remove the directories that were created, unless they still have entries."""
+        for path in sorted(self.paths, reverse=True):
+            if not self._changes[path].previous.mode and stat.S_ISDIR(self._present[path].mode):
+                with contextlib.suppress(OSError):
+                    os.rmdir(path)
+
+    def _find_moved_files(self) -> dict[str, str]:
+        """Return the present location of each previous file that still exists unmodified."""
+        locations = {
+            entry.get_identity(): path for path, entry in self._present.items() if stat.S_ISREG(entry.mode)
+        }
+        identities = {path: item.previous.get_identity() for path, item in self._changes.items()}
+        return {path: locations[item] for path, item in identities.items() if item in locations}
+
+    def _can_move_back(self, path: str) -> bool:
+        """A file of a rotation or an exchange is restored from its content instead."""
+        return path in self._moved_files and not (
+            path in self._moved_locations or self._moved_files[path] in self._moved_files
+        )
+
+    @functools.cached_property
+    def _moved_locations(self) -> set[str]:
+        return set(self._moved_files.values())
+
+    def _can_restore(self, path: str) -> bool:
+        previous = self._changes[path].previous
+        if not previous.mode or stat.S_ISDIR(previous.mode) or self._moved_files.get(path) == path:
+            return True
+        has_source = previous.content is not None or self._can_move_back(path)
+        return has_source and not stat.S_ISDIR(self._present[path].mode)
+
+    def _restore_content(self, path: str, previous: PreviousEntry, content: bytes) -> None:
+        present = _read_entry(path)
+        # A file that was rewritten in place keeps its owner and its other hard links.
+        is_same_file = stat.S_ISREG(previous.mode) and (present.mode, present.inode) == (
+            previous.mode,
+            previous.inode,
+        )
+        if is_same_file:
+            copy_file(path, self._prepare_backup(path))
+        else:
+            self._remove_file(path)
+            os.makedirs(os.path.dirname(path), exist_ok=True)
+        if stat.S_ISLNK(previous.mode):
+            os.symlink(os.fsdecode(content), path)
+            return
+        with open(path, "wb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
+            file.write(content)
+        with contextlib.suppress(PermissionError):  # Only the owner may set these.
+            os.chmod(path, stat.S_IMODE(previous.mode))
+            os.utime(path, ns=(previous.modification_time, previous.modification_time))
+
+    def _remove_file(self, path: str) -> None:
+        if not os.path.lexists(path):
+            return
+        if self._changes[path].is_published and not self._needs_all_backups:
+            os.unlink(path)
+        else:
+            shutil.move(path, self._prepare_backup(path), copy_function=copy_file)
+
+    def _prepare_backup(self, path: str) -> str:
+        os.makedirs(self._backup_directory, 0o700, exist_ok=True)
+        os.makedirs(self._backup_directory + os.path.dirname(path), exist_ok=True)
+        return self._backup_directory + path
+
+
+def _read_entry(path: str) -> PreviousEntry:
+    with contextlib.suppress(OSError):
+        return PreviousEntry.from_status(os.lstat(path))
+    return PreviousEntry()

@@ -15,5 +15,4 @@ the process has another descriptor of it, the descriptor is retained and reused.
 
 **Cost.** One `F_OFD_GETLK` for each file read, which is a request to the server on NFS.
 
-**Not covered.** A lock that another thread takes between that query and the close. Systems without `F_OFD_GETLK`. The lease probes in
-`close_watch.py` and `recording/open_handles.py`, and the copy to a backup, still close their descriptors.
+**Not covered.** A lock that another thread takes between that query and the close. Systems without `F_OFD_GETLK`.

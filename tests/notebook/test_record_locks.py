@@ -6,10 +6,12 @@ import os
 import sqlite3
 import subprocess
 import sys
+from unittest import mock
 
 import pytest
 
 from recell.formats.file_content import hash_file
+from recell.tracing.outputs.backups import Backups
 from tests.support.notebooks import Project
 
 TRY_LOCK = "import fcntl, sys; fcntl.lockf(open(sys.argv[1], 'r+'), fcntl.LOCK_EX | fcntl.LOCK_NB)"
@@ -34,6 +36,18 @@ def test_hashing_keeps_a_lock_with_one_descriptor(tmp_path):
         assert len(os.listdir("/dev/fd")) <= descriptor_count + 2
     hash_file(str(other_path))
     assert str(path) not in [os.path.realpath(f"/dev/fd/{name}") for name in os.listdir("/dev/fd")]
+
+
+def test_backup_keeps_a_lock(tmp_path):
+    (path := tmp_path / "locked").write_text("content")
+    view = mock.Mock(environ={"RECELL_HOME": str(tmp_path)})
+    backups = Backups(view, mock.Mock(), mock.Mock(get_versions=lambda paths: [None]), 0.0)
+    with open(path, "r+") as file:
+        fcntl.lockf(file, fcntl.LOCK_EX)
+        backups.save_files([str(path)])
+        process = subprocess.run([sys.executable, "-c", TRY_LOCK, path], capture_output=True, text=True)
+        assert "BlockingIOError" in process.stderr
+    assert hash_file(backups.paths[0]) == hash_file(str(path))
 
 
 @pytest.mark.parametrize("exists", [True, False])

@@ -171,16 +171,11 @@ def test_run_that_goes_back_keeps_the_updates_of_earlier_cells(project, sources)
     ],
 )
 @pytest.mark.parametrize("separator", ["cell", "line"])
-def test_run_does_not_go_back_to_an_input_that_it_has_replaced(project, change, separator):
+def test_run_that_goes_back_restores_an_input_that_it_has_replaced(project, change, separator):
     path = project.write_file("depths", "3")
     cells = [IMPORTS, "values = (item for item in Path('depths').read_text().split())"]
     project.run(cells)
     cells += [change, "print(*values)"] if separator == "cell" else [f"{change}\nprint(*values)"]
-    result = project.run(cells, exit_code=None)
-    if result.process.returncode:
-        assert f"replaced or removed the input {path}" in result.process.stderr
-        assert not path.exists() or path.read_text() == "30"
-        project.write_file("depths", "3")
-        result = project.run(cells)
+    result = project.run(cells)
     assert result.texts[-1] == "3\n"
     assert not path.exists() or path.read_text() == "30"

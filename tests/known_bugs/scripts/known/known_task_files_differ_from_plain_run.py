@@ -5,7 +5,7 @@
 --hard-link: a hard link is published as a copy, so a later append misses the source. The control's link is symbolic.
   Cause: a result records the content and mode of each output, and no more.
 --repeated-append, --repeated-log: a run that goes back to an earlier cell repeats a task's append, or a line of a log.
-  Cause: notebook/runner.py undoes only the cells' own appends. The control's first cell needs no replay.
+  Both are fixed. The control's first cell needs no replay.
 """
 
 from harness import IS_CONTROL, Run, compare_with_reference, select_case

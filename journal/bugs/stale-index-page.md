@@ -6,15 +6,19 @@
 
 **Cause.** LMDB has no checksum from a parent page to its children.
 
-**Fix.** A starting node walks the keys, and compares their order and number with LMDB's meta page. A difference is handled like
+**Fix.** A starting node walks the keys, and compares their order and number with LMDB's meta page. Each transaction also writes
+the sum of all rows' CRCs, which the walk compares too, so it finds a stale page with as many rows. The sum names its transaction, and is
+recomputed for an index that an earlier release wrote last. A difference is handled like
 any other damage of the index: it is rebuilt from the log.
 
-**Still open.** The check misses a page with as many rows as the right one, and a page that turns stale while the node runs, until
-the next start. A checksum over all rows would detect the first case at startup, but no check can restore the row: after compaction the
+**Still open.** A page that turns stale while the node runs is found only at the next start. An earlier check would not prevent the
+loss, because none can restore the row: after compaction the
 page was its only copy, and a miss is then what the promises prescribe. With two copies, the backup reports a missed key.
 
-**Test.** `test_stale_index_page_is_rebuilt_from_the_log`, whose case with an overwritten row is expected to fail.
+**Test.** `test_stale_index_page_is_rebuilt_from_the_log`. `test_index_page_that_reverts_while_the_node_runs_is_detected` is expected to fail.
 
 **Cost.** With 500,000 entries and as many blobs, opening a store took 0.80 to 0.99 s instead of under 0.01 s (three alternating runs, cached
 index, loaded machine). That includes the scan of [blob rows](rows-outside-packs.md). With one copy and a compacted log, detected damage
 discards all entries, where the undetected page lost only its own.
+The sum adds one index row, and one lookup for each flushed row. Writing 500,000 rows to the index took 1.10 to 1.27 s of CPU instead of
+0.63 to 0.70 s, and checking them 0.15 to 0.23 s instead of 0.07 to 0.10 s (three alternating runs).

@@ -6,9 +6,10 @@ import os
 import random
 import resource
 
+import lmdb
 import pytest
 
-from recell.formats.errors import ClusterUnavailableError
+from recell.formats.errors import ClusterUnavailableError, CorruptDataError
 from recell.storage import index as index_module
 from recell.storage.compaction import compact_packs
 from recell.storage.index import LmdbIndex
@@ -153,13 +154,51 @@ def revert_index_page(directory, is_overwrite):
     return keys[1]
 
 
-UNDETECTED_PAGE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a stale page with as many rows is not detected"
-)
-
-
-@pytest.mark.parametrize("is_overwrite", [False, pytest.param(True, marks=UNDETECTED_PAGE)])
+@pytest.mark.parametrize("is_overwrite", [False, True])
 def test_stale_index_page_is_rebuilt_from_the_log(tmp_path, is_overwrite):
     key = revert_index_page(tmp_path, is_overwrite)
     with contextlib.closing(NodeStorage(tmp_path)) as storage:
         assert storage.engine.get_records([key]) == [b"new value"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a start checks the sum of the rows")
+def test_index_page_that_reverts_while_the_node_runs_is_detected(tmp_path):
+    with contextlib.closing(LmdbIndex(tmp_path)) as index:
+        pages = []
+        for value in (b"old value", b"new value"):
+            index.stage([(b"key", value)])
+            index.commit()
+            data = (tmp_path / "data.mdb").read_bytes()
+            offset = data.index(value) // PAGE_SIZE * PAGE_SIZE
+            pages.append(data[offset : offset + PAGE_SIZE])
+        with open(tmp_path / "data.mdb", "r+b") as file:
+            file.seek(offset)
+            file.write(pages[0])
+        with contextlib.suppress(CorruptDataError):
+            assert index.get([b"key"]) == [b"new value"]
+
+
+def test_index_checksum_survives_shrinking_and_a_writer_that_lacks_it(tmp_path):
+    keys = [b"b%05d" % number for number in range(5000)]
+    with contextlib.closing(LmdbIndex(tmp_path)) as index:
+        for rows in ([(key, key * 20) for key in keys], [(key, None) for key in keys[100:]]):
+            index.stage(rows[:50])
+            index.stage(rows[50:])
+            index.commit()
+            index.verify_keys()
+        size = (tmp_path / "data.mdb").stat().st_size
+        for step in filter(None, index.shrink(1 << 40, 0)):
+            step()
+        assert (tmp_path / "data.mdb").stat().st_size < size
+        index.verify_keys()
+        index.close()
+        with (
+            lmdb.open(str(tmp_path), lock=False) as environment,
+            environment.begin(write=True) as transaction,
+        ):
+            transaction.delete(keys[0])
+        index.verify_keys()
+        index.stage([(keys[1], b"value")])
+        index.commit()
+        index.verify_keys()
+        assert index.get(keys[:2]) == [None, b"value"]

@@ -6,6 +6,7 @@ import itertools
 import operator
 import os
 import shutil
+import struct
 from collections.abc import Callable, Generator, Iterator, Sequence
 from pathlib import Path
 from typing import Protocol, TypeAlias
@@ -13,6 +14,7 @@ from zlib import crc32
 
 import lmdb
 
+from recell.formats.digest import Buffer
 from recell.formats.errors import CorruptDataError
 from recell.storage.durability import create_directory, resize_file, sync_directory
 
@@ -26,6 +28,9 @@ COPY_STEPS_PER_COMMIT = 32
 _ROW_OVERHEAD = 13
 # The CRC-32 of any message followed by its own little-endian CRC-32.
 _CRC_RESIDUE = 0x2144DF1C
+# Its value is an LMDB transaction id, and the sum of the CRCs of all other rows after that transaction.
+_CHECKSUM_KEY = b"s/row-checksum"
+_CHECKSUM = struct.Struct("<Qq")
 
 # A long operation in short steps. The driver runs each yielded callable, which blocks on the disk.
 Steps: TypeAlias = Generator[Callable[[], object] | None, None, None]
@@ -41,7 +46,7 @@ class Index(Protocol):
         """Return the first `limit` rows with start <= key < stop."""
 
     def verify_keys(self) -> None:
-        """Raise CorruptDataError if a row is unreachable, as after a stale or misdirected page."""
+        """Raise CorruptDataError if a row is lost or outdated, as after a stale or misdirected page."""
 
     def stage(self, rows: Sequence[tuple[bytes, bytes | None]]) -> None:
         """Add `rows`, whose keys are distinct, to the open transaction. A value of None deletes the row."""
@@ -101,31 +106,38 @@ class LmdbIndex:
     def verify_keys(self) -> None:
         with self._open_environment() as environment, environment.begin() as transaction:
             expected_count = environment.stat()["entries"]
-            previous_key, row_count = b"", 0
-            for key in transaction.cursor().iternext(values=False):
+            expected_checksum = _read_checksum(transaction, transaction.id())
+            previous_key, row_count, checksum = b"", 0, 0
+            for key, value in transaction.cursor():
                 if key <= previous_key:
                     raise CorruptDataError(f"The keys of index {self._directory} are out of order")
                 previous_key, row_count = key, row_count + 1
+                checksum += _get_row_crc(key, value)
         if row_count != expected_count:
             raise CorruptDataError(f"Index {self._directory} has {row_count} rows; expected {expected_count}")
+        if expected_checksum not in (None, checksum):
+            raise CorruptDataError(f"The rows of index {self._directory} do not match their checksum")
 
     def stage(self, rows: Sequence[tuple[bytes, bytes | None]]) -> None:
         with self._open_environment() as environment:
             transaction, self._transaction = self._transaction, None
+            is_new = transaction is None
             if transaction is None:
                 _grow_map(environment)
                 transaction = environment.begin(write=True)
             try:
-                written = [
-                    (key, value + crc32(value, crc32(key)).to_bytes(4, "little"))
-                    for key, value in rows
-                    if value is not None
-                ]
+                checksum = _read_checksum(transaction, transaction.id() - is_new)
+                if checksum is None:
+                    checksum = sum(itertools.starmap(_get_row_crc, transaction.cursor()))
+                written = [(key, _append_crc(key, value)) for key, value in rows if value is not None]
+                checksum += sum(itertools.starmap(_get_row_crc, written))
+                checksum -= sum(_get_row_crc(key, transaction.get(key, b"")) for key, _ in rows)
+                _write_checksum(transaction, checksum)
                 transaction.cursor().putmulti(written)
                 if len(written) < len(rows):
                     for key in [key for key, value in rows if value is None]:
                         transaction.delete(key)
-            except lmdb.Error:
+            except (lmdb.Error, CorruptDataError):
                 transaction.abort()
                 raise
             self._transaction = transaction
@@ -180,6 +192,12 @@ class LmdbIndex:
                         yield transaction.commit
                         transaction = copy.begin(write=True)
                     yield None
+                with environment.begin() as original:
+                    checksum = _read_checksum(original, original.id())
+                # The copy has other transaction ids.
+                transaction.delete(_CHECKSUM_KEY)
+                if checksum is not None:
+                    _write_checksum(transaction, checksum)
                 yield transaction.commit
                 yield lambda: _extend_file(path, copy)
 
@@ -260,6 +278,26 @@ def _verify_gap(cursor: "lmdb.Cursor", key: bytes, min_next_key: bytes) -> None:
         previous_key, value = cursor.item()
         if bytes(previous_key) >= key or crc32(value, crc32(previous_key)) != _CRC_RESIDUE:
             raise CorruptDataError(f"The index row that precedes {key.hex()} is damaged")
+
+
+def _read_checksum(transaction: "lmdb.Transaction", transaction_id: int) -> int | None:
+    """Return None unless `transaction_id` wrote the checksum. Releases before 0.3.0 write none."""
+    if (value := transaction.get(_CHECKSUM_KEY)) is None:
+        return None
+    writer_id, checksum = _CHECKSUM.unpack(_strip_crc(_CHECKSUM_KEY, bytes(value)))
+    return checksum if writer_id == transaction_id else None
+
+
+def _write_checksum(transaction: "lmdb.Transaction", checksum: int) -> None:
+    transaction.put(_CHECKSUM_KEY, _append_crc(_CHECKSUM_KEY, _CHECKSUM.pack(transaction.id(), checksum)))
+
+
+def _get_row_crc(key: Buffer, value: Buffer) -> int:
+    return 0 if key == _CHECKSUM_KEY else int.from_bytes(value[-4:], "little")
+
+
+def _append_crc(key: bytes, value: bytes) -> bytes:
+    return value + crc32(value, crc32(key)).to_bytes(4, "little")
 
 
 def _strip_crc(key: bytes, value: bytes) -> bytes:

@@ -10,7 +10,6 @@
 
 **Fix.** While a value is being serialized, `Links.__reduce__` adds its digests to that value's payload, whichever pickler calls it.
 
-**Still open.** A variable that holds the bytes of `pickle.dumps(ref)`, or `ref.digest`, has no link. Bytes do not show that they are a
-reference.
+A variable that holds the bytes of such a pickle is [another bug](ref-in-pickled-bytes.md).
 
 **Test.** `tests/known_bugs/scripts/history/gc_deletes_ref_that_an_object_pickles.py`.

@@ -225,3 +225,48 @@ def test_running_task_outlives_the_session_that_started_it(create_cluster, tmp_p
         (tmp_path / "finished").touch()
         assert second.communicate("wait\n", timeout=120)[0] == "3000000\n"
     assert (tmp_path / "executions").read_text() == "started "
+
+
+def test_gc_keeps_refs_in_the_bytes_of_a_pickle(project):
+    project.run(
+        [
+            "import os, pickle, recell\n"
+            "def dump_ref(protocol):\n    return pickle.dumps(recell.put(os.urandom(2000)), protocol)",
+            "single = dump_ref(5)",
+            "several = [dump_ref(protocol) for protocol in range(6)]",
+            "atoms = recell.task(dump_ref).map([2, 4])",
+            "lists = recell.task(lambda protocol: [dump_ref(protocol)]).map([2, 4])",
+        ]
+    )
+    collect_garbage(project)
+    script = """import pickle, sys, recell
+state = recell.load_checkpoint(sys.argv[1])
+pickles = [state['single'], *state['several'], *state['atoms'].result(), *sum(state['lists'].result(), [])]
+print([len(pickle.loads(item).result()) for item in pickles])"""
+    assert project.run_python("-c", script, project.name).stdout == f"{[2000] * 11}\n"
+    assert project.run().executed == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the bytes link to the collected value")
+def test_bytes_of_a_collected_ref_can_be_committed(project):
+    script = "import os, pickle, recell; print(pickle.dumps(recell.put(os.urandom(2000))).hex())"
+    text = project.run_python("-c", script).stdout.strip()
+    collect_garbage(project)
+    assert (
+        project.run([f"data = bytes.fromhex({text!r})", "print(len(data))"]).texts[-1]
+        == f"{len(text) // 2}\n"
+    )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the serializer cannot see the reference")
+def test_gc_keeps_a_ref_in_a_compressed_pickle(project):
+    project.run(
+        [
+            "import os, pickle, recell, zlib",
+            "data = zlib.compress(pickle.dumps(recell.put(os.urandom(2000))))",
+        ]
+    )
+    collect_garbage(project)
+    script = """import pickle, sys, recell, zlib
+print(len(pickle.loads(zlib.decompress(recell.load_checkpoint(sys.argv[1])['data'])).result()))"""
+    assert project.run_python("-c", script, project.name).stdout == "2000\n"

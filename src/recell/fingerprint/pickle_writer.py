@@ -22,7 +22,7 @@ from recell.fingerprint.atoms import (
 )
 from recell.fingerprint.context import Findings
 from recell.fingerprint.registry import Reference
-from recell.formats.content import Payload
+from recell.formats.content import Payload, find_pickled_links
 from recell.formats.digest import Digest, hash_parts
 
 # Buffers of at least this many bytes become frames of their own, without a copy.
@@ -57,7 +57,8 @@ class PickleWriter:
         return {key: loaded[entry[0]] for key, entry in self._memo.items() if type(key) is int}
 
     def build_payload(self) -> Payload:
-        return Payload([b"".join((self._output, pickle.STOP)), *self._buffers], b"".join(self.findings.links))
+        frame = b"".join((self._output, pickle.STOP))
+        return Payload([frame, *self._buffers], b"".join(self.findings.links | find_pickled_links(frame)))
 
     def compute_digest(self) -> Digest:
         return hash_parts(self._output, *self._buffers)  # type: ignore[arg-type]

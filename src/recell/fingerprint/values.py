@@ -22,7 +22,14 @@ from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.objects import create_encoder, encode_value
 from recell.fingerprint.shared_scopes import SharedScopes
 from recell.fingerprint.verification import encode_verified
-from recell.formats.content import INLINE_TAG, MAX_INLINE_SIZE, Content, Payload
+from recell.formats.content import (
+    INLINE_TAG,
+    LINKS_TAG,
+    MAX_INLINE_SIZE,
+    Content,
+    Payload,
+    find_pickled_links,
+)
 from recell.formats.digest import Buffer, Digest
 
 _INLINE_TEMPLATE = INLINE_TAG + HEADER + b"%b" + pickle.STOP
@@ -58,14 +65,19 @@ def serialize_many(values: Iterable[object]) -> list[Content | Payload]:
     values = list(values)
     if CONTAINER_TYPES.issuperset(map(type, values)) and find_plain_containers(values) is not None:
         contents = [_INLINE_TEMPLATE % opcodes for opcodes in encode_plain_values(values)]
-        return [item if len(item) <= MAX_INLINE_SIZE + 1 else Payload([item[1:]]) for item in contents]
+        return [
+            item
+            if len(item) <= MAX_INLINE_SIZE + 1 and LINKS_TAG not in item
+            else _build_frame_payload(item[1:])
+            for item in contents
+        ]
     batch = None
     results: list[Content | Payload] = []
     for value in values:
         encode_atom = ATOM_ENCODERS.get(type(value))
         if encode_atom:
             opcodes = encode_atom(value)
-            is_inline = len(opcodes) <= _MAX_INLINE_OPCODES_SIZE
+            is_inline = len(opcodes) <= _MAX_INLINE_OPCODES_SIZE and LINKS_TAG not in opcodes
             results.append(_INLINE_TEMPLATE % opcodes if is_inline else _build_atom_payload(opcodes))
             continue
         batch = batch or _Batch()
@@ -95,7 +107,11 @@ def deserialize_inline(contents: Iterable[Content]) -> list[Any]:
 def _build_atom_payload(opcodes: bytes) -> Payload:
     """Return what an Encoder gives for the atom with `opcodes`."""
     suffix = pickle.MEMOIZE if len(opcodes) > MAX_REPEATED_SIZE else b""
-    return Payload([b"".join((HEADER, opcodes, suffix, pickle.STOP))])
+    return _build_frame_payload(b"".join((HEADER, opcodes, suffix, pickle.STOP)))
+
+
+def _build_frame_payload(frame: bytes) -> Payload:
+    return Payload([frame], b"".join(find_pickled_links(frame)))
 
 
 class _Batch:

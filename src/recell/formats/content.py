@@ -6,6 +6,7 @@ A `Content` is plain bytes, so that a million of them hash, compare and travel c
 """
 
 import contextvars
+import re
 import struct
 from collections.abc import Callable, Iterable, Sequence
 from typing import Protocol, TypeAlias
@@ -21,7 +22,9 @@ NO_CONTENT: Content = b""
 INLINE_TAG = b"\x00"
 STORED_TAG = b"\x01"
 MAX_INLINE_SIZE = 512
+LINKS_TAG = b"recell-pickled-content-links-v1:"
 
+_TAGGED_DIGESTS = re.compile(LINKS_TAG + rb"((?:[0-9a-f]{%d})*+);" % (2 * DIGEST_SIZE))
 _unpack_size: Callable[[Content], tuple[int]] = struct.Struct(f"<{1 + DIGEST_SIZE}xQ").unpack
 
 
@@ -44,11 +47,27 @@ class Links(msgspec.Struct, frozen=True):
 
     digests: bytes = b""
 
-    def __reduce__(self) -> tuple[type["Links"], tuple[bytes]]:
-        """Only another pickler calls this, such as one in a `__getstate__` that the serializer is running."""
+    def __reduce__(self) -> tuple[Callable[[str], "Links"], tuple[str]]:
+        """Only another pickler calls this, such as one in a `__getstate__` that the serializer is running.
+
+        Every pickle protocol writes the ASCII tag verbatim, so `find_pickled_links` finds it later.
+        """
         if (links := serialized_links.get()) is not None:
             links.update(dict.fromkeys(split_digests(self.digests)))
-        return Links, (self.digests,)
+        return restore_links, (f"{LINKS_TAG.decode()}{self.digests.hex()};",)
+
+
+def restore_links(tagged_digests: str) -> Links:
+    return Links(b"".join(find_pickled_links(tagged_digests.encode())))
+
+
+def find_pickled_links(data: bytes) -> dict[Digest, None]:
+    """Return the digests of the Links that another pickler wrote into `data`, in order."""
+    return {
+        digest: None
+        for text in (_TAGGED_DIGESTS.findall(data) if LINKS_TAG in data else ())
+        for digest in split_digests(bytes.fromhex(text.decode()))
+    }
 
 
 # The links of the payload that this thread is serializing.

@@ -118,6 +118,7 @@ class Workload:
         self.submissions.append(
             client.pool.process.call(submit, GROUP, calls, receive_outcomes, self.errors.append)
         )
+        return client
 
     async def wait_for_outcomes(self):
         await wait_until(lambda: not any(item.pending_count for item in self.submissions), timeout=600)
@@ -273,3 +274,27 @@ async def test_queued_tasks_survive_a_store_that_returns_after_the_retry_timeout
             await cluster.recover()
         await workload.start_worker("worker")
         await workload.wait_for_outcomes()
+
+
+@pytest.mark.parametrize("is_same_call", [True, False])
+@simulated
+async def test_late_result_of_an_invalidated_task_goes_only_to_its_own_call(is_same_call):
+    workload = Workload(seed=0)
+    async with workload.cluster as cluster:
+        admin, key, entry = await cluster.connect_client(), workload.create_call(0).key, Entry(b"", b"\0old")
+        await admin.publish([(key, entry)])
+        await admin.discard([(key, entry)])
+        await workload.start_worker("worker")
+        client = await workload.submit_tasks("alice", 1)
+        await wait_until(lambda: workload.execution_counts)
+        client.pool.process.pause()
+        next(node for node in cluster.nodes.values() if node.store.is_primary(key)).crash()
+        await asyncio.sleep(20)
+        if is_same_call:
+            client.pool.process.resume()
+        else:
+            workload.submissions.clear()
+            await workload.submit_tasks("bob", 1)
+        await workload.wait_for_outcomes()
+        assert workload.execution_counts == {key: 1 if is_same_call else 2}
+        client.pool.process.resume()

@@ -1,6 +1,7 @@
 """Connects a store node's task queue to the network, the index and the clock."""
 
 import asyncio
+import contextlib
 import itertools
 import random
 from collections import Counter
@@ -14,6 +15,7 @@ from recell.execution import protocol
 from recell.execution.attachments import AttachmentCache
 from recell.execution.blob_tracker import BlobTracker
 from recell.execution.files.router import FileRequestRouter
+from recell.execution.held_results import HeldResult, HeldResults
 from recell.execution.proxy import LocalIndex, Proxy, publish_results
 from recell.execution.queue.records import Lookup
 from recell.execution.queue.shared_modules import SharedModules
@@ -21,7 +23,7 @@ from recell.execution.queue.task_queue import MAX_CALL_COUNT, TaskQueue
 from recell.formats.batches import split_by_size
 from recell.formats.digest import hash_parts
 from recell.formats.entry import KEY_SIZE, Entry
-from recell.formats.errors import ClusterUnavailableError, RecellError
+from recell.formats.errors import ClusterUnavailableError, RecellError, SessionExpiredError
 from recell.rpc.background import BackgroundTasks
 from recell.rpc.connection import Connection
 from recell.rpc.errors import ProtocolError, encode_error
@@ -49,6 +51,7 @@ class QueueService:
         self._index = index
         self._queue = TaskQueue(generator or random.Random(), self._is_home, max_call_count)
         self._proxy = Proxy(index)
+        self._held_results = HeldResults()
         self._uncommitted_counts: Counter[protocol.GroupId] = Counter()
         self._attachments = AttachmentCache(index.client)
         self._modules = SharedModules(self._queue.workers)
@@ -193,6 +196,18 @@ class QueueService:
         if late_ids := list(task_ids.difference(self._queue.select_awaited(peer, task_ids))):
             keys = [make_retired_key(protocol.get_task_key(task_id)) for task_id in late_ids]
             dropped_ids = set(itertools.compress(late_ids, await self._index.client.lookup(keys)))
+            for item in completion.results:
+                tasks = self._queue.table.sets.get(item.task_id)
+                # Only a claim that moved here names its call. A proxied result's blobs are not stored yet.
+                if (
+                    item.task_id in dropped_ids
+                    and not completion.is_proxied
+                    and tasks
+                    and tasks.owner_call_ids
+                    and tasks.claimant is self._queue.workers.get(peer)
+                ):
+                    call_id = tasks.owner_call_ids[item.task_id]
+                    self._held_results.add_result(HeldResult(item, call_id, completion.gc_epoch))
             completion.results = [item for item in completion.results if item.task_id not in dropped_ids]
             self._edit_queue().release_claims(peer, dropped_ids)
 
@@ -237,8 +252,22 @@ class QueueService:
         keys = [task_id[:KEY_SIZE] for task_id in task_ids]
         return protocol.ReserveResponse(await self._index.lookup(keys, gc_epoch), [])
 
+    async def _publish_held_results(self, task_ids: list[protocol.TaskId]) -> None:
+        """Commit the held results whose calls were submitted again, as if they were reported only now."""
+        results_by_epoch: dict[int, list[protocol.TaskResult]] = {}
+        if held_results := self._held_results.take_results(task_ids):
+            call_ids = {call.id for call in self._queue.table.list_calls(task_ids)}
+            for held in held_results:
+                if held.call_id in call_ids:
+                    results_by_epoch.setdefault(held.gc_epoch, []).append(held.result)
+        for gc_epoch, results in results_by_epoch.items():
+            with contextlib.suppress(SessionExpiredError):
+                await publish_results(self._index, results, gc_epoch)
+
     async def _look_up_tasks(self, lookup: Lookup, is_proxied: bool) -> None:
         try:
+            if not is_proxied:
+                await self._publish_held_results(lookup.task_ids)
             response = await self._fetch_entries(lookup.task_ids, lookup.gc_epoch, is_proxied)
             if is_proxied:
                 await self._attachments.prefetch_inputs(self._queue.table.list_calls(lookup.task_ids))

@@ -107,3 +107,19 @@ def test_new_host_gets_no_id_of_a_removed_one(tmp_path):
     save_cluster(directory, replace(config, nodes=tuple(node for node in config.nodes if node.host != "d")))
     config = configure_cluster(directory, ClusterRequest(hosts=parse_hosts("e")))
     assert [node.id for node in config.nodes if node.host == "e"] == ["store-4"]
+
+
+def test_user_sees_a_dead_worker_but_not_a_drained_one(create_cluster):
+    cluster = create_cluster(stores=1, workers=2)
+    cluster_file = cluster.issue_credential("alice")
+
+    def get_states():
+        output = run_recell("cluster", "status", "--json", "--cluster", cluster_file).stdout
+        return {node["id"]: node["state"] for node in json.loads(output)["nodes"]}
+
+    cluster.run_recell("cluster", "drain", "worker-1")
+    cluster.kill_nodes("worker-0")
+    wait_until(lambda: get_states().get("worker-0") != "up")
+    assert get_states() == {"store-0": "up", "worker-0": "down"}
+    cluster.start_nodes("worker-0")
+    wait_until(lambda: get_states()["worker-0"] == "up")

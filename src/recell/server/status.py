@@ -23,6 +23,7 @@ from recell.rpc.server import Server
 REPORT_INTERVAL = 2.0
 _STARTING_REPORT_INTERVAL = 0.1
 _REPORT_TIMEOUT = 3 * REPORT_INTERVAL
+_DEAD_WORKER_RETENTION = 3600.0
 
 NodeState = Literal["starting", "up", "draining", "unresponsive", "down"]
 
@@ -61,7 +62,11 @@ LIST_ENVIRONMENTS = Method("node.list_environments", None, dict[str, dict[str, s
 
 
 class StatusService:
-    """Runs on store nodes. A worker is listed while its connection is open."""
+    """Runs on store nodes. A worker is listed while its connection is open.
+
+    Only an admin's cluster file names the workers. Other callers therefore also get the workers that
+    disconnected without draining in the last _DEAD_WORKER_RETENTION seconds.
+    """
 
     def __init__(
         self, get_status: Callable[[], NodeStatus], get_members: Callable[[], Mapping[NodeId, Member]] = dict
@@ -69,6 +74,7 @@ class StatusService:
         self._get_status = get_status
         self._get_members = get_members
         self._reports: dict[Connection, tuple[float, NodeStatus]] = {}
+        self._dead_workers: dict[str, tuple[float, NodeStatus]] = {}
         self._environments: weakref.WeakKeyDictionary[Connection, dict[str, str]] = (
             weakref.WeakKeyDictionary()
         )
@@ -92,9 +98,21 @@ class StatusService:
 
     def _record_report(self, status: NodeStatus, peer: Connection) -> frozenset[str]:
         if peer not in self._reports:
-            peer.add_close_callback(lambda: self._reports.pop(peer))
+            peer.add_close_callback(lambda: self._record_disconnection(peer))
+        self._dead_workers.pop(status.id, None)
         self._reports[peer] = (time.monotonic(), replace(status, user=peer.identity.user, roles=("worker",)))
         return self._server.revoked_serials
+
+    def _record_disconnection(self, peer: Connection) -> None:
+        _, status = self._reports.pop(peer)
+        self._expire_dead_workers()
+        if status.state != "draining":
+            dead_status = NodeStatus(id=status.id, roles=status.roles, state="down", address=status.address)
+            self._dead_workers[status.id] = (time.monotonic(), dead_status)
+
+    def _expire_dead_workers(self) -> None:
+        cutoff_time = time.monotonic() - _DEAD_WORKER_RETENTION
+        self._dead_workers = {key: item for key, item in self._dead_workers.items() if item[0] > cutoff_time}
 
     def _list_statuses(self, request: None, peer: Connection) -> list[NodeStatus]:
         oldest_valid_time = time.monotonic() - _REPORT_TIMEOUT
@@ -102,6 +120,9 @@ class StatusService:
             status if report_time > oldest_valid_time else replace(status, state="unresponsive")
             for report_time, status in self._reports.values()
         ]
+        if not peer.identity.is_admin:
+            self._expire_dead_workers()
+            workers += [status for _, status in self._dead_workers.values()]
         # The caller's cluster file may be older than these nodes.
         failed_stores = [
             NodeStatus(id=node_id, roles=("store",), state="down", address=member.address)
@@ -117,6 +138,7 @@ class StatusReporter:
     def __init__(self, store: StoreClient, get_status: Callable[[], NodeStatus]) -> None:
         self._store = store
         self._pool = ConnectionPool(store.config.credential)
+        self._connection: Connection | None = None
         self._get_status = get_status
 
     def register(self, server: Server) -> None:
@@ -132,10 +154,17 @@ class StatusReporter:
             self._pool.close()
             await asyncio.sleep(random.uniform(0.05, 0.2))
 
+    async def drain(self) -> None:
+        """Report the draining state at once, so that the store node does not list this worker as dead."""
+        if self._connection and not self._connection.is_closed:
+            with contextlib.suppress(ClusterUnavailableError):
+                await self._connection.call(REPORT_STATUS, self._get_status(), REPORT_INTERVAL)
+
     def close(self) -> None:
         self._pool.close()
 
     async def _send_reports(self, connection: Connection) -> None:
+        self._connection = connection
         closed = asyncio.Event()
         connection.add_close_callback(closed.set)
         reported_versions = None

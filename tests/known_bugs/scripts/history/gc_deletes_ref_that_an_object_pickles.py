@@ -4,7 +4,7 @@ Promise: BRIEF-13, BRIEF-11, TASK-7, GC-7.
 Trigger: an object holds `recell.put(value)` and compresses its pickled state. `gc` runs after the retention time.
 `load_checkpoint` then gives a Ref without content, and `fsck` reports no problem.
 Cause: a Ref becomes a link of the variable only if recell's own pickler meets it. An inner `pickle.dumps` hides it.
-With `--bytes`, a variable holds the bytes of `pickle.dumps`, which nothing identifies as a reference.
+With `--bytes`, a variable holds the bytes of `pickle.dumps`.
 Control: `__getstate__` returns the attributes without pickling them.
 """
 

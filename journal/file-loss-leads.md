@@ -8,7 +8,7 @@ entry of `SCENARIOS` in `tests/outputs/test_repeated_runs.py`, which runs as a c
 | A file that is created by appending and deleted is no input | Fixed | [write-ahead-log-is-no-input](bugs/write-ahead-log-is-no-input.md) |
 | `to_parquet(existing_data_behavior="delete_matching")` keeps old rows | Fixed | Scenario "replaced partition" |
 | Writes through the descriptor of a renamed file are lost | Fixed | Scenario "open file is moved and then written" |
-| An append through a new hard link misses the source | Fixed within a task. A published link is a copy, so a later task's append still misses it. | Scenario "link to an input is appended to" |
+| An append through a new hard link misses the source | Fixed for a task's link to an input. A restored cell's link is a copy. | Scenario "link to an input is appended to" |
 | `try: os.mkdir(f"run{i}")` overwrites `run0` | Fixed | Scenario "first free name" |
 | A reused write replaces a link, and a reused removal deletes a directory | Fixed | [publication-replaces-other-types](bugs/publication-replaces-other-types.md), and the links in `tests/outputs/test_random_runs.py` |
 | Moving a directory with a FIFO, a read-only directory or a name that is not UTF-8 | Fixed | [staged-move-could-not-copy-an-entry](bugs/staged-move-could-not-copy-an-entry.md) |
@@ -23,6 +23,6 @@ entry of `SCENARIOS` in `tests/outputs/test_repeated_runs.py`, which runs as a c
 Differential runs still differ from plain Python in these ways, none of which loses content:
 
 - Reused work creates a missing parent of its output, where the write would have failed. A partner's import depends on that.
-- A reused move or copy has the mode that its source had at first, and a rename over a file keeps that file's mode.
+- A reused copy has the mode that its source had at first, and a rename over a file keeps that file's mode.
 - Reused work does not write through a link that the user has put at the name of its temporary file.
-- Times and hard links are not reproduced.
+- Times, a cell's hard links, and hard links between a task's own outputs are not reproduced.

@@ -34,3 +34,13 @@ async def test_blocked_leases_raise_the_depth_until_the_worker_stalls():
         assert slots.min_depth == 1
         slots.add_lease(excess_count, 1)
         slots.block_lease(excess_count, 1)
+
+
+@simulated
+async def test_stall_delay_does_not_grow_along_a_chain_of_calls():
+    slots = Slots(1, lambda: None)
+    for depth in [50, 51, *range(1, 40)]:
+        assert slots.min_depth <= depth
+        slots.add_lease(depth, depth)
+        slots.block_lease(depth, depth)
+        await asyncio.sleep(STALL_DELAY * 4.1)

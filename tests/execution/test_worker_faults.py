@@ -1,7 +1,9 @@
 """Workers that die, pause, drain or change their packages, on real clusters."""
 
+import contextlib
 import os
 import signal
+import sqlite3
 import subprocess
 import sys
 import textwrap
@@ -107,6 +109,59 @@ def test_append_repeated_after_a_lost_worker_fails_the_call(create_client):
     cluster.start_nodes("worker-0")
     assert "may have been applied twice" in script.communicate(timeout=120)[1]
     assert script.returncode == 1
+
+
+SQLITE_STEP = "db = sqlite3.connect('counter.db'); db.execute({!r}).fetchall(); db.commit()"
+# Each has an update, and an expression for the number of times that it was applied.
+READ_WRITE_UPDATES = {
+    "r+": (
+        "with open('counter', 'r+') as file: file.write(file.read()[0])",
+        "os.path.getsize('counter') - 1",
+    ),
+    "sqlite": (
+        SQLITE_STEP.format("INSERT INTO steps VALUES (1)"),
+        "sqlite3.connect('counter.db').execute('SELECT count(*) FROM steps').fetchone()[0]",
+    ),
+}
+
+
+def restart_worker_after_statement(create_client, statement, is_nested=False):
+    """Return the client and its script, whose task executed `statement` before its worker was killed."""
+    cluster, client = create_client(stores=1, workers=1)
+    (client.directory / "counter").write_text("0")
+    with contextlib.closing(sqlite3.connect(client.directory / "counter.db")) as database:
+        database.executescript("CREATE TABLE steps (step)")
+    source = f"""
+        import sqlite3
+
+        @recell.task
+        def run_step():
+            {statement}
+            wait_for_gate(0)
+
+        (recell.task(lambda: run_step.submit().result()) if {is_nested} else run_step).submit().result()
+    """
+    script = client.start_script(source)
+    wait_until(lambda: client.count_starts() == 1)
+    cluster.kill_nodes("worker-0")
+    client.open_gate()
+    cluster.start_nodes("worker-0")
+    return client, script
+
+
+@pytest.mark.parametrize(("update", "is_nested"), [("r+", False), ("r+", True), ("sqlite", False)])
+def test_read_write_update_is_not_repeated_after_a_lost_worker(create_client, update, is_nested):
+    statement, update_count = READ_WRITE_UPDATES[update]
+    client, script = restart_worker_after_statement(create_client, statement, is_nested)
+    assert "was stopped before it modified" in script.communicate(timeout=120)[1]
+    command = [sys.executable, "-c", f"import os, sqlite3; print({update_count})"]
+    assert subprocess.check_output(command, cwd=client.directory) == b"1\n"
+
+
+def test_sqlite_query_runs_again_after_a_lost_worker(create_client):
+    _, script = restart_worker_after_statement(create_client, SQLITE_STEP.format("SELECT * FROM steps"))
+    errors = script.communicate(timeout=120)[1]
+    assert script.returncode == 0, errors
 
 
 GATED_APPEND = """
@@ -290,3 +345,11 @@ def test_tasks_of_preempted_leases_run_once(create_client):
     """
     assert read_output(client.start_script(source)) == "True"
     assert client.count_starts() == 202
+
+
+def test_error_of_a_crashed_task_names_its_arguments(create_client):
+    _, client = create_client(stores=1, workers=1)
+    script = client.start_script(
+        "import os; recell.task(lambda year, unit: os._exit(3)).map([1900 + 87], unit='K').result()"
+    )
+    assert "(1987, unit='K')" in script.communicate(timeout=120)[1]

@@ -41,6 +41,7 @@ def save_and_change_level(project, source):
         "read.submit().result()",
         "min(read.map([0, 0]).result() + [read.submit(0).result()])",
         "read_nested.submit().result()",
+        "read_uncached.submit().result()",
         "read_with_input.submit().result()",
         "da.zeros(4, chunks=2, dtype=int).map_blocks(read_level, dtype=int).max().compute()",
     ],
@@ -56,3 +57,10 @@ def test_volatile_cell_replaces_the_results_inside_its_volatile_tasks(project):
     source = "%%recell force\nprint(read_uncached.submit().result())"
     definitions = save_and_change_level(project, source)
     assert project.run([definitions, source]).texts[1] == "2\n"
+
+
+def test_volatile_parents_share_the_new_result_of_their_task(project):
+    definitions = save_and_change_level(project, "print(read.submit().result())")
+    source = "%%recell force\nprint([read_uncached.submit().result() for _ in range(3)])"
+    assert project.run([definitions, source]).texts[1] == "[2, 2, 2]\n"
+    assert project.take_counts() == {"read": 1}

@@ -3,6 +3,9 @@
 A fault occurs while the file "fault" exists. Its directory is ignored, so it is no input of the work.
 """
 
+import os
+import re
+
 import pytest
 
 from tests.fuzzing.campaign import create_project
@@ -80,9 +83,23 @@ def test_task_whose_program_was_killed_executes_again(project, launch):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="Only the shell receives the exit status of its command")
-def test_killed_program_whose_status_the_shell_discards(project):
-    check_killed_program(project, "os.system('sh model.sh; true')")
+LACKS_EXIT_STATUS = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) < (6, 15)
+needs_exit_status = pytest.mark.xfail(LACKS_EXIT_STATUS, reason="A pidfd has no exit status", strict=False)
+
+
+@pytest.mark.parametrize("tracer", [pytest.param("seccomp", marks=needs_exit_status), "ptrace"])
+@pytest.mark.parametrize("command", ["sh model.sh; true", "sh model.sh | cat"])
+def test_killed_program_whose_status_the_shell_discards(project, command, tracer):
+    project.environment["RECELL_TRACER"] = tracer
+    check_killed_program(project, f"os.system({command!r})")
+
+
+@needs_exit_status
+def test_task_whose_shell_discards_the_status_executes_again(project):
+    del project.environment["PYTHONPATH"]
+    check_killed_program(
+        project, "recell.task(lambda: [COUNT('task'), os.system('sh model.sh; true')][0]).submit().result()"
+    )
 
 
 def test_signals_that_are_part_of_the_work_do_not_prevent_reuse(project):
@@ -187,3 +204,35 @@ def test_fault_during_the_upload_keeps_the_variables_of_a_cell_with_running_task
     with open_faulty_kernel(project, "notebook.executor:Executor.save_values", statement) as kernel:
         inject_fault(project)
         assert run_cells(kernel, project, [IMPORTS, cell, "rows"])[2].text == "[1, 2]"
+
+
+POLLED_TASK = """import concurrent.futures
+@recell.task
+def fetch_mean():
+    COUNT('task')
+    while os.path.exists({path!r}):
+        time.sleep(0.01)
+    return 14.2
+def release_task():
+    with contextlib.suppress(FileNotFoundError):
+        os.remove({path!r})"""
+POLLS = {
+    "ref": ("fetch_mean.submit()", "future.done()"),
+    "list": ("recell.RefList([fetch_mean.submit()])", "future.wait(0)"),
+    "future": ("executor.submit(fetch_mean)", "future.done()"),
+    "wait": ("executor.submit(fetch_mean)", "bool(concurrent.futures.wait([future], 0.01).done)"),
+}
+
+
+@pytest.mark.parametrize("gives_up", [True, False])
+@pytest.mark.parametrize("poll", POLLS)
+def test_cell_that_polls_is_saved_only_if_it_then_waits(project, poll, gives_up):
+    del project.environment["PYTHONPATH"]
+    inject_fault(project)
+    submission, is_done = POLLS[poll]
+    lines = [f"future = {submission}", f"print({is_done})", "release_task()"]
+    lines += [] if gives_up else [f"while not {is_done}: time.sleep(0.01)", "future.result()"]
+    cell = "\n    ".join(["with recell.Executor() as executor:", *lines]) + "\ndel executor, future"
+    definitions = POLLED_TASK.format(path=str(project.log_directory / "fault"))
+    assert project.run([IMPORTS, definitions, cell]).texts[2] == "False\n"
+    assert project.run().executed == [3] * gives_up

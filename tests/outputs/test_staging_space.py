@@ -94,6 +94,16 @@ def test_cell_is_volatile_if_another_program_freed_its_full_disk(small_volume):
         assert process.execute("os.system('head -c 4000000 /dev/zero > out')").describe_changes() == []
 
 
+@pytest.mark.parametrize("statement", ["os.unlink('other/filler')", "open('other/filler', 'w').close()"])
+def test_cell_is_volatile_if_it_freed_its_full_disk_at_once(small_volume, statement):
+    (small_volume / "other").mkdir()
+    (small_volume / "other/filler").write_bytes(bytes(6_000_000))
+    source = f"with open('out', 'wb', buffering=0) as file: file.write(bytes(4_000_000)); {statement}"
+    with TracedProcess(small_volume, RECELL_IGNORE_PATHS="other") as process:
+        reasons = process.execute(source).trace.volatile_reasons
+    assert reasons == [f"wrote to {small_volume}, whose file system is full"]
+
+
 @pytest.mark.parametrize("command", ["echo 1 > {}", "mkdir {}"])
 def test_cell_is_volatile_if_an_entry_that_it_created_is_absent(tmp_path, command):
     """To the tracer, an untraced removal looks like a creation that a file-count quota refused."""

@@ -86,6 +86,47 @@ def test_lock_guards_a_file_that_was_opened_before_it(run_map, tmp_path, lock):
     assert (tmp_path / "counter").read_text() == "8"
 
 
+@pytest.fixture
+def marker_directory(tmp_path_factory, monkeypatch):
+    monkeypatch.setenv("RECELL_IGNORE_PATHS", str(directory := tmp_path_factory.mktemp("markers")))
+    return directory
+
+
+@pytest.mark.parametrize("lock", ["lockf", "truncating flock", "exclusive", "mkdir"])
+def test_lock_excludes_tasks_that_hold_an_ignored_lock(run_map, tmp_path, marker_directory, lock):
+    (tmp_path / "counter").write_text("0")
+    marker = f"open(f'{marker_directory}/{{index}}', 'x').close()\n"
+    run_map(marker + LOCKS[lock].format(update="time.sleep(0.2)" + INCREMENT), count=8)
+    assert (tmp_path / "counter").read_text() == "8"
+    assert len(os.listdir(marker_directory)) == 8
+
+
+def test_task_that_cannot_take_its_lock_fails_before_the_update(run_map, tmp_path, marker_directory):
+    (tmp_path / "counter").write_text("0")
+    marker = f"with open('{marker_directory}/rows', 'x') as rows: rows.write('row')\n"
+    with pytest.raises(AssertionError, match="exclusively in an ignored directory"):
+        run_map(marker + LOCKS["lockf"].format(update=INCREMENT))
+    assert read_tree(tmp_path) == {"counter": b"0"}
+    assert read_tree(marker_directory) == {"rows": b"row"}
+
+
+def test_hard_link_to_an_input_shares_its_inode(run_map, tmp_path):
+    (tmp_path / "rows").write_text("header")
+    for _ in range(2):
+        run_map("os.link('rows', 'link')")
+        assert (tmp_path / "link").samefile(tmp_path / "rows")
+        (tmp_path / "link").unlink()
+
+
+def test_moved_file_keeps_its_present_mode(run_map, tmp_path):
+    for mode in (0o644, 0o600):
+        (tmp_path / "new").write_text("row")
+        (tmp_path / "new").chmod(mode)
+        run_map("os.rename('new', 'done')")
+        assert (tmp_path / "done").stat().st_mode & 0o777 == mode
+        (tmp_path / "done").unlink()
+
+
 @pytest.mark.parametrize("mode", ["a", "r+"])
 @pytest.mark.parametrize("is_output_first", [True, False])
 def test_failed_task_keeps_the_output_that_its_log_lists(run_map, tmp_path, mode, is_output_first):

@@ -6,13 +6,17 @@ import pytest
 
 from tests.support.notebooks import Project
 
-SETUP = """import os, pathlib, shutil, tempfile, time, matplotlib.figure, recell, xarray as xr
+SETUP = """import os, pathlib, shutil, tempfile, time, fsspec, matplotlib.figure, recell, xarray as xr
 dataset = xr.Dataset({"t": ("x", [1.0, 2.0])})"""
 WRITERS = {
     "to_netcdf": "dataset.to_netcdf('out.nc')",
     "to_zarr": "dataset.to_zarr('out.zarr', mode='w')",
     "chunked to_zarr": "dataset.chunk(1).to_zarr('out.zarr', mode='w')",
     "rmtree and to_zarr": "shutil.rmtree('out.zarr', ignore_errors=True)\ndataset.to_zarr('out.zarr')",
+    "h5netcdf": "dataset.to_netcdf('out.nc', engine='h5netcdf')",
+    "chunked h5netcdf": "dataset.chunk(1).to_netcdf('out.nc', engine='h5netcdf')",
+    "mapper": "dataset.to_zarr(fsspec.get_mapper('out.zarr', auto_mkdir=True), mode='w')",
+    "chunked mapper": "dataset.chunk(1).to_zarr(fsspec.get_mapper('out.zarr', auto_mkdir=True), mode='w')",
     "savefig": "matplotlib.figure.Figure().savefig('out.png')",
     "makedirs": "os.makedirs('out/tables', exist_ok=True)\ndataset.to_pandas().to_csv('out/tables/t.csv')",
     "resolved directory": "pathlib.Path('out/tables').resolve().mkdir(parents=True, exist_ok=True)",
@@ -25,6 +29,8 @@ WRITERS = {
 @pytest.mark.parametrize("is_task", [False, True], ids=["cell", "task"])
 @pytest.mark.parametrize("writer", WRITERS)
 def test_writer_is_reused_after_a_threshold_edit(cluster, tmp_path, writer, is_task):
+    if "h5netcdf" in writer:
+        pytest.importorskip("h5netcdf")
     project = Project(tmp_path)
     body = textwrap.indent(f"{WRITERS[writer]}\nreturn time.time_ns()", "    ")
     cells = [SETUP, "@recell.task\n" * is_task + f"def write_output():\n{body}"]
@@ -35,11 +41,3 @@ def test_writer_is_reused_after_a_threshold_edit(cluster, tmp_path, writer, is_t
     assert [result.executed for result in results[1:]] == [[len(cells) + 1]] * 2
     assert len({int(result.texts[-1]) for result in results}) == 1
     assert list(project.directory.glob("out*"))
-
-
-@pytest.mark.xfail(strict=True, reason="h5netcdf tests for a file that it overwrites")
-def test_h5netcdf_writer_is_reused_after_a_threshold_edit(cluster, tmp_path):
-    pytest.importorskip("h5netcdf")
-    project, cells = Project(tmp_path), [SETUP, "dataset.to_netcdf('out.nc', engine='h5netcdf')"]
-    project.run([*cells, "threshold = 30"])
-    assert project.run([*cells, "threshold = 32"]).executed == [3]

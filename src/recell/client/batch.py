@@ -66,6 +66,7 @@ class Batch(ResultColumn):
         self.is_logged = False
         self.written_files: WrittenFiles | None = None
         self.discard_results: ResultDiscarder | None = None
+        self.force_id = b""
         self.executed_count = 0
         self.first_missed_fingerprint = b""
         self.observations: set[Observation] = set()
@@ -93,6 +94,8 @@ class Batch(ResultColumn):
                 group = msgspec.structs.replace(group, call_keywords=list(keywords))
             elif keywords:
                 group = msgspec.structs.replace(group, shared_keywords=keywords)
+            if self.force_id:
+                group = msgspec.structs.replace(group, force_id=self.force_id)
             self._prefix = hash_parts(self.definition.identity, msgspec.msgpack.encode(keywords))
             self._group = group
         return self._group

@@ -12,7 +12,7 @@ from recell.client.background import ResultProducers
 from recell.client.batch import Batch
 from recell.client.dependencies import DependencyTracker
 from recell.client.lineage import Lineage
-from recell.client.refs import Ref, RefList
+from recell.client.refs import Ref, RefList, is_finished
 from recell.client.resolver import Resolver
 from recell.client.results import ResultColumn, Segment
 from recell.execution.submission import compute_round_size
@@ -61,7 +61,7 @@ class Evaluator:
             self._loop.call_soon(callback, ref)
 
         def register_callback() -> None:
-            if ref.done():
+            if is_finished(ref):
                 schedule_callback()
             else:
                 ref.column.index_listeners.setdefault(ref.index, []).append(schedule_callback)

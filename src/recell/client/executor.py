@@ -3,13 +3,15 @@
 import concurrent.futures
 import contextlib
 import time
+import weakref
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
 from typing import Any, TypeVar
 
 from recell.client.callbacks import call_when_done
+from recell.client.polls import record_poll
 from recell.client.read_ahead import READ_AHEAD_LENGTH, prefetch_results
-from recell.client.refs import TIMEOUT_REASON, Ref, RefList
+from recell.client.refs import TIMEOUT_REASON, Ref, RefList, is_finished
 from recell.client.task import Task
 from recell.execution.task_context import get_task_context
 from recell.formats.errors import RecellError
@@ -18,13 +20,34 @@ from recell.tracing.scope import mark_volatile
 R = TypeVar("R")
 
 
+class _Waiters(list[Any]):
+    """`concurrent.futures.wait` and `as_completed` remove their waiter from this list when they end."""
+
+    def __init__(self, future: "_TaskFuture[Any]") -> None:
+        self._get_future = weakref.ref(future)
+
+    def remove(self, waiter: Any) -> None:
+        super().remove(waiter)
+        if future := self._get_future():
+            future.done()  # This records the poll.
+
+
 class _TaskFuture(Future[R]):
+    def __init__(self) -> None:
+        super().__init__()
+        self._waiters = _Waiters(self)
+        self._poll_segments = [(object(), range(1))]
+
+    def done(self) -> bool:
+        return record_poll(self._poll_segments, super().done())
+
     def result(self, timeout: float | None = None) -> R:
         self.exception(timeout)
         return super().result()
 
     def exception(self, timeout: float | None = None) -> BaseException | None:
         try:
+            record_poll(self._poll_segments, is_done=True)
             return super().exception(timeout)
         except TimeoutError:  # A task's own TimeoutError is returned instead.
             mark_volatile(TIMEOUT_REASON)
@@ -82,7 +105,9 @@ class Executor(concurrent.futures.Executor):
             for future in self._pending.copy():
                 future.cancel()
         if wait:
-            concurrent.futures.wait(self._pending.copy())
+            for future in self._pending.copy():  # The work has already acted on its polls, so they stand.
+                with contextlib.suppress(concurrent.futures.CancelledError):
+                    Future.exception(future)
 
     def __getstate__(self) -> dict[str, Any]:
         return {**vars(self), "_pending": set(), "_finished": []}
@@ -90,7 +115,7 @@ class Executor(concurrent.futures.Executor):
     def _track_batch(self, refs: RefList) -> None:
         """Add one pending future for all `refs`, through which `shutdown` awaits or cancels them."""
         future: Future[None] = Future()
-        unfinished = (ref for ref in refs if not ref.done())
+        unfinished = (ref for ref in refs if not is_finished(ref))
 
         def release_batch(future: Future[None]) -> None:
             self._pending.discard(future)

@@ -1,12 +1,20 @@
 """Turns a task's failure into the exception that its waiter raises."""
 
 import contextlib
+import io
+import pathlib
+import pickle
+import reprlib
 import sys
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+from typing import Any
+
+from msgspec.structs import replace
 
 from recell.client.task_records import replay_stderr
-from recell.execution.messages import Failure
-from recell.formats.content import ContentStore
+from recell.execution.messages import Failure, TaskGroup
+from recell.formats.arguments import Argument
+from recell.formats.content import ContentStore, is_stored
 from recell.formats.errors import ClusterError, ContentMissingError, RecellError
 
 
@@ -54,12 +62,38 @@ class DeferredFailure(Exception):
                 exception = deserialize(store.get([failure.exception])[0])
         if failure.traceback:
             exception.__cause__ = RemoteTraceback("\n" + failure.traceback.rstrip())
+        if failure.traceback or failure.argument_reprs:
             exception.add_note(f"In task {self.task_name}({', '.join(failure.argument_reprs)})")
         if type(exception).__name__ == "UndefinedVariableError":
             exception.add_note(
                 "A task has only the globals that its code names. Use local_dict for this one."
             )
         return exception
+
+
+class _PlainUnpickler(pickle.Unpickler):
+    """Loads no class but paths, because loading an argument may be what crashed the task."""
+
+    def find_class(self, module_name: str, name: str) -> Any:
+        if module_name.startswith("pathlib") and name in ("PosixPath", "PurePosixPath"):
+            return getattr(pathlib, name)
+        raise pickle.UnpicklingError(f"{module_name}.{name} is not plain data")
+
+
+def add_argument_reprs(failure: Failure, arguments: Sequence[Argument], group: TaskGroup) -> Failure:
+    """Return `failure` with the `Call.arguments`, for a task whose process could not describe them."""
+    prefixes = [""] * (len(arguments) - len(group.call_keywords))
+    prefixes += [f"{name}=" for name in (*group.call_keywords, *group.shared_keywords)]
+    texts = map(_format_argument, (*arguments, *group.shared_keywords.values()))
+    return replace(failure, argument_reprs=list(map(str.__add__, prefixes, texts)))
+
+
+def _format_argument(argument: Argument) -> str:
+    if isinstance(argument, bytes) and not is_stored(argument):
+        with contextlib.suppress(Exception):
+            value = _PlainUnpickler(io.BytesIO(argument[1:])).load()
+            return repr(value) if isinstance(value, str | pathlib.PurePath) else reprlib.repr(value)
+    return "..."
 
 
 def describe_unread_failures(failure_lists: Iterable[list[DeferredFailure]]) -> list[str]:

@@ -7,8 +7,9 @@ from typing import TYPE_CHECKING
 from recell.client.lost_results import discard_tasks, load_task_results
 from recell.client.matching import find_matches
 from recell.cluster.imports import wait_for_task_entries
-from recell.formats.digest import Digest
-from recell.formats.entry import SHARED_NAMESPACE, EntryKind, make_key
+from recell.formats.content import INLINE_TAG
+from recell.formats.digest import Digest, hash_parts
+from recell.formats.entry import SHARED_NAMESPACE, Entry, EntryKind, make_key
 from recell.formats.errors import ContentMissingError
 from recell.formats.trace import View
 
@@ -17,22 +18,27 @@ if TYPE_CHECKING:
 
 
 class ForcedTasks:
-    """Handles each call once, so that equal calls of the cell share their new result."""
+    """Handles each call once, so that equal calls of the cell share their new result.
+
+    An index entry marks each handled call for the cell's tasks, which handle their own calls.
+    """
 
     def __init__(self, session: "Session") -> None:
-        self._session = session
-        self._fingerprints: set[Digest] = set()
+        self._session, self._force_id = session, session.assign_force_id()
         self._lock = asyncio.Lock()
 
     async def discard_results(self, fingerprints: list[Digest], view: View) -> None:
         """Discard the results that would answer `fingerprints` in `view`, and those of their nested tasks."""
         async with self._lock:
-            new_fingerprints = set(fingerprints) - self._fingerprints
-            self._fingerprints |= new_fingerprints
+            keys = {item: make_key(EntryKind.TASK, hash_parts(self._force_id, item)) for item in fingerprints}
+            markers = await self._session.store.client.lookup(list(keys.values()))
+            new_fingerprints = [item for item, entries in zip(keys, markers, strict=True) if not entries]
             namespaces = {self._session.namespace, SHARED_NAMESPACE}
             for namespace in namespaces:
                 await wait_for_task_entries(self._session.store.client, namespace)
-                await self._discard_matches(list(new_fingerprints), view, namespace, namespaces)
+                await self._discard_matches(new_fingerprints, view, namespace, namespaces)
+            marker = Entry(b"", INLINE_TAG)
+            await self._session.store.client.publish([(keys[item], marker) for item in new_fingerprints])
 
     async def _discard_matches(
         self, fingerprints: list[Digest], view: View, namespace: str, namespaces: set[str]

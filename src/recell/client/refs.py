@@ -11,6 +11,7 @@ import msgspec
 from recell.client.current_session import current
 from recell.client.failures import DeferredFailure, TaskError
 from recell.client.fetching import fetch_values, load_value
+from recell.client.polls import record_poll
 from recell.client.read_ahead import record_read
 from recell.client.results import ResultColumn, Segment, wait_for_segments
 from recell.cluster.process_store import get_process_store
@@ -48,7 +49,7 @@ class Ref:
         return get_digest(RefList([self]).get_contents()[0]).hex()
 
     def done(self) -> bool:
-        return self.column.wait(range(self.index, self.index + 1), 0)
+        return record_poll([(self.column, range(self.index, self.index + 1))], is_finished(self))
 
     def cancel(self) -> None:
         """Stop waiting for the task. It keeps running if another client waits for it."""
@@ -56,7 +57,7 @@ class Ref:
 
     def add_done_callback(self, callback: Callable[["Ref"], object]) -> None:
         """Call `callback(self)` once done. It may run on the I/O thread, so it must not block."""
-        if self.done():
+        if is_finished(self):
             callback(self)
         else:
             current.get_or_start().evaluator.add_callback(self, callback)
@@ -80,7 +81,7 @@ class Ref:
         return restore_ref, (content, Links(pack_links([content])))
 
     def __repr__(self) -> str:
-        content = self.column.results[self.index] if self.done() else None
+        content = self.column.results[self.index] if is_finished(self) else None
         if not content:
             return f"<Ref {self.column.name}: {'pending' if content is None else 'failed'}>"
         return f"<Ref {get_digest(content).hex()[:12]}, {get_size(content):,} bytes>"
@@ -107,6 +108,7 @@ class RefList(Sequence[Ref]):
         """Return the values in order, or raise the exception of the first task in the list that fails."""
         if timeout is not None:
             _require_done(self, timeout)
+        record_poll(self.segments, is_done=True)
         with bind_inputs(self.segments[0][0].binding if self.segments else None):
             return fetch_values(self._iterate_blocks())
 
@@ -115,13 +117,13 @@ class RefList(Sequence[Ref]):
         is_done = wait_for_segments(self.segments, timeout)
         if timeout and not is_done:
             mark_volatile(TIMEOUT_REASON)
-        return is_done
+        return record_poll(self.segments, is_done)
 
     def done(self) -> bool:
         return self.wait(0)
 
     def cancel(self) -> None:
-        if not self.done():
+        if not wait_for_segments(self.segments, 0):
             current.get_or_start().evaluator.cancel_segments(self.segments)
 
     def get_contents(self, reads_failure: bool = True) -> list[Content]:
@@ -205,6 +207,11 @@ class RefList(Sequence[Ref]):
         )
 
 
+def is_finished(ref: Ref) -> bool:
+    """As `ref.done()`, for a caller whose outcome does not depend on the answer."""
+    return ref.column.wait(range(ref.index, ref.index + 1), 0)
+
+
 def restore_ref(content: Content, links: Links) -> Ref:
     return Ref(_restore_column([content]), 0)
 
@@ -226,7 +233,7 @@ def _require_done(refs: RefList, timeout: float | None) -> None:
 
 
 def _get_contents_to_serialize(refs: RefList) -> list[Content]:
-    refs.wait()
+    wait_for_segments(refs.segments, None)
     try:
         return refs.get_contents(reads_failure=False)
     except Exception as error:

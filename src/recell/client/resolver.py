@@ -12,7 +12,7 @@ from recell.client.abandoned_tasks import AbandonedTasks
 from recell.client.background import ResultProducers
 from recell.client.batch import Batch
 from recell.client.batch_workers import BatchWorkers
-from recell.client.failures import DeferredFailure, InputMismatchError, TaskError
+from recell.client.failures import DeferredFailure, InputMismatchError, TaskError, add_argument_reprs
 from recell.client.lineage import Lineage
 from recell.client.lost_results import flag_entries
 from recell.client.matching import Candidate, match_candidates
@@ -216,6 +216,8 @@ class Resolver:
             }
             self._repeat_abandoned(batch, failures, misses)
         for index, failure in failures.items():
+            if not failure.traceback and batch.results[index] is None:
+                failure = add_argument_reprs(failure, next(batch.get_arguments([index])), batch.get_group())
             deferred = DeferredFailure(batch.name, failure)
             if not batch.is_logged and batch.results[index] is None:
                 self.unlogged_failures.setdefault(batch.sequence_number, []).append(deferred)

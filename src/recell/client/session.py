@@ -224,12 +224,25 @@ class Session:
             share_staged_writes()
             self._log.batches.append(batch)
             batch.is_logged, batch.written_files = True, self._log.written_files
-            batch.discard_results = self._log.discard_results
+            batch.discard_results, batch.force_id = self._log.discard_results, self._log.force_id
         self.evaluator.add_batch(batch)
 
     def is_forced(self) -> bool:
         """Return whether the running cell must reuse no task."""
-        return bool(self._log and self._log.discard_results)
+        context = get_task_context()
+        return bool(context.force_id if context else self._log and self._log.discard_results)
+
+    def assign_force_id(self) -> bytes:
+        """Give the running work's tasks a `TaskGroup.force_id`, which nested ones inherit, and return it."""
+        context = get_task_context()
+        force_id = context.force_id if context else os.urandom(16)
+        if self._log:
+            self._log.force_id = force_id
+        return force_id
+
+    def get_unfinished_polls(self) -> dict[object, set[int]] | None:
+        """Return those of the running cell or task (polls.py), if there is one."""
+        return self._log.unfinished_polls if self._log else None
 
     def add_task_table(self, table: TaskTable) -> None:
         """Make the running cell reference the index entries in `table`, without counting them as tasks."""
@@ -278,6 +291,10 @@ class Session:
 
     def _record_nested_tasks(self, context: TaskContext) -> None:
         log = self._log = TaskLog(self)
+        if context.force_id:
+            from recell.client.forced_tasks import ForcedTasks
+
+            log.discard_results = ForcedTasks(self).discard_results
 
         def merge_summary() -> None:
             self._log = None

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, cast
 import msgspec
 
 from recell.client.failures import DeferredFailure, describe_unread_failures
+from recell.client.polls import UNFINISHED_POLL_REASON
 from recell.client.results import Segment, wait_for_segments
 from recell.client.written_files import WrittenFiles
 from recell.formats.content import NO_CONTENT, Content
@@ -56,6 +57,8 @@ class TaskLog:
         self.written_files = WrittenFiles()
         # Is set for a forced cell, whose tasks must not be reused.
         self.discard_results: ResultDiscarder | None = None
+        self.force_id = b""
+        self.unfinished_polls: dict[object, set[int]] = {}
         self._session = session
 
     def get_counts(self) -> TaskCounts:
@@ -106,6 +109,8 @@ class TaskLog:
         versions: set[tuple[str, str]] = set()
         effects: list[FileEffect] = []
         reasons = self.written_files.describe_task_conflicts()
+        if any(self.unfinished_polls.copy().values()):
+            reasons.append(UNFINISHED_POLL_REASON)
         batches_by_name: dict[str, list[Batch]] = {}
         for batch in self.batches:
             batches_by_name.setdefault(batch.name, []).append(batch)

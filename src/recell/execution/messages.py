@@ -22,6 +22,7 @@ class TaskGroup(msgspec.Struct, frozen=True, omit_defaults=True):
     `worker_owner` is that of EncodedGroup. If it `is_unstaged`, its tasks change the real files.
     If it `needs_fresh_imports`, a task may set a variable for one, so each gets a process with no library.
     `library_settings` are those of the FunctionSnapshot.
+    `force_id` identifies the execution of a `%%recell force` cell, whose nested tasks must not be reused.
     """
 
     name: str
@@ -38,6 +39,7 @@ class TaskGroup(msgspec.Struct, frozen=True, omit_defaults=True):
     is_unstaged: bool = False
     needs_fresh_imports: bool = False
     library_settings: bytes = b""
+    force_id: bytes = b""
 
 
 class Ancestor(msgspec.Struct, array_like=True, frozen=True, gc=False):

@@ -32,6 +32,7 @@ class TaskContext(msgspec.Struct):
     task_tree: Content = NO_CONTENT
     cleanups: list[Callable[[], None]] = []
     attempt_id: bytes = b""  # Set by the first nested submission.
+    force_id: bytes = b""  # That of the TaskGroup.
     wait_count: int = 0
     wait_lock: threading.Lock = msgspec.field(default_factory=threading.Lock)
 

@@ -13,6 +13,7 @@ from recell.formats.errors import InvalidInputError
 from recell.formats.trace import View
 from recell.tracing.hooks.callers import get_library_prefixes
 from recell.tracing.hooks.environ import install_environ_hooks
+from recell.tracing.hooks.faults import record_killed_programs
 from recell.tracing.hooks.identity import install_identity_hooks
 from recell.tracing.hooks.imports import install_import_hooks
 from recell.tracing.hooks.installation import install_installation_hooks
@@ -123,6 +124,8 @@ class Tracer:
         log = self._backend.end_observation()
         if log is None or not log.writes:  # Searching for a staged file costs requests on a shared mount.
             state.staging_directory = ""
+        if log and log.killed_programs:
+            record_killed_programs(log)
         if log and log.notes and not exception_info[0]:
             recheck_urls(log)
         if self._early_threads.names and (reasons := self._early_threads.list_volatile_reasons()):

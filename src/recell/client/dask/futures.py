@@ -8,7 +8,7 @@ from typing import Any
 
 from recell.client.callbacks import call_when_done
 from recell.client.dask.persisted_blocks import persisted_blocks
-from recell.client.refs import Ref, RefList
+from recell.client.refs import Ref, RefList, is_finished
 from recell.formats.arguments import replace_leaves
 
 
@@ -74,7 +74,8 @@ class Future:
         return Future, (self.ref, self.key, *filter(None, [self.array_label]))
 
     def __repr__(self) -> str:
-        return f"<Future: {self.status}, key: {self.key}>"
+        status = self.status if is_finished(self.ref) else "pending"
+        return f"<Future: {status}, key: {self.key}>"
 
 
 def has_failed(ref: Ref) -> bool:

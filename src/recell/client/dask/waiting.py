@@ -112,6 +112,7 @@ class AsCompleted:
             mark_volatile(TIMEOUT_REASON)
             raise TimeoutError(f"{self._count} futures are unfinished after the timeout") from None
         self._count -= 1
+        future.done()  # This supersedes earlier polls.
         if not self._with_results:
             return future
         if future.cancelled():

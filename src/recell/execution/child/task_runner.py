@@ -132,6 +132,7 @@ class TaskRunner:
             details.volatile_reasons,
             details.updated_files,
         )
+        context.force_id = group.force_id
         set_task_context(context)
         values: list[Any] = []
         keywords: dict[str, Any] = {}

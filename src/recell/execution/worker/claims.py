@@ -16,7 +16,7 @@ from recell.formats.batches import split_by_size
 from recell.formats.blob import Blob
 from recell.formats.errors import ClusterUnavailableError, RecellError, StorageFullError
 from recell.rpc.connection import Connection
-from recell.tracing.outputs.update_gate import UpdateRequest
+from recell.tracing.outputs.update_gate import UpdatedFile, UpdateRequest
 
 # After a claim moves to another queue, an outcome that is not saved waits this long for its call to follow.
 RESUBMISSION_TIMEOUT = 5.0
@@ -34,8 +34,9 @@ _REFUSED_UPDATE_MESSAGE = (
 )
 _UNSTAGED_RESTART_MESSAGE = (
     "Task {} must start again to make its changes on the real files, but it or one of its nested tasks may "
-    "already have modified a file in place. Check that file. In the task, close new files and directories "
-    "before updating a file, submitting tasks, creating a symbolic link or executing a new file"
+    "already have modified a file in place, or it has created a file exclusively in an ignored directory. "
+    "Check that file. In the task, take locks first, and close new files and directories before updating a "
+    "file, submitting tasks, creating a symbolic link or executing a new file"
 )
 
 
@@ -129,7 +130,9 @@ class Claims:
                 awaited.update(await connection.call(protocol.SELECT_AWAITED, task_ids))
         return awaited
 
-    async def authorize_update(self, task_id: TaskId, request: UpdateRequest = UpdateRequest.CHANGE) -> bool:
+    async def authorize_update(
+        self, task_id: TaskId, request: UpdateRequest = UpdateRequest.CHANGE, file: UpdatedFile | None = None
+    ) -> bool:
         """Durably record that the running `task_id` may modify a file in place, or else revoke it.
 
         An attempt for which nobody waits may not: a later run may have written that file since.
@@ -152,7 +155,8 @@ class Claims:
                         attempt_count = await marker.publish_entry()
                         if await self._wait_for_call(task_id):
                             attempt_count = max(attempt_count, await marker.publish_ancestor_entries())
-                            if attempt_count <= 1 or request == UpdateRequest.CHANGE:
+                            is_repeated = file is not None and await marker.publish_file_entries(file)
+                            if not is_repeated and (attempt_count <= 1 or request == UpdateRequest.CHANGE):
                                 return True
                             message = _REFUSED_UPDATE_MESSAGE.format(claim.group_name)
                             failure = Failure(message, has_modified_in_place=True)

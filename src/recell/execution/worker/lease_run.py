@@ -32,7 +32,7 @@ from recell.formats.content import Content, get_digest, get_size
 from recell.formats.errors import ContentMissingError, CorruptDataError
 from recell.formats.merkle import read_single_blob
 from recell.rpc.connection import Connection
-from recell.tracing.outputs.update_gate import UpdateRequest
+from recell.tracing.outputs.update_gate import UpdatedFile, UpdateRequest
 
 # A lease that is late by both of these reports its finished tasks and releases the unstarted ones.
 OVERRUN_DURATION = 2 * LEASE_DURATION
@@ -137,11 +137,11 @@ class LeaseRun:
     async def serve_request(self, request: channel.StoreRequest) -> channel.StoreResponse:
         return await self._resources.store.serve_request(request, self._files)
 
-    async def authorize_update(self, request: UpdateRequest) -> bool:
+    async def authorize_update(self, request: UpdateRequest, file: UpdatedFile | None) -> bool:
         if self._process:
             self._collect_records(self._process)
         task_ids = self._lease.task_ids
-        return not task_ids or await self._resources.claims.authorize_update(task_ids[0], request)
+        return not task_ids or await self._resources.claims.authorize_update(task_ids[0], request, file)
 
     async def _fetch_inputs(self) -> dict[Content, Input]:
         """Fetch what the tasks need, after releasing those whose inputs exceed MAX_LEASE_DOWNLOAD_SIZE."""

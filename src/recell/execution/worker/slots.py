@@ -5,7 +5,8 @@ place, it would start every outer task of a map at once. If it took none, it cou
 tasks are blocked, it accepts only those that are nested more deeply, which bounds the processes per level.
 The children of the deepest blocked task are then accepted everywhere. One gap remains: a call can merge with
 an equal task of a lower depth, whose children every worker refuses. A worker that is idle because of the
-bound therefore accepts one more nested task of any depth after a delay, which grows with each such task.
+bound therefore accepts one more nested task of any depth after a delay. That grows with the number of such
+tasks at the depth of the last one, so a chain of calls advances steadily and a wide level stays bounded.
 """
 
 import asyncio
@@ -27,7 +28,7 @@ TRANSFER_RATE = 50e6
 # A longer lease is prefetched too if fetching its inputs takes this fraction of its duration.
 MIN_PREFETCH_FRACTION = 0.02
 BLOCKED_LEASES_PER_SLOT = 2
-# The delay before the nth task beyond that bound is this many seconds times the square of n.
+# The delay before the nth task of one depth beyond that bound is this many seconds times the square of n.
 STALL_DELAY = 0.05
 
 
@@ -42,7 +43,7 @@ class Slots:
         self._waiting: dict[Hashable, asyncio.Future[None]] = {}
         self._prefetch_timers: dict[Hashable, asyncio.TimerHandle] = {}
         self._blocked_depths: dict[Hashable, int] = {}
-        self._excess_leases: set[Hashable] = set()
+        self._excess_leases: dict[Hashable, int] = {}  # With their depths, oldest first.
         self._stall_timer: asyncio.TimerHandle | None = None
         self._is_stalled = False
         self._loop = asyncio.get_running_loop()
@@ -76,7 +77,7 @@ class Slots:
     def add_lease(self, lease: Hashable, depth: int) -> None:
         self._is_stalled = False
         if depth < self.min_depth:
-            self._excess_leases.add(lease)
+            self._excess_leases[lease] = depth
         self._counted.add(lease)
         self._restart_stall_timer()
 
@@ -114,7 +115,7 @@ class Slots:
 
     def remove_lease(self, lease: Hashable) -> None:
         self._blocked_depths.pop(lease, None)
-        self._excess_leases.discard(lease)
+        self._excess_leases.pop(lease, None)
         self._free_slot(lease)
 
     def _free_slot(self, lease: Hashable) -> None:
@@ -137,7 +138,8 @@ class Slots:
             self._stall_timer.cancel()
         self._stall_timer, self._is_stalled = None, False
         if not self._counted and self.min_depth > 1:
-            delay = STALL_DELAY * (len(self._excess_leases) + 1) ** 2
+            depths = list(self._excess_leases.values())
+            delay = STALL_DELAY * (depths.count(depths[-1]) + 1 if depths else 1) ** 2
             self._stall_timer = self._loop.call_later(delay, self._declare_stall)
 
     def _declare_stall(self) -> None:

@@ -17,7 +17,7 @@ from recell.execution.worker.fork_client import ForkClient
 from recell.execution.worker.process_tree import exceeds_memory
 from recell.formats.system_calls import create_anonymous_file
 from recell.rpc.background import BackgroundTasks
-from recell.tracing.outputs.update_gate import UpdateRequest
+from recell.tracing.outputs.update_gate import GATE_MESSAGE, UpdatedFile, UpdateRequest
 
 _MESSAGE_DECODER = msgspec.msgpack.Decoder(channel.ProcessMessage)
 _RECORD_DECODER = msgspec.msgpack.Decoder(channel.TaskRecord)
@@ -34,7 +34,7 @@ class BatchListener(Protocol):
 
     async def serve_request(self, request: channel.StoreRequest) -> channel.StoreResponse: ...
 
-    async def authorize_update(self, request: UpdateRequest) -> bool:
+    async def authorize_update(self, request: UpdateRequest, file: UpdatedFile | None) -> bool:
         """Return whether the running task may proceed with `request`. If not, kill its process."""
 
 
@@ -165,8 +165,10 @@ class TaskProcess:
     async def _serve_update_gate(self, updates: socket.socket) -> None:
         updates.setblocking(False)
         with contextlib.suppress(ConnectionError):
-            while data := await asyncio.get_running_loop().sock_recv(updates, 1):
-                if self._listener and not await self._listener.authorize_update(UpdateRequest(data[0])):
+            while data := await asyncio.get_running_loop().sock_recv(updates, GATE_MESSAGE.size):
+                request, has_file, *digests = GATE_MESSAGE.unpack(data)
+                file = UpdatedFile(*digests) if has_file else None
+                if self._listener and not await self._listener.authorize_update(UpdateRequest(request), file):
                     return
                 updates.send(b"\0")
 

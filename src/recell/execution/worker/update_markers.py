@@ -2,6 +2,7 @@
 
 An attempt adds its marker before its first open for update, so the count survives the loss of any worker
 and any queue. It also marks the attempts that submitted it, because their next attempts submit new calls.
+An open with O_RDWR may only read, so each such file also gets an entry with its signature before the open.
 Other tasks pay nothing.
 """
 
@@ -13,6 +14,7 @@ from recell.execution.protocol import get_unique_task_id
 from recell.formats.content import INLINE_TAG
 from recell.formats.digest import hash_parts
 from recell.formats.entry import Entry, EntryKind, Key, make_key
+from recell.tracing.outputs.update_gate import UpdatedFile
 
 
 class UpdateMarker:
@@ -22,6 +24,7 @@ class UpdateMarker:
         self._store = store
         self._key = make_key(EntryKind.TASK, hash_parts(b"update marker", get_unique_task_id(call)))
         self._entry = Entry(os.urandom(16), INLINE_TAG)
+        self._file_entries: list[tuple[Key, Entry]] = []
         self._nested_key = _make_nested_key(call.id)
         self._ancestor_entries = [
             (_make_nested_key(item.call_id), Entry(item.attempt_id, INLINE_TAG)) for item in call.ancestors
@@ -37,6 +40,20 @@ class UpdateMarker:
             max(map(len, await self._store.publish(self._ancestor_entries))) if self._ancestor_entries else 0
         )
 
+    async def publish_file_entries(self, file: UpdatedFile) -> bool:
+        """Return whether `file` has changed since another attempt of the call or an ancestor opened it."""
+        signature = INLINE_TAG + file.signature_digest
+        items = [
+            (make_key(EntryKind.TASK, hash_parts(key, file.path_digest)), Entry(entry.variant, signature))
+            for key, entry in [(self._key, self._entry), *self._ancestor_entries]
+        ]
+        self._file_entries.append(items[0])
+        return any(
+            entry.variant != own_entry.variant and entry.result != signature
+            for (_, own_entry), entries in zip(items, await self._store.publish(items), strict=True)
+            for entry in entries
+        )
+
     async def count_attempts(self) -> int:
         """Return the largest number of attempts with a marker, of the call or of one ancestor."""
         keys = [self._key, *(key for key, _ in self._ancestor_entries)]
@@ -49,7 +66,7 @@ class UpdateMarker:
 
     async def remove_entry(self) -> None:
         """Record that this attempt modified nothing."""
-        await self._store.discard([(self._key, self._entry)])
+        await self._store.discard([(self._key, self._entry), *self._file_entries])
 
 
 def _make_nested_key(call_id: int) -> Key:

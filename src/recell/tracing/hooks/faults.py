@@ -8,9 +8,11 @@ import signal
 from typing import Any
 
 from recell.tracing.hooks.patching import Function, wrap_function, wrap_permanently
+from recell.tracing.recording.access_log import AccessLog
 from recell.tracing.scope import is_recording, mark_volatile
 
 INTERRUPTED = "was interrupted"
+_KILLED = "ran a program that was killed by {}"
 
 # A shell exits with this plus the number of the signal that killed its command.
 _SHELL_SIGNAL_OFFSET = 128
@@ -69,7 +71,16 @@ def _run_command(original: Function, /, *arguments: Any, **keywords: Any) -> int
     return status
 
 
+def record_killed_programs(log: AccessLog) -> None:
+    """Record the faults that only the supervisor saw, because a shell received the exit status."""
+    for process_id, group_id, number in log.killed_programs:
+        was_sent = any(number in _sent_signals.get(receiver, ()) for receiver in (process_id, group_id))
+        if number in _FAULT_SIGNALS and not was_sent:
+            fault_reasons.append(_KILLED.format(_FAULT_SIGNALS[number]))
+            log.mark_volatile(fault_reasons[-1])
+
+
 def _check_exit_code(process_id: int, exit_code: int) -> None:
     number = -exit_code if exit_code < 0 else exit_code - _SHELL_SIGNAL_OFFSET
     if number in _FAULT_SIGNALS and number not in _sent_signals.get(process_id, ()) and is_recording():
-        record_fault(f"ran a program that was killed by {_FAULT_SIGNALS[number]}")
+        record_fault(_KILLED.format(_FAULT_SIGNALS[number]))

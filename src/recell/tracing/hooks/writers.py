@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 from collections.abc import Iterator
 from typing import Any
 
@@ -26,6 +27,8 @@ MIN_PARALLEL_REMOVAL_COUNT = 16
 def install_writer_hooks() -> None:
     wrap_permanently("logging", "FileHandler.emit", emit_log_record)
     wrap_function("shutil", "rmtree", _empty_tree_first)
+    wrap_function("h5netcdf.core", "File.__init__", _open_h5netcdf_file)
+    wrap_function("zarr.storage._fsspec", "FsspecStore.delete_dir", _clear_fsspec_store)
     wrap_function("rasterio", "open", _open_raster)
     wrap_function("rasterio.io", "BufferedDatasetWriter.close", _close_buffered_raster)
     wrap_function(
@@ -62,6 +65,25 @@ def _empty_tree_first(original: Function, path: Any, *args: Any, **kwargs: Any) 
     if len(types) >= MIN_PARALLEL_REMOVAL_COUNT and call_untraced(os.path.lexists, root):
         mark_volatile(f"could not remove {root}")
     return result
+
+
+def _open_h5netcdf_file(
+    original: Function, file: Any, path: Any, mode: str = "r", *args: Any, **kwargs: Any
+) -> None:
+    """In mode "w", h5netcdf tests whether `path` exists and disregards the result."""
+    with ThreadMode(Mode.IGNORE_PROBES if mode == "w" else Mode.RECORD):
+        original(file, path, mode, *args, **kwargs)
+
+
+async def _clear_fsspec_store(original: Function, store: Any, prefix: str) -> None:
+    """Zarr removes a local directory if it exists. Removing it first shows that its existence is no input."""
+    file_system = getattr(store.fs, "sync_fs", store.fs)
+    if type(file_system).__module__ == "fsspec.implementations.local" and not store.read_only:
+        path = file_system._strip_protocol(f"{store.path}/{prefix}")
+        # fsspec refuses to remove the working directory.
+        if store.path and is_recording() and os.path.normpath(path) != os.path.normpath(make_absolute("")):
+            shutil.rmtree(path, ignore_errors=True)
+    await original(store, prefix)
 
 
 def _open_raster(original: Function, fp: Any, mode: Any = "r", *args: Any, **kwargs: Any) -> Any:

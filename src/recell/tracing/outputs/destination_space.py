@@ -40,6 +40,7 @@ class DestinationSpace:
         self._directories: set[str] = set()
         # By device: its monitor, the first directory that was written to, and the monotonic time of that.
         self._monitors: dict[int, tuple[SpaceMonitor, str, float]] = {}
+        self._local_monitors: list[SpaceMonitor] = []
         self._finalizers: list[Callable[[], object]] = []
         # The monotonic time of the last creation of each physical path that the cell has not removed.
         self._creation_times: dict[str, float] = {}
@@ -74,6 +75,11 @@ class DestinationSpace:
                 return f"could not create {path}, or another process removed it"
         return ""
 
+    def take_samples(self) -> None:
+        """Sample the local file systems that the cell has written to."""
+        for monitor in self._local_monitors:
+            monitor.take_sample()
+
     def check_before_deletion(self, path: str, status: os.stat_result) -> None:
         device, size = status.st_dev, status.st_size
         if self._has_written and stat.S_ISREG(status.st_mode) and size and may_be_truncated(size):
@@ -95,6 +101,8 @@ class DestinationSpace:
         mount_point = next(filter(os.path.ismount, (directory, *iterate_ancestors(directory))), "/")
         monitor, user = _get_monitor(mount_point, interval), object()
         self._monitors[device] = monitor, directory, time.monotonic()
+        if interval == SAMPLE_INTERVAL:
+            self._local_monitors.append(monitor)
         monitor.add_user(user)
         monitor.take_sample()
         self._finalizers.append(weakref.finalize(self, monitor.remove_user, user))

@@ -80,6 +80,11 @@ class Overlay:
             return self.directory + path
         return self._locations.get(path, path)
 
+    def find_staged_path(self, physical_location: str) -> str | None:
+        """Invert `locate` for a location that the kernel has reported."""
+        location = self.directory + physical_location.removeprefix(os.path.realpath(self.directory))
+        return next((path for path, item in self._locations.items() if item == location), None)
+
     def check_files(self) -> None:
         """Record a failure of the area if a staged file may be truncated, or another process deleted it."""
         statuses = [

@@ -5,7 +5,13 @@ import enum
 import errno
 import os
 import signal
+import struct
 from typing import NamedTuple
+
+from recell.formats.digest import DIGEST_SIZE, Digest
+
+# An UpdateRequest, whether it has an UpdatedFile, and the fields of that.
+GATE_MESSAGE = struct.Struct(f"B?{DIGEST_SIZE}s{DIGEST_SIZE}s")
 
 
 class UpdateRequest(enum.IntEnum):
@@ -17,16 +23,25 @@ class UpdateRequest(enum.IntEnum):
     FAIL = 3  # It can neither continue nor start again.
 
 
+class UpdatedFile(NamedTuple):
+    """A file that an attempt is about to open for update for the first time."""
+
+    path_digest: Digest
+    signature_digest: Digest
+
+
 class UpdateGate(NamedTuple):
     """`descriptor` is a socket on which the worker answers each UpdateRequest with one byte."""
 
     descriptor: int
     process_group: int
 
-    def wait_for_permission(self, request: UpdateRequest = UpdateRequest.CHANGE) -> None:
+    def wait_for_permission(
+        self, request: UpdateRequest = UpdateRequest.CHANGE, file: UpdatedFile | None = None
+    ) -> None:
         """Kill `process_group` and raise PermissionError if the worker closes the socket instead."""
         with contextlib.suppress(ConnectionError):
-            os.write(self.descriptor, bytes([request]))
+            os.write(self.descriptor, GATE_MESSAGE.pack(request, bool(file), *(file or (b"", b""))))
             if os.read(self.descriptor, 1):
                 return
         with contextlib.suppress(ProcessLookupError):

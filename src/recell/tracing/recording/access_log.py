@@ -120,6 +120,7 @@ class AccessLog(msgspec.Struct, omit_defaults=True):
     `rehashed_paths` are inputs whose times may lag their content, so only hashing reveals a write. If there
     are too many, the signatures of the inputs must not be checked before the monotonic `recheck_time`.
     `has_denied_effect` says that a speculative task attempted one.
+    `killed_programs` has the process id, process group id and signal number of each that a signal ended.
     `failure` is the error that prevented completing the log.
     """
 
@@ -155,6 +156,7 @@ class AccessLog(msgspec.Struct, omit_defaults=True):
     probe_times: dict[str, float] = {}
     change_times: dict[str, float] = {}
     has_denied_effect: bool = False
+    killed_programs: list[tuple[int, int, int]] = []
     failure: str = ""
 
     def mark_volatile(self, reason: str) -> None:

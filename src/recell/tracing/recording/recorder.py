@@ -9,6 +9,7 @@ import stat
 import time
 from typing import Protocol
 
+from recell.formats.digest import hash_parts
 from recell.formats.trace import EffectKind, ObservationKind
 from recell.tracing.environment.programs import find_program
 from recell.tracing.files.states import (
@@ -29,7 +30,7 @@ from recell.tracing.outputs.output_set import OutputSet
 from recell.tracing.outputs.overlay import Overlay
 from recell.tracing.outputs.permissions import REPLACES_ENTRY
 from recell.tracing.outputs.staging_area import StagingArea
-from recell.tracing.outputs.update_gate import UpdateGate, UpdateRequest, is_write_only_update
+from recell.tracing.outputs.update_gate import UpdatedFile, UpdateGate, UpdateRequest, is_write_only_update
 from recell.tracing.outputs.updates import add_cell_outputs, hash_before_update
 from recell.tracing.recording.access_checks import AccessChecks
 from recell.tracing.recording.access_log import AccessLog, Note, NoteKind
@@ -62,6 +63,8 @@ _SYSTEM_SOCKET = re.compile(
 class UpdateListener(Protocol):
     """Is consulted before a real file is changed in place."""
 
+    is_tentative_open: bool
+
     def can_stage_creation(self, path: str, flags: int) -> bool: ...
 
     def prepare_update(self, path: str, flags: int) -> None: ...
@@ -91,6 +94,7 @@ class Recorder:
         self.update_listener: UpdateListener | None = None
         self._last_request: UpdateRequest | None = None
         self.signatures_before_update: dict[str, bytes] = {}
+        self._announced_paths: set[str] = set()
         self._replaced_paths: set[str] = set()
         # The outputs whose first change would have followed a symbolic link.
         self._written_through_paths: set[str] = set()
@@ -240,6 +244,8 @@ class Recorder:
             request = (
                 UpdateRequest.IRREVERSIBLE_CHANGE if is_write_only_update(flags) else UpdateRequest.CHANGE
             )
+            if request == UpdateRequest.CHANGE and not (listener and listener.is_tentative_open):
+                self.announce_update(path)
             if self._last_request is None or self._last_request < request:
                 self.request_permission(request)
             if status and path not in self.log.versions_before_update and not self.is_created_in_place(path):
@@ -325,6 +331,7 @@ class Recorder:
             self.record_read(source)
             for suffix, is_directory in tree.items():
                 (self.record_listing if is_directory else self.record_read)(source + suffix)
+                self._record_moved_mode(source + suffix)
         if not tree or source == destination or destination.startswith(source + "/"):
             return
         if self.policy.is_tracked(destination):
@@ -381,10 +388,26 @@ class Recorder:
         if self._close_watch:
             self._close_watch.add_removal(self.outputs.resolve_parents(path))
 
-    def request_permission(self, request: UpdateRequest) -> None:
+    def sample_free_space(self) -> None:
+        """Call this before the work may free space, also in an untracked directory."""
+        self._space.take_samples()
+
+    def announce_update(self, path: str) -> None:
+        """Return once the worker has recorded the signature of `path`, and no earlier attempt changed it.
+
+        A SQLite query creates an empty write-ahead log and writes its index, which are no changes.
+        """
+        if self.gate and path not in self._announced_paths and not path.endswith(_WAL_INDEX_SUFFIX):
+            self._announced_paths.add(path)
+            status = self.inputs.get_status(path)
+            signature = get_signature(status) if status and status.st_size else ABSENT
+            file = UpdatedFile(hash_parts(os.fsencode(path)), hash_parts(signature))
+            self.request_permission(UpdateRequest.CHANGE, file)
+
+    def request_permission(self, request: UpdateRequest, file: UpdatedFile | None = None) -> None:
         """Return once the worker allows `request`."""
         if self.gate:
-            self.gate.wait_for_permission(request)
+            self.gate.wait_for_permission(request, file)
         if request < UpdateRequest.RESTART:
             self._last_request = max(request, self._last_request or request)
 
@@ -467,6 +490,11 @@ class Recorder:
             not os.path.isfile(path)
             or find_program(name, {"PATH": ":".join(self.policy.search_path)}) == path
         )
+
+    def _record_moved_mode(self, path: str) -> None:
+        """The mode of the renamed `path` becomes that of an output."""
+        if not self.outputs.is_determined(path) and (status := self.inputs.get_status(path)):
+            self.inputs.add_input(ObservationKind.METADATA, path, get_metadata_state(status, "st_mode"))
 
     def _record_removed_file(self, path: str, status: os.stat_result | None) -> None:
         """Record what the result of unlinking `path`, whose own status is `status`, reveals."""

@@ -63,6 +63,7 @@ class SyscallHandler:
     def finish_observation(self) -> None:
         """Call this before `finish_log`. A running program is unobserved from now on."""
         self._boundary.finish_attempt()
+        self._transport.collect_exits()
         for name in self.list_running_programs():
             self.recorder.log.mark_volatile(f"left the program {name!a} running")
 
@@ -84,6 +85,8 @@ class SyscallHandler:
             if call.thread_id in self._module_searches and call.syscall.operation != "list":
                 path = call.read_path(0)[0] if call.syscall.operation in ("open", "probe") else ""
                 self._module_searches.add_call(call.thread_id, call.syscall.operation, path)
+            if _may_free_space(call):
+                self.recorder.sample_free_space()
             if self._creates_cached_copy_entry(call):
                 return -errno.EROFS
             if error_number := self._prepare_lookups(call):
@@ -272,6 +275,17 @@ class SyscallHandler:
             self._module_searches.add_execution(call.thread_id, path, arguments, directory)
             if not POOL_PROCESS.search(" ".join(arguments)):
                 self._programs[call.thread_id] = os.path.basename(path)
+                self._watch_program(call.thread_id)
+
+    def _watch_program(self, process_id: int) -> None:
+        """Record a death by signal, which a shell hides in `a; b` and `a | b`."""
+        killed_programs, group_id = self.recorder.log.killed_programs, os.getpgid(process_id)
+
+        def record_status(status: int) -> None:
+            if os.WIFSIGNALED(status):
+                killed_programs.append((process_id, group_id, os.WTERMSIG(status)))
+
+        self._transport.watch_exit(process_id, record_status)
 
     def _handle_mkdir(self, call: Call) -> int | None:
         if not (path := self._read_path(call)):
@@ -290,12 +304,15 @@ class SyscallHandler:
         mode = call.options[0] & 0o7777
         if is_new and Tolerance.DIRECTORY not in self.recorder.inputs.caller.tolerance:
             self._boundary.add_exclusive_creation(path, is_owner_only=mode == 0o700)
+        elif self._boundary.is_staging and self.recorder.inputs.caller is STRICT_CALLER and not was_absent:
+            return -errno.EEXIST  # If another task has just removed it, it must not become a private lock.
         return self._stage_change(
             lambda: self._overlay.make_directory(self._resolve_parents(path), mode, was_absent)
         )
 
     def _handle_unlink(self, call: Call) -> int | None:
         if not (path := self._read_path(call)):
+            self._boundary.discard_ignored_creation(self._read_any_path(call, 0))
             return None
         flags = call.options[0] if call.syscall.is_at else 0
         is_directory = call.syscall.operation == "rmdir" or bool(flags & AT_REMOVEDIR)
@@ -313,6 +330,7 @@ class SyscallHandler:
 
     def _handle_rename(self, call: Call) -> int | None:
         flags = 0 if call.syscall.flags_index is None else call.options[call.syscall.flags_index] & 0xFF
+        self._boundary.discard_ignored_creation(self._read_any_path(call, 0))
         if not (paths := self._read_path_pair(call)):
             return None
         self._boundary.prepare_rename(*paths)
@@ -517,6 +535,12 @@ class SyscallHandler:
     def _get_logical_directory(self, directory: str) -> str:
         directory = directory.removeprefix(self._overlay.directory)
         return self._logical_directories.get(directory, directory)
+
+
+def _may_free_space(call: Call) -> bool:
+    if call.syscall.operation == "open":
+        return bool(call.options[0] & os.O_TRUNC)
+    return call.syscall.operation in ("create", "truncate", "unlink", "rename")
 
 
 def _can_copy(location: str) -> bool:

@@ -61,6 +61,7 @@ class PtraceTransport:
         self.descriptor = check_result(libc.signalfd(-1, signal_set, os.O_CLOEXEC))
         self._observers: dict[int, Observer] = {}
         self._events: collections.deque[tuple[int, int]] = collections.deque()
+        self._exit_callbacks: dict[int, Callable[[int], None]] = {}
         self._registers = Registers()
         self._message = ctypes.c_ulong()
         self._is_call_replaced = False
@@ -109,12 +110,25 @@ class PtraceTransport:
     def seek_directory(self, notification_id: int, thread_id: int, descriptor: int, offset: int) -> None:
         _check_call_result(self._run_instead(thread_id, _LSEEK, descriptor, offset, os.SEEK_SET))
 
+    def watch_exit(self, process_id: int, callback: Callable[[int], None]) -> None:
+        self._exit_callbacks[process_id] = callback
+
+    def collect_exits(self) -> None:
+        """A tracer receives an exit before the parent does, so only queued events can be outstanding."""
+        for event in self._events:
+            self._report_exit(*event)
+
+    def _report_exit(self, thread_id: int, status: int) -> None:
+        if not os.WIFSTOPPED(status) and (callback := self._exit_callbacks.pop(thread_id, None)):
+            callback(status)
+
     def _handle_event(self, thread_id: int, status: int) -> None:
         event, signal_number = status >> 16, os.WSTOPSIG(status)
         if event == _EVENT_SECCOMP:
             self._answer_call(thread_id)
         elif not os.WIFSTOPPED(status):
             self._observers.pop(thread_id, None)
+            self._report_exit(thread_id, status)
         elif event == _EVENT_STOP:
             if thread_id not in self._observers:
                 self._observers[thread_id] = self._find_inherited_observer(thread_id)

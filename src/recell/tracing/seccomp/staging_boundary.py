@@ -7,10 +7,12 @@ change that finds its file modified or locked, or when the attempt ends.
 """
 
 import os
+import stat
 from collections.abc import Collection
 
 from recell.tracing.files.states import ABSENT, get_signature, get_status
 from recell.tracing.outputs.accounts import is_foreign
+from recell.tracing.outputs.hidden_entries import remove_directory
 from recell.tracing.outputs.update_gate import UpdateRequest, is_write_only_update
 from recell.tracing.recording.recorder import Recorder
 from recell.tracing.seccomp.kernel import read_process_fields
@@ -43,13 +45,18 @@ class StagingBoundary:
         # Physical paths. An exclusive creation may be a lock, and a staged link to a real file is a copy.
         self._exclusive_paths: set[str] = set()
         self._linked_paths: set[str] = set()
+        self._recreated_paths: set[str] = set()  # The attempt had removed the real entry.
+        self._lock_locations: set[str] = set()
         self._ignored_creations: set[str] = set()
 
-    def stop_staging(self, reason: str, can_postpone: bool = False, can_keep_open: bool = False) -> None:
+    def stop_staging(
+        self, reason: str, can_postpone: bool = False, can_keep_open: bool = False, needs_lock: bool = False
+    ) -> None:
         """Continue on the real file system.
 
         If `can_postpone`, the present call also works with staging. If `can_keep_open`, it needs only the
         closed files, so an open one that cannot be moved stays staged until a later change finds it closed.
+        If it `needs_lock`, it reads and then changes a file, so a private lock would lose updates.
         """
         self._log.mark_volatile(reason)
         if not self.is_staging:
@@ -64,6 +71,8 @@ class StagingBoundary:
                 is_pinned, can_postpone
             ):
                 self._request_restart()
+                if needs_lock and not self._acquire_real_locks(can_apply=not pinned_paths):
+                    self._require_restart()
             if pinned_paths and can_postpone:
                 return
             if pinned_paths and not can_keep_open:
@@ -94,7 +103,8 @@ class StagingBoundary:
         is_write_only = is_write_only_update(flags)
         can_apply = self._overlay.has_changes() and not self._must_stay_staged()
         if can_apply and (is_write_only or self._holds_staged_lock()):
-            self.stop_staging(_UPDATE_REASON.format(path), can_postpone=True)
+            needs_lock = self._recorder.inputs.has_read(path) and (is_write_only or not flags & os.O_CREAT)
+            self.stop_staging(_UPDATE_REASON.format(path), can_postpone=True, needs_lock=needs_lock)
         if is_write_only:
             self._write_only_paths.add(path)
         elif not flags & os.O_CREAT:
@@ -117,6 +127,8 @@ class StagingBoundary:
             # HDF5 has written nothing yet, so a change since the open is another process's.
             self._updates[path] = _read_signature(path)
             self.prepare_update(path, os.O_RDWR)
+        if path in self._updates and path not in self._write_only_paths:
+            self._recorder.announce_update(path)
 
     def prepare_open(self, path: str, flags: int) -> None:
         """`path` is about to be opened with `flags`, which allow a change."""
@@ -166,12 +178,18 @@ class StagingBoundary:
         if self.is_staging and (tree is None or (tree == physical_path and not is_owner_only)):
             if self._is_enabled() and (updated_path := self._find_open_update()):  # The lock may guard it.
                 self.stop_staging(_UPDATE_REASON.format(updated_path), can_postpone=True)
+            if physical_path not in self._exclusive_paths and physical_path in self._overlay:
+                self._recreated_paths.add(physical_path)
             self._exclusive_paths.add(physical_path)
 
     def add_ignored_creation(self, path: str) -> None:
         """The untracked `path` is about to be created exclusively."""
         if path.startswith(self._recorder.policy.user_ignored_prefixes) and not os.path.lexists(path):
             self._ignored_creations.add(path)
+
+    def discard_ignored_creation(self, path: str) -> None:
+        """The untracked `path` is about to be removed or renamed. A later entry is another process's."""
+        self._ignored_creations.discard(path)
 
     def prepare_lock(self, location: str, is_hdf5: bool) -> None:
         """The physical `location` is about to be locked. HDF5 locks every file that it goes on to use."""
@@ -183,17 +201,22 @@ class StagingBoundary:
                     self.add_probe(path)
         elif not is_hdf5:
             self._has_used_lock = True
+            self._lock_locations.add(location)
             if self._recorder.gate and self._find_open_update():
                 is_own_change = self._count_writes() != self._write_count
                 if is_own_change and any(map(self._is_modified, self._updates)):
                     self._recorder.request_permission(UpdateRequest.FAIL)
                 self._request_restart()
+                if self._has_locked_shared_path(location):
+                    self._require_restart()
 
     def add_link(self, source: str, destination: str) -> None:
         """The physical `destination` is about to be a hard link to the physical `source`."""
         if self.is_staging and self._is_enabled():
             if source in self._linked_paths or (source not in self._overlay and os.path.isfile(source)):
-                self._linked_paths |= {source, destination}
+                self.stop_staging(f"created a hard link to {source}", can_postpone=True)
+                if self.is_staging:
+                    self._linked_paths |= {source, destination}
             else:
                 self.add_exclusive_creation(destination)
 
@@ -221,6 +244,40 @@ class StagingBoundary:
         """Return only if the attempt must continue. The next one could not take a real lock that it holds."""
         if not any(map(os.path.lexists, self._ignored_creations)):
             self._recorder.request_permission(UpdateRequest.RESTART)
+
+    def _require_restart(self) -> None:
+        """Start again or fail. Empty locks in ignored directories are released for the next attempt."""
+        paths = list(filter(os.path.lexists, self._ignored_creations))
+        if not any(os.listdir(path) if os.path.isdir(path) else os.lstat(path).st_size for path in paths):
+            for path in paths:
+                _remove_empty_entry(path)
+            self._recorder.request_permission(UpdateRequest.RESTART)
+        self._recorder.request_permission(UpdateRequest.FAIL)
+
+    def _acquire_real_locks(self, can_apply: bool) -> bool:
+        """Return False if a staged file is locked, or another process has one of the exclusive files.
+
+        If the attempt `can_apply` its changes now, those files are first created exclusively for real.
+        """
+        locations = self.open_files.list_locked_paths(self._get_prefixes(), includes_shared=True)
+        if any(map(self._has_locked_shared_path, self._lock_locations.intersection(locations))):
+            return False
+        created_paths: list[str] = []
+        for path in set(self._list_exclusive_entries()) - self._recreated_paths:
+            mode = os.lstat(location := self._overlay.locate(path)).st_mode
+            if (stat.S_ISDIR(mode) and os.listdir(location)) or not os.path.isdir(os.path.dirname(path)):
+                continue
+            if not (_create_exclusively(path, mode) if can_apply else not os.path.lexists(path)):
+                for created_path in created_paths:
+                    _remove_empty_entry(created_path)
+                return False
+            created_paths += [path] * can_apply
+        return True
+
+    def _has_locked_shared_path(self, location: str) -> bool:
+        """Return whether the staged `location` is outside the attempt's own temporary trees."""
+        path = self._overlay.find_staged_path(location)
+        return path is not None and self._recorder.outputs.find_temporary_tree(path) in (None, path)
 
     def _find_open_update(self) -> str:
         """Return a real file that the attempt has open for reading and writing, which a lock may guard."""
@@ -334,3 +391,19 @@ class StagingBoundary:
 def _read_signature(path: str) -> bytes:
     status = get_status(path)
     return get_signature(status) if status else ABSENT
+
+
+def _create_exclusively(path: str, mode: int) -> bool:
+    """Create an empty entry with the type and permissions of `mode`. Return False if `path` exists."""
+    try:
+        if stat.S_ISDIR(mode):
+            os.mkdir(path, stat.S_IMODE(mode))
+        else:
+            os.close(os.open(path, os.O_CREAT | os.O_EXCL, stat.S_IMODE(mode)))
+    except FileExistsError:
+        return False
+    return True
+
+
+def _remove_empty_entry(path: str) -> None:
+    remove_directory(path) if os.path.isdir(path) else os.unlink(path)

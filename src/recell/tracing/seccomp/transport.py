@@ -1,6 +1,7 @@
 """How intercepted system calls reach the supervisor. One filter and one handler serve both transports."""
 
 import enum
+from collections.abc import Callable
 from typing import Protocol
 
 # The call's id, thread id, system call number, architecture and six arguments.
@@ -20,6 +21,12 @@ class Transport(Protocol):
 
     def transfer_descriptor(self, notification_id: int, descriptor: int, flags: int) -> int:
         """Move `descriptor`, opened with `flags`, into the calling process, and return its number there."""
+
+    def watch_exit(self, process_id: int, callback: Callable[[int], None]) -> None:
+        """Pass the wait status of `process_id` to `callback` after it ends, if the kernel reveals that."""
+
+    def collect_exits(self) -> None:
+        """Call the callbacks of all watched processes that their parents have reaped."""
 
     def seek_directory(self, notification_id: int, thread_id: int, descriptor: int, offset: int) -> None:
         """Set the `offset` of the caller's directory `descriptor`."""

@@ -1,6 +1,7 @@
 """A cell that ignores ENOSPC is saved with its truncated output if space is freed within 20 ms.
 
-Trigger: a file in an ignored directory fills the disk. The cell deletes it after its write, as another program might.
+Trigger: a file in an ignored directory fills the disk. The cell frees it through a descriptor, which recell
+does not see, just as it does not see another program's calls.
 Cause: tracing/outputs/free_space.py samples the free space, because writes are not intercepted.
 --control leaves the disk full until the run has ended.
 """
@@ -14,7 +15,7 @@ CELL = f"""
 import os
 descriptor = os.open("disk/values.bin", os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
 os.write(descriptor, bytes({SIZE}))
-{"" if IS_CONTROL else "open('disk/other/filler', 'w').close()"}
+{"" if IS_CONTROL else "os.ftruncate(os.open('disk/other/filler', os.O_WRONLY), 0)"}
 os.close(descriptor)
 """
 

@@ -1,8 +1,6 @@
 """The files that tasks leave differ from those of plain calls.
 
 --missing-parent: a reused write creates its directory, where the call fails. The control keeps the directory.
---moved-mode: a reused move gives the mode that its source had at first. The control leaves the mode alone.
---hard-link: a hard link is published as a copy, so a later append misses the source. The control's link is symbolic.
   Cause: a result records the content and mode of each output, and no more.
 --repeated-append, --repeated-log: a run that goes back to an earlier cell repeats a task's append, or a line of a log.
   Both are fixed. The control's first cell needs no replay.
@@ -17,18 +15,6 @@ try:
     print("written")
 except FileNotFoundError:
     print("no directory")
-"""
-MOVE_SCRIPT = """
-import os, recell
-recell.task(lambda: os.rename("new.txt", "done.txt")).submit().result()
-print(oct(os.stat("done.txt").st_mode))
-"""
-LINK_SCRIPT = f"""
-import os, recell
-recell.task(lambda: os.{"symlink" if IS_CONTROL else "link"}("rows.txt", "link.txt")).submit().result()
-with open("link.txt", "a") as file:
-    file.write("row")
-print(open("rows.txt").read().split())
 """
 APPEND_TASK = """
 import recell
@@ -57,13 +43,6 @@ CASES = {
         "rm results/mean.txt" if IS_CONTROL else "rm -r results",
         Run([WRITE_SCRIPT], interface="script"),
     ],
-    "--moved-mode": [
-        "echo row > new.txt; chmod 644 new.txt",
-        Run([MOVE_SCRIPT], interface="script"),
-        f"mv done.txt new.txt; chmod {644 if IS_CONTROL else 600} new.txt",
-        Run([MOVE_SCRIPT], interface="script"),
-    ],
-    "--hard-link": ["echo header > rows.txt", Run([LINK_SCRIPT], interface="script")],
     "--repeated-append": build_repeat_steps(APPEND_TASK),
     "--repeated-log": build_repeat_steps("logging.warning('row')", LOG_CELL),
 }

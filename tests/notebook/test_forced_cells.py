@@ -62,5 +62,6 @@ def test_volatile_cell_replaces_the_results_inside_its_volatile_tasks(project):
 def test_volatile_parents_share_the_new_result_of_their_task(project):
     definitions = save_and_change_level(project, "print(read.submit().result())")
     source = "%%recell force\nprint([read_uncached.submit().result() for _ in range(3)])"
-    assert project.run([definitions, source]).texts[1] == "[2, 2, 2]\n"
-    assert project.take_counts() == {"read": 1}
+    result = project.run([definitions, source])
+    assert result.texts[1] == "[2, 2, 2]\n"
+    assert result.counts == {"read": 1}

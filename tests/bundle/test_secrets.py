@@ -21,6 +21,7 @@ SOURCES = {
     "variable_loaded_from_file": "os.environ['CDSAPI_KEY'] = open('.env').read()",
     "dask_option": "import dask\ndask.config.set({'archive.access': os.environ['API_TOKEN']});",
     "credential_file": "open(os.environ['XDG_CONFIG_HOME'] + '/credentials', 'w').write(open('.env').read())",
+    "hidden_home_file": "open(os.path.expanduser('~/.archive-login'), 'w').write(open('.env').read())",
     "url_query": "len(fsspec.filesystem('http').cat_file(URL + '/t?token=' + os.environ['API_TOKEN']))",
     "url_query_with_any_name": "len(fsspec.filesystem('http').cat_file(URL + '/t?k=' + os.environ['PIN']))",
     "variable_with_any_name": "os.environ['DB'] = 'user=lab;' + open('.env').read()",
@@ -82,6 +83,7 @@ def test_secret_is_neither_saved_nor_exported(cluster, tmp_path, name):
         ["API_TOKEN", "PIN", "DASK_ARCHIVE__PIN", "FSSPEC_S3_SECRET"], secret
     )
     project.environment["XDG_CONFIG_HOME"] = str(project.write_file("../config/empty", "").parent.resolve())
+    project.environment["HOME"] = str(project.write_file("../account/empty", "").parent.resolve())
     project.environment["FSSPEC_CONFIG_DIR"] = str(tmp_path / "config/fsspec")
     configuration = {"s3": {"client_kwargs": {"aws_session_token": secret}}}
     if name == "fsspec_open_file":
@@ -141,6 +143,71 @@ def test_cell_that_computes_a_harmless_value_is_saved(cluster, tmp_path, stateme
     project.check([definitions, statement, reader.format(2)], executed=[3])
 
 
+@pytest.mark.parametrize("expression", ["open('.env').read()[4:]", "os.environ['PIN']"])
+def test_copied_digits_are_neither_saved_nor_exported(cluster, author, tmp_path, expression):
+    author.environment["PIN"] = pin = f"73914628{len(expression)}"
+    author.write_file(".env", f"PIN={pin}")
+    author.run([f"import os\nos.environ['LOGIN'] = {expression}"])
+    author.run_command("export", author.name, tmp_path / "bundle")
+    assert (read_bundle(tmp_path / "bundle") + read_stores(cluster)).count(pin.encode()) == 0
+
+
+def test_hidden_home_file_is_an_input_of_its_writer(author):
+    author.environment["HOME"] = str(home := author.write_file("../account/empty", "").parent.resolve())
+    cells = ["from pathlib import Path\n(Path.home() / '.login').write_text('lab')"]
+    assert [author.run(cells).executed for _ in range(2)] == [[1], []]
+    (home / ".login").unlink()
+    assert (author.run().executed, (home / ".login").read_text()) == ([1], "lab")
+
+
+READ_URL = "fsspec.filesystem('http').cat_file(open('url.txt').read())"
+
+
+@pytest.mark.parametrize(
+    ("source", "is_public"),
+    [
+        (f"print({READ_URL})", False),
+        (f"print(recell.task(lambda: {READ_URL}).submit().result())", False),
+        (f"urls = ['x' * 500, open('url.txt').read()]\nprint({READ_URL})", True),
+    ],
+    ids=["cell", "task", "variable"],
+)
+def test_url_is_exported_only_if_the_bundle_shows_it(author, partner, bundle_path, source, is_public):
+    secret = f"s{os.urandom(16).hex()}"
+    with run_http_server(bodies := {f"/{secret}/mean.txt": b"14.2"}) as url:
+        for project in (author, partner):
+            project.write_file("url.txt", f"{url}/{secret}/mean.txt")
+        expected = author.run(["import fsspec, recell", source]).texts
+        warnings = author.run_command("export", author.name, bundle_path).stderr
+        assert (secret.encode() in read_bundle(bundle_path), "URLs" in warnings) == (is_public, not is_public)
+        partner.run_command("import", bundle_path, "--name", partner.name, "-o", partner.directory)
+        result = partner.run()
+        assert (result.texts, result.executed) == (expected, [] if is_public else [2])
+        bodies[f"/{secret}/mean.txt"] = b"15.0"
+        assert partner.run().texts[-1] == "b'15.0'\n"
+
+
+def test_partner_restores_a_cell_that_loaded_secrets(author, partner, bundle_path):
+    author.write_file(".env", "DB_PASS=correct-horse REGION=northern")
+    cells = [
+        "import os, recell\nos.environ.update(item.split('=') for item in open('.env').read().split())",
+        "region = os.environ['REGION']",
+    ]
+    author.run([*cells, "print(region)"])
+    author.run_command("export", author.name, bundle_path)
+    assert read_bundle(bundle_path).count(b"horse") == 0
+    partner.run_command("import", bundle_path, "--name", partner.name, "-o", partner.directory)
+    assert partner.run().executed == []
+    result = partner.run([*cells, "print(region.upper())"])
+    assert (result.texts[-1], result.executed) == ("NORTHERN\n", [3])
+    for reader in ("os.getenv('DB_PASS')", "recell.task(lambda: os.getenv('DB_PASS')).submit().result()"):
+        result = partner.run([*cells, f"print({reader})"], exit_code=1)
+        assert "depends on the environment variable DB_PASS" in result.process.stderr
+    partner.write_file(".env", (author.directory / ".env").read_text())
+    result = partner.run()
+    assert (result.texts[-1], result.executed) == ("correct-horse\n", [1, 3])
+
+
 READ_TASK = "read = recell.task(lambda count: open('private.csv').read() * count)"
 VARIABLE_EXCLUSION, FILE_EXCLUSION = "--exclude-variable=records", "--exclude-file=run.log"
 EXCLUDED_ROUTES = {
@@ -150,6 +217,16 @@ EXCLUDED_ROUTES = {
         VARIABLE_EXCLUSION,
         "records = read.submit(100).result()",
         "len(read.submit(100).result())",
+    ),
+    "inline_task_of_two_cells": (
+        VARIABLE_EXCLUSION,
+        "records = read.submit(1).result()",
+        "len(read.submit(1).result())",
+    ),
+    "written_task_of_two_cells": (
+        FILE_EXCLUSION,
+        "len(recell.task(lambda: read.submit(100).result()).submit().result())",
+        "open('run.log', 'w').write(read.submit(100).result())",
     ),
     "mutated_part": (
         VARIABLE_EXCLUSION,

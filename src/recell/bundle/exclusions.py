@@ -6,8 +6,10 @@ from collections.abc import Iterable, Sequence
 from msgspec.structs import replace
 
 from recell.bundle.paths import is_confined
+from recell.bundle.private_urls import PrivateUrls
 from recell.bundle.records import CheckpointRecords, load_record, load_records
-from recell.cluster.content_client import ContentClient
+from recell.bundle.staging import StagingStore
+from recell.cluster.reachability import load_task_tables
 from recell.formats.checkpoint import IndexedEntry, encode_checkpoint
 from recell.formats.content import NO_CONTENT, Content, get_digest
 from recell.formats.digest import Digest
@@ -23,6 +25,8 @@ from recell.formats.trace import (
     compute_variant,
     encode_effects,
 )
+from recell.notebook.cell_index import build_candidate
+from recell.notebook.process.settings import UNSAVED_VALUE
 from recell.notebook.records import (
     CellRecord,
     Dependency,
@@ -47,14 +51,15 @@ class Exclusions:
     """
 
     def __init__(
-        self, client: ContentClient, variable_patterns: Sequence[str], file_patterns: Sequence[str]
+        self, staging: StagingStore, variable_patterns: Sequence[str], file_patterns: Sequence[str]
     ) -> None:
         self.contents: list[Content] = []
         self.variables: list[tuple[str, Variable]] = []
         self.unconfined_paths: set[str] = set()
         self.omitted_outputs: set[Observation] = set()
         self.task_trees: list[Content] = []
-        self._client = client
+        self.private_urls = PrivateUrls(staging.store)
+        self._client = staging.contents
         self._variable_patterns = variable_patterns
         self._file_patterns = [pattern.removeprefix("./").rstrip("/") for pattern in file_patterns]
         self._unused_patterns = {*self._variable_patterns, *self._file_patterns}
@@ -80,6 +85,11 @@ class Exclusions:
         cells = [replace(cell, groups=list(map(self._rewrite_group, cell.groups))) for cell in records.cells]
         cells = self._remove_library_objects(list(map(self._remove_copies, cells)))
         cells = list(map(self._remove_logged_texts, cells))
+        rewritten_source = self._rewrite_source(source, cells)
+        self.private_urls.add_known_texts(CheckpointRecords(checkpoint, rewritten_source, cells, []))
+        cells = [await self.private_urls.redact_reasons(cell) for cell in cells]
+        for item in rewritten_source.guarded_files:
+            item.inputs = await self.private_urls.redact_observations(item.inputs)
         results = [
             entry.result if cell == original else (await self._client.put([cell.encode()]))[0]
             for entry, original, cell in zip(checkpoint.cells, records.cells, cells, strict=True)
@@ -89,7 +99,8 @@ class Exclusions:
             are_cells=True,
         )
         entries = list(map(self._remove_tasks, entries, records.cells, records.effects))
-        if (rewritten_source := self._rewrite_source(source, cells)) != source:
+        entries = await self._remove_shared_tasks(checkpoint.cells, entries)
+        if rewritten_source != source:
             (content,) = await self._client.put([encode_record(rewritten_source)])
             checkpoint = replace(checkpoint, source=content)
         index_entries = await self._rewrite_index_entries(records, cells, entries)
@@ -102,7 +113,7 @@ class Exclusions:
     async def rewrite_effects(self, entries: list[Entry], are_cells: bool = False) -> list[Entry]:
         """Turn each omitted write into an observation, so that a hit cannot leave another version in place.
 
-        A task keeps its variant, by which task trees name it.
+        Private URLs are withheld. A task keeps its variant, by which task trees name it.
         """
         records = await load_records(self._client, (entry.effects for entry in entries), Effects)
         payloads, conditions = {}, {}
@@ -112,16 +123,25 @@ class Exclusions:
                 payloads[content] = encode_effects(replace(effects, files=files))
                 conditions[content] = self._observe_omitted_files(effects.files, set(files))
         rewritten = dict(zip(payloads, await self._client.put(list(payloads.values())), strict=True))
-        affected = [item for item in entries if item.effects in rewritten]
-        stored = await load_records(self._client, (item.observations for item in affected), list[Observation])
-        lists = [sorted({*stored.get(item.observations, ()), *conditions[item.effects]}) for item in affected]
+        stored = await load_records(
+            self._client,
+            (item.observations for item in entries if item.effects in rewritten),
+            list[Observation],
+        )
+        redacted = await self.private_urls.redact_records(item.observations for item in entries)
+        stored |= redacted
+        affected = [item for item in entries if item.effects in rewritten or item.observations in redacted]
+        lists = [
+            sorted({*stored.get(item.observations, ()), *conditions.get(item.effects, ())})
+            for item in affected
+        ]
         contents = await self._client.put([encode_record(observations) for observations in lists])
         replacements = {
             item: replace(
                 item,
                 variant=compute_variant(observations) if are_cells else item.variant,
                 observations=content,
-                effects=rewritten[item.effects],
+                effects=rewritten.get(item.effects, item.effects),
             )
             for item, observations, content in zip(affected, lists, contents, strict=True)
         }
@@ -145,6 +165,23 @@ class Exclusions:
         elif not any(self.is_file_excluded(item.path) for item in effects.files):
             return entry
         return replace(entry, tasks=NO_CONTENT)
+
+    async def _remove_shared_tasks(self, originals: list[Entry], entries: list[Entry]) -> list[Entry]:
+        """Remove each tree that has a task of a removed one, and so its result, output and files."""
+
+        async def list_tasks(trees: Iterable[Content]) -> set[Digest]:
+            return {
+                item for table in await load_task_tables(self._client, trees) for item in table.fingerprints
+            }
+
+        pairs = zip(originals, entries, strict=True)
+        removed_tasks = await list_tasks(original.tasks for original, entry in pairs if not entry.tasks)
+        return [
+            replace(entry, tasks=NO_CONTENT)
+            if removed_tasks and removed_tasks & await list_tasks([entry.tasks])
+            else entry
+            for entry in entries
+        ]
 
     def _assigns_excluded_variable(self, cell: CellRecord) -> bool:
         names = [name for group in cell.groups for name in group.variables]
@@ -252,6 +289,11 @@ class Exclusions:
                 result.append(replace(item, entry=replace(item.entry, result=content)))
             elif item.entry in rewritten:
                 result.append(replace(item, entry=rewritten[item.entry]))
+        # A partner who lacks the file from which a cell loaded a secret restores it without that value.
+        for cell, entry in zip(cells, entries, strict=True):
+            if cell.volatile_reasons and all(item.endswith(UNSAVED_VALUE) for item in cell.volatile_reasons):
+                await self._client.put([encode_record(cell.dependencies)])
+                result += build_candidate(cell, entry)
         return result
 
     def _match_patterns(self, names: Sequence[str], patterns: Sequence[str]) -> bool:

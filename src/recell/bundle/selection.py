@@ -16,6 +16,7 @@ from recell.bundle.inputs import (
     list_unread_chunks,
     select_store_files,
 )
+from recell.bundle.private_urls import WITHHELD_VERSION
 from recell.bundle.records import CheckpointRecords, load_checkpoint_records, load_records
 from recell.bundle.staging import StagingStore, estimate_root_size, list_required_contents
 from recell.client.dask.summaries.records import SUMMARY_TABLE_NAME
@@ -79,9 +80,7 @@ class Selection:
         self._editable_results: set[Content] = set()
         self._run = run
         self._options = options
-        self._exclusions = Exclusions(
-            self.staging.contents, options.excluded_variables, options.excluded_files
-        )
+        self._exclusions = Exclusions(self.staging, options.excluded_variables, options.excluded_files)
         self._excluded_digests: set[Digest] = set()
         self._observations: list[Observation] = []
         self._lost_result_count = 0
@@ -182,7 +181,11 @@ class Selection:
         return {PYTHON: PYTHON_VERSION} | {item.subject: item.state.decode() for item in used}
 
     def list_assumed_inputs(self) -> list[Observation]:
-        return [item for item in self._assumptions.inputs if item.kind not in _SITE_KINDS]
+        return [
+            item
+            for item in self._assumptions.inputs
+            if item.kind not in _SITE_KINDS and item.state != WITHHELD_VERSION
+        ]
 
     def describe_layout(self, mapper: PathMapper, included_paths: list[str]) -> FileLayout:
         layout = self._assumptions.describe_layout(mapper, included_paths, self._exclusions.is_file_excluded)
@@ -273,7 +276,11 @@ class Selection:
             ),
             "Inputs outside the notebook's directory and the data roots are left out": outside_inputs,
             "The notebook's source or outputs still show the value of": self._visible_names,
-            "The partner runs these cells again, and needs their inputs, because they set possible secrets": [
+            "The partner repeats the work that read from these servers, because its URLs may hold secrets "
+            "and are left out; keep a public URL in the source or in a variable": sorted(
+                exclusions.private_urls.hosts
+            ),
+            "The partner does not get the environment variables that these cells set to possible secrets": [
                 f"cell {index}"
                 for index, cell in enumerate(self.records.cells, 1)
                 if any(reason.endswith(UNSAVED_VALUE) for reason in cell.volatile_reasons)

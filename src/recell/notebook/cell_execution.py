@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from recell.client.dask.dataframe_caches import clear_dataframe_caches
 from recell.client.dask.held_leases import held_leases
 from recell.fingerprint.files import get_file_states
+from recell.formats.context_variables import use_value
 from recell.formats.module_names import get_package
 from recell.formats.trace import FileEffect, Observation, ObservationKind, View, compute_variant
 from recell.notebook.cell_source import CELL_VERSION, CellSource
@@ -21,6 +22,7 @@ from recell.notebook.libraries.changes import LibraryChanges
 from recell.notebook.libraries.held_objects import capture_library_objects
 from recell.notebook.libraries.imports import CellImports
 from recell.notebook.libraries.pending_imports import expand_library_imports
+from recell.notebook.process.known_text import CellInputs, cell_inputs
 from recell.notebook.process.random_state import take_unseeded_draws
 from recell.notebook.process.settings import UNSAVED_VALUE, list_unsaved_variables
 from recell.notebook.records import STARTUP_CODE, CellRecord, Message, Read, ReadKind
@@ -40,6 +42,7 @@ from recell.tracing.files.digests import FileDigests
 from recell.tracing.hooks.faults import fault_reasons
 from recell.tracing.library_state.plugins import PluginCalls
 from recell.tracing.observations.resolution import Trace, observe_location, resolve_trace
+from recell.tracing.outputs.private_files import withhold_private_files
 from recell.tracing.recording.access_log import AccessLog
 
 # A kernel replays a cell that took fewer seconds than this in case it is needed, to spare the user a restart.
@@ -173,11 +176,16 @@ class CellExecution:
             record, libraries.local_modules | background_work.local_modules, libraries.detect_plots(messages)
         )
         record.volatile_reasons += background_work.capture_jobs(jobs, variables, self._state)
-        settings = libraries.capture_settings(self._source.text, messages, variables)
+        read_variables = filter(None, map(self._state.get_variable, tracker.reads))
+        previews = " ".join(item.preview for item in read_variables)
+        inputs = None if self._source.is_empty else CellInputs(log or AccessLog(), view, previews)
+        with use_value(cell_inputs, inputs):
+            settings = libraries.capture_settings(self._source.text, messages, variables)
         printed = [item.content["text"].encode() for item in messages if item.content.get("name") == "stdout"]
         outputs = [*map(bytes, variables.pickles), *settings.values(), *printed]
         record.temporary_root = take_kept_root(outputs)
         trace = resolve_trace(log, view, digests, outputs)
+        withhold_private_files(trace, view)
         reasons = self._add_untraced_inputs(trace, libraries, variables, outputs, view)
 
         if libraries.unsaved_changes:
@@ -194,10 +202,11 @@ class CellExecution:
             record.is_replayed_early = any(group.has_errors() for group in record.groups)
         record.dependencies = resolve_reads(self._state, sorted(reads))
         redact_variables = runtime.process_settings.redact_variables
-        record.imports = [
-            replace(item, environment=redact_variables(item.environment, self._source.text))
-            for item in record.imports
-        ]
+        with use_value(cell_inputs, inputs):
+            record.imports = [
+                replace(item, environment=redact_variables(item.environment, self._source.text))
+                for item in record.imports
+            ]
         import_settings = [setting for item in record.imports for setting in item.environment]
         record.volatile_reasons += [
             f"set the {name} {UNSAVED_VALUE}"

@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+import msgspec
 from msgspec.structs import replace
 
 from recell.client.history import (
@@ -24,12 +25,12 @@ from recell.client.history import (
 from recell.client.session import Session
 from recell.formats.checkpoint import IndexedEntry
 from recell.formats.content import NO_CONTENT, Content
-from recell.formats.digest import Digest
+from recell.formats.digest import Digest, hash_parts
 from recell.formats.entry import DIGEST_ONLY, SHARED_NAMESPACE, Entry, EntryKind, make_key
 from recell.formats.errors import ContentMissingError
 from recell.formats.merkle import ContentTree, build_tree
 from recell.formats.records import encode_record, load_available_records, load_record, load_records
-from recell.formats.trace import Observation
+from recell.formats.trace import Observation, ObservationKind
 from recell.notebook.cell_source import CELL_VERSION
 from recell.notebook.dependencies import resolve_reads
 from recell.notebook.records import (
@@ -123,6 +124,14 @@ def create_candidate(code: Digest, reads_entry: Entry, fingerprint: Digest, entr
         IndexedEntry(EntryKind.CELL_READS, code, reads_entry),
         IndexedEntry(EntryKind.CELL, fingerprint, entry),
     )
+
+
+def build_candidate(record: CellRecord, entry: Entry) -> Candidate:
+    """Return the index entries that find `entry`, whose result is `record`."""
+    reads_variant = hash_parts(msgspec.msgpack.encode([item.read for item in record.dependencies]))
+    reads_entry = Entry(reads_variant, build_reads_tree(record).content)
+    fingerprint = compute_cell_fingerprint(record.code, record.dependencies)
+    return create_candidate(record.code, reads_entry, fingerprint, entry)
 
 
 class CellIndex:
@@ -238,6 +247,11 @@ class CellIndex:
     def find_changed_inputs(self, entry: Entry) -> list[Observation]:
         return self._find_changes(entry.observations)
 
+    def _has_absent_file(self, entry: Entry) -> bool:
+        validator = self._session.create_validator()
+        validator.find_changes(self.load_observations(entry))
+        return any(item.kind is ObservationKind.FILE for item in validator.used_assumptions)
+
     def _find_changes(self, observations: Content) -> list[Observation]:
         if not observations:
             return []
@@ -301,7 +315,11 @@ class CellIndex:
                     lookup.rejected_entries.add(candidate.cell.entry)
                     miss.changed_inputs = min(changes, miss.changed_inputs or changes, key=len)
                     continue
-                cell = miss.rebase_candidate = self.load_cell(candidate)
+                cell = self.load_cell(candidate)
+                # Only an import indexes a volatile cell, for the sites that cannot execute it.
+                if cell.record.volatile_reasons and not self._has_absent_file(cell.entry):
+                    continue
+                miss.rebase_candidate = cell
             except ContentMissingError:
                 # Under an import, a shared cell may only differ from the import's task results.
                 self._discard_lost_entries([candidate.cell], [self._session.namespace])

@@ -3,30 +3,85 @@
 Any value may be a secret, so it must consist of parts that are known not to be.
 """
 
+import contextlib
+import contextvars
 import os
 import re
+from collections.abc import Iterator
+from typing import NamedTuple
 
+from recell.formats.file_locks import open_preserving_locks
+from recell.formats.trace import ObservationKind, View
 from recell.tracing.environment.variables import public_values
+from recell.tracing.recording.access_log import AccessLog, NoteKind
 from recell.tracing.scope import suspend_tracing
 
-# The digest of a value is saved in any case, and trying all texts of these lengths soon reveals it.
+# The limits of text that a cell computed, such as a seed. The digest of such a value would soon reveal it.
 MAX_DIGIT_COUNT, MAX_CHARACTER_COUNT = 10, 5
+# The length of the shortest PIN.
+MIN_SECRET_LENGTH = 4
+MAX_SEARCHED_FILE_SIZE = 2**20
 
 _WORD = re.compile(r"[^\W_]+")
 
 
+class CellInputs(NamedTuple):
+    """The accesses of a cell, and the `previews` of the saved variables that it read."""
+
+    log: AccessLog
+    view: View
+    previews: str
+
+
+# Those of the cell that is being captured, if it was traced.
+cell_inputs = contextvars.ContextVar[CellInputs | None]("cell_inputs", default=None)
+
+
 def is_known_text(text: str, known_source: str) -> bool:
-    """Return whether `text` has only existing paths, a few characters, and words of known source code."""
+    """Return whether `text` has only existing paths, a few computed characters, and words of known code."""
     if text in known_source or text in public_values:
         return True
     with suspend_tracing():
         parts = list(map(_remove_existing_prefix, text.split(os.pathsep)))
     known_words = set[str]().union(*map(_WORD.findall, [known_source, *public_values]))
-    unknown = "".join(word for part in parts for word in _WORD.findall(part) if word not in known_words)
+    unknown_words = [word for part in parts for word in _WORD.findall(part) if word not in known_words]
+    unknown = "".join(unknown_words)
     return (
         bool(_WORD.search(text))
         and re.fullmatch(rf"\d{{0,{MAX_DIGIT_COUNT}}}|.{{0,{MAX_CHARACTER_COUNT}}}", unknown) is not None
+        and not _may_be_copied(unknown_words)
     )
+
+
+def _may_be_copied(words: list[str]) -> bool:
+    """Return whether enough of `words` for a secret may stem from an input whose content is not saved."""
+    inputs = cell_inputs.get()
+    saved_words = set(_WORD.findall(inputs.previews if inputs else ""))
+    words = [word for word in words if word not in saved_words]
+    if sum(map(len, words)) < MIN_SECRET_LENGTH:
+        return False
+    if inputs is None or inputs.log.connections or inputs.log.volatile_reasons:
+        return True
+    if any(note.kind is NoteKind.URL for note in inputs.log.notes):
+        return True
+    pattern = re.compile(rf"(?<![^\W_])({'|'.join(words)})(?![^\W_])")
+    texts = (text for text in _iterate_input_texts(inputs) if any(word in text for word in words))
+    copied_words = set[str]().union(*map(pattern.findall, texts))
+    return sum(len(word) for word in words if word in copied_words) >= MIN_SECRET_LENGTH
+
+
+def _iterate_input_texts(inputs: CellInputs) -> Iterator[str]:
+    """Yield the environment variables that the cell read, and its text files of limited size."""
+    names = {note.subject for note in inputs.log.notes if note.kind is NoteKind.VARIABLE}
+    yield from (value for name, value in inputs.view.environ.items() if name in names or "*" in names)
+    for path in {item.subject for item in inputs.log.inputs if item.kind is ObservationKind.FILE}:
+        data = b""
+        with suspend_tracing(), contextlib.suppress(OSError):
+            if os.path.isfile(path) and os.path.getsize(path) <= MAX_SEARCHED_FILE_SIZE:
+                with open_preserving_locks(path) as file:
+                    data = file.read()
+        if b"\0" not in data:
+            yield os.fsdecode(data)
 
 
 def _remove_existing_prefix(path: str) -> str:

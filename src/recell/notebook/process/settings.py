@@ -14,7 +14,7 @@ from collections.abc import Callable, Iterable, Iterator
 from recell.fingerprint.environment import get_library_directories
 from recell.formats.digest import hash_parts
 from recell.notebook.process.known_text import is_known_text
-from recell.tracing.environment.variables import copy_environ, is_session_variable
+from recell.tracing.environment.variables import copy_environ, is_session_variable, withheld_variables
 
 WORKING_DIRECTORY = "working directory"
 MODULE_PATH = "sys.path"
@@ -74,21 +74,26 @@ class ProcessSettings:
                 self._apply_module_path(value)
             elif name.startswith(_ENVIRONMENT_PREFIX):
                 value = self._redacted_values.get(value, value)
-                if not value.startswith(_DIGEST_TAG):
-                    self._apply_variable(name.removeprefix(_ENVIRONMENT_PREFIX), value)
+                variable_name = name.removeprefix(_ENVIRONMENT_PREFIX)
+                withheld_variables.pop(variable_name, None)
+                if value.startswith(_DIGEST_TAG):
+                    withheld_variables[variable_name], value = value.removeprefix(_DIGEST_TAG), b""
+                self._apply_variable(variable_name, value)
         self._applied = dict(settings)
 
     @contextlib.contextmanager
     def use_settings(self, settings: dict[str, bytes]) -> Iterator[None]:
         """Apply `settings` temporarily. Changes that were not captured yet are restored as well."""
         applied, directory, path, environ = self._applied, os.getcwd(), list(sys.path), dict(os.environ)
-        umask = self._umask
+        umask, withheld = self._umask, dict(withheld_variables)
         try:
             self.apply_settings(settings)
             yield
         finally:
             os.chdir(directory)
             self._apply_umask(umask)
+            withheld_variables.clear()
+            withheld_variables.update(withheld)
             self._applied, sys.path[:] = applied, path
             for name, _ in environ.items() ^ os.environ.items():
                 self._apply_variable(name, _encode_variable(environ.get(name)))
@@ -162,7 +167,10 @@ class ProcessSettings:
                 or is_explicit
                 or (name in source and "setdefault" not in source)
             ):
-                changes[_ENVIRONMENT_PREFIX + name] = self._redact_value(_encode_variable(value), source)
+                changes[_ENVIRONMENT_PREFIX + name] = self._redact_value(
+                    name, _encode_variable(value), source
+                )
+                withheld_variables.pop(name, None)
         self._applied |= changes
         return changes
 
@@ -174,14 +182,16 @@ class ProcessSettings:
         return tuple(
             (name, redacted)
             for name, value in settings
-            if (redacted := self._redact_value(value, source)) == value
+            if (redacted := self._redact_value(name.removeprefix(_ENVIRONMENT_PREFIX), value, source))
+            == value
             or value != _encode_variable(previous_environ.get(name.removeprefix(_ENVIRONMENT_PREFIX)))
         )
 
-    def _redact_value(self, value: bytes, source: str) -> bytes:
+    def _redact_value(self, name: str, value: bytes, source: str) -> bytes:
+        """The digest is the state in which readers of the variable `name` observe it."""
         if is_known_text(os.fsdecode(value[1:]), source):
             return value
-        self._redacted_values[digest := _DIGEST_TAG + hash_parts(value)] = value
+        self._redacted_values[digest := _DIGEST_TAG + hash_parts(os.fsencode(name) + value)] = value
         return digest
 
     def _encode_module_path(self, previous_path: list[str]) -> bytes:

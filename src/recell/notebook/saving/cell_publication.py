@@ -23,12 +23,11 @@ from recell.notebook.cell_index import (
     CellIndex,
     Lookup,
     SavedCell,
-    build_reads_tree,
+    build_candidate,
     create_candidate,
     list_rebase_entries,
 )
 from recell.notebook.process.settings import ProcessSettings
-from recell.notebook.records import compute_cell_fingerprint
 from recell.notebook.state import State
 
 
@@ -51,10 +50,7 @@ class CellPublication:
         self._record, self._entry = record, entry = cell.record, cell.entry
         self._unsaved_trees = cell.unsaved_trees
         self._lookup = lookup or index.lookups.get(record.code, Lookup(State(), [], set()))
-        reads_variant = hash_parts(msgspec.msgpack.encode([item.read for item in record.dependencies]))
-        reads_entry = Entry(reads_variant, build_reads_tree(record).content)
-        fingerprint = compute_cell_fingerprint(record.code, record.dependencies)
-        self._own = create_candidate(record.code, reads_entry, fingerprint, entry)
+        self._own = build_candidate(record, entry)
         self._is_published = False
 
     def save_cell(self, is_background: bool = False) -> SavedCell:

@@ -31,6 +31,8 @@ _SESSION_VARIABLE = re.compile(
 
 # Texts that are no secrets, such as the constants of library and notebook code that has set a variable.
 public_values: set[str] = set()
+# The state of each variable that a restored cell set, and whose value this process does not know.
+withheld_variables: dict[str, bytes] = {}
 
 
 def copy_environ() -> dict[str, str]:

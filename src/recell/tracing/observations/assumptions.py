@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from recell.formats.assumptions import FileLayout, ListingNames, find_zarr_directories
 from recell.formats.errors import RecellError
 from recell.formats.trace import Observation, ObservationKind, View
+from recell.tracing.environment.variables import withheld_variables
 from recell.tracing.files.checks import UNAVAILABLE
 from recell.tracing.files.states import ABSENT, list_directory, select_listed_names
 from recell.tracing.locations.paths import (
@@ -28,6 +29,7 @@ from recell.tracing.scope import suspend_tracing
 PATH_KINDS = (ObservationKind.FILE, ObservationKind.PROBE, ObservationKind.LINK, ObservationKind.METADATA)
 # Every task carries the assumed entries.
 MAX_ASSUMED_ENTRY_COUNT = 4096
+_VARIABLE_PREFIX = "the environment variable "
 _MODULE_SUFFIXES = (".py", ".pyc", ".so")
 
 
@@ -35,6 +37,11 @@ class AbsentInputError(RecellError):
     """Work under an import looked for an input that this site lacks, whose path is the argument."""
 
     def __str__(self) -> str:
+        if self.args[0].startswith(_VARIABLE_PREFIX):
+            return (
+                f"The result is not valid: it depends on {self.args[0]}, whose value the imported notebook "
+                "did not save. Set it, or provide the input from which a cell loads it"
+            )
         return (
             f"The result is not valid: it depends on {self.args[0]}, an input of the imported notebook that "
             "is missing here. Provide that input, or ask the author for `recell export --with-inputs`"
@@ -62,6 +69,8 @@ class Assumptions:
         """Return the states at which the input of `observation` is taken, given its `present_state`."""
         is_listing = observation.kind is ObservationKind.LISTING
         is_absent = present_state in (ABSENT, UNAVAILABLE)
+        if self and is_absent and observation.kind is ObservationKind.ENVIRONMENT_VARIABLE:
+            return list(filter(None, [withheld_variables.get(observation.subject)]))
         if not (is_listing and observation.subject in self._listings):
             return self._states.get((observation.kind, observation.subject), []) if is_absent else []
         directory, pattern, excluded_names = split_listing_subject(observation.subject)
@@ -129,6 +138,8 @@ class Assumptions:
                         continue
                 elif item.kind is ObservationKind.LISTING and not self._is_assumed(item):
                     path = paths.find_unlisted_input(item, mapper, view)
+                elif item.kind is ObservationKind.ENVIRONMENT_VARIABLE:
+                    path = _find_withheld_variable(item, view)
                 if path:
                     missed[item] = path
         return missed
@@ -232,6 +243,19 @@ class _InputPaths:
             names.issubset(list_directory(directory))
             and all(self._is_complete(f"{directory}/{name}") for name in names)
         )
+
+
+def _find_withheld_variable(observation: Observation, view: View) -> str | None:
+    """Describe a variable that `observation` found unset, although a restored cell had set it."""
+    subject = observation.subject
+    for name in sorted(withheld_variables.keys() - view.environ.keys()):
+        if (
+            name.startswith(subject[:-1])
+            if subject.endswith("*")
+            else (name, ABSENT) == (subject, observation.state)
+        ):
+            return _VARIABLE_PREFIX + name
+    return None
 
 
 def group_by_directory(paths: Iterable[str]) -> dict[str, set[str]]:

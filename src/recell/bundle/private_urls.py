@@ -1,0 +1,105 @@
+"""Withholding the URLs of inputs whose path or query may be a credential.
+
+An HTTP URL is exported only if the bundle shows its words anyway. An S3 key grants no access.
+"""
+
+import re
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from recell.bundle.records import CheckpointRecords, load_records
+from recell.cluster.content_client import ContentClient
+from recell.cluster.reachability import find_missing_contents
+from recell.cluster.store_client import StoreClient
+from recell.formats.content import Content, get_size
+from recell.formats.errors import ContentMissingError
+from recell.formats.trace import Observation, ObservationKind
+from recell.notebook.records import CellRecord
+
+WITHHELD_VERSION = b"withheld"
+MAX_SEARCHED_VALUE_SIZE = 16 * 2**20
+# Shorter text cannot protect a URL. A number of MAX_DIGIT_COUNT digits may be a computed date and hour.
+MAX_UNKNOWN_LENGTH, MAX_DIGIT_COUNT = 7, 10
+
+_URL = re.compile(r"https?://(?:[^/\s]*@)?([^/?#\s]*)(.*)", re.DOTALL)
+_WORD = re.compile(rb"[A-Za-z0-9]+")
+_ZARR_KEYS = b".zarray .zattrs .zgroup .zmetadata zarr.json"
+
+
+class PrivateUrls:
+    """`hosts` collects the servers of the withheld URLs."""
+
+    def __init__(self, store: StoreClient) -> None:
+        self.hosts: set[str] = set()
+        self._client, self._store = ContentClient(store), store
+        self._known_words = set(_WORD.findall(_ZARR_KEYS))
+        self._unsearched_contents: list[Content] = []
+
+    def add_known_texts(self, records: CheckpointRecords) -> None:
+        """`records` must hold only what is exported."""
+        source = records.source
+        for text in (source.notebook, *map(str.encode, source.cells), *source.modules.values()):
+            self._known_words.update(_WORD.findall(text))
+        contents = {group.content for cell in records.cells for group in cell.groups}
+        contents.update(cell.outputs for cell in records.cells)
+        self._unsearched_contents = sorted(
+            (item for item in contents if item and get_size(item) <= MAX_SEARCHED_VALUE_SIZE),
+            key=get_size,
+            reverse=True,
+        )
+
+    async def redact_records(self, contents: Iterable[Content]) -> dict[Content, list[Observation]]:
+        """Return the replacement of each record of observations in `contents` that needs one."""
+        distinct = list(filter(None, dict.fromkeys(contents)))
+        try:
+            records = await load_records(self._client, distinct, list[Observation])
+        except ContentMissingError:  # The selection leaves out the entries of lost records.
+            lost = set(await find_missing_contents(self._store, distinct))
+            records = await load_records(self._client, set(distinct) - lost, list[Observation])
+        return {
+            content: redacted
+            for content, record in records.items()
+            if (redacted := await self.redact_observations(record)) != record
+        }
+
+    async def redact_observations(self, observations: Iterable[Observation]) -> list[Observation]:
+        """A withheld URL has no version to check, so the work that read it is never reused."""
+        result = []
+        for item in observations:
+            if item.kind is ObservationKind.URL and (host := await self._find_private_host(item.subject)):
+                self.hosts.add(host)
+                item = Observation(item.kind, _describe_url(host), WITHHELD_VERSION)
+            result.append(item)
+        return result
+
+    async def redact_reasons(self, cell: CellRecord) -> CellRecord:
+        reasons = []
+        for reason in cell.volatile_reasons:
+            for word in reason.split():
+                if host := await self._find_private_host(word):
+                    reason = reason.replace(word.rstrip(","), _describe_url(host))
+            reasons.append(reason)
+        return replace(cell, volatile_reasons=reasons)
+
+    async def _find_private_host(self, text: str) -> str | None:
+        """Return the host of the URL in `text`, if that must be withheld."""
+        if not (match := _URL.search(text)):
+            return None
+        words = _WORD.findall(match[2].encode())
+        words = [word for word in words if not (word.isdigit() and len(word) <= MAX_DIGIT_COUNT)]
+        while sum(len(word) for word in words if word not in self._known_words) > MAX_UNKNOWN_LENGTH:
+            if not self._unsearched_contents:
+                return match[1]
+            (frames,) = await self._client.get([self._unsearched_contents.pop()])
+            self._add_serialized_words(bytes(frames[0]))
+        return None
+
+    def _add_serialized_words(self, data: bytes) -> None:
+        """The length before a serialized string, and the opcode after it, may each be a letter."""
+        for word in set(_WORD.findall(data)):
+            self._known_words.update((word, word[1:], word[:-1], word[1:-1]))
+
+
+def _describe_url(host: str) -> str:
+    return f"a withheld URL of {host}"

@@ -1,0 +1,41 @@
+"""Keeps the hidden files of the home directory, where programs store credentials, out of the store."""
+
+import os
+import tempfile
+
+from recell.fingerprint.files import get_file_states
+from recell.formats.trace import EffectKind, Observation, ObservationKind, View
+from recell.tracing.locations.paths import HOME_ROOT, PathMapper, is_covered, is_inside_root
+from recell.tracing.observations.resolution import Trace
+
+
+def withhold_private_files(trace: Trace, view: View) -> None:
+    """Turn each write of such a file into an input, so that the work is reused while the file is equal."""
+    mapper = PathMapper(view)
+    paths = {
+        write.path: path
+        for write in trace.writes
+        if write.kind is EffectKind.WRITE and not is_inside_root(write.path)
+        if _is_private(path := mapper.require_path(write.path), mapper.root_directories[HOME_ROOT], view)
+    }
+    if not paths:
+        return
+    deleted_trees = {
+        mapper.require_path(item.path) for item in trace.writes if item.kind is EffectKind.DELETE
+    }
+    trace.writes = [write for write in trace.writes if write.path not in paths]
+    for (subject, path), state in zip(paths.items(), get_file_states(list(paths.values())), strict=True):
+        trace.observations.append(Observation(ObservationKind.FILE, subject, state))
+        if is_covered(os.path.dirname(path), deleted_trees):
+            trace.volatile_reasons.append(f"replaced the directory of {subject}, which is not saved")
+
+
+def _is_private(path: str, home_directory: str, view: View) -> bool:
+    """Caches are exempt, and so is a hidden directory that holds the notebook or TMPDIR."""
+    if not path.startswith(f"{home_directory}/."):
+        return False
+    entry = f"{home_directory}/{path.removeprefix(home_directory).split('/')[1]}"
+    return not (
+        is_covered(path, {f"{home_directory}/.cache", view.environ.get("XDG_CACHE_HOME", "")})
+        or any(is_covered(directory, {entry}) for directory in (view.directory, tempfile.gettempdir()))
+    )

@@ -163,3 +163,21 @@ def test_listing_by_a_python_subprocess_misses_an_input(author, partner):
     source = "import json, os; print(len(os.listdir(os.getcwd())))"
     cells.append(f"subprocess.run([sys.executable, '-c', {source!r}]);")
     assert ABSENT_INPUT in partner.run(cells, exit_code=1).process.stderr
+
+
+def test_lazy_value_refuses_another_listing(author, partner):
+    author.run(
+        [
+            "import dask, glob",
+            "call = dask.delayed(lambda: len([open(path).close() for path in glob.glob('data/*')]))()",
+            "call.compute()",
+        ]
+    )
+    share_notebook(author, partner, "--with-inputs")
+    reader = f"import recell; print(recell.load_checkpoint({partner.name!r})['call'].compute())"
+    assert partner.run_python("-c", reader).stdout == "6\n"
+    new_path = partner.write_file("data/new.bin", b"new")
+    assert "InputChangedError" in partner.run_python("-c", reader, exit_code=1).stderr
+    new_path.unlink()
+    (partner.directory / "data/1.bin").unlink()
+    assert "InputChangedError" in partner.run_python("-c", reader, exit_code=1).stderr

@@ -249,6 +249,28 @@ print(dd.read_csv('counts.csv', names=['value']).value.sum().compute())
     assert project.run_python("-c", reader).stdout.split() == expected
 
 
+def test_converted_dataframe_is_refused_after_a_later_change(project):
+    project.write_file("counts.csv", "1\n2\n")
+    project.run(["import dask.dataframe as dd\ntable = dd.read_csv('counts.csv', names=['value'])"])
+    reader = f"""
+import recell
+from recell.formats.errors import InputChangedError
+column = recell.load_checkpoint({project.name!r})['table'].assign(other=1).value
+totals = [column.optimize().sum(), column.to_delayed()[0].sum(), column.to_dask_array().sum()]
+totals.append(column.persist(scheduler='sync').sum())
+del column
+print(*(total.compute(scheduler='sync') for total in totals))
+with open('counts.csv', 'w') as file:
+    file.write('7\\n8\\n')
+for total in totals:
+    try:
+        print(total.compute(scheduler='sync'))
+    except InputChangedError:
+        print('refused')
+"""
+    assert project.run_python("-c", reader).stdout.split() == ["3"] * 4 + ["refused"] * 3 + ["3"]
+
+
 def test_cell_computes_a_dataframe_that_an_earlier_cell_loaded(project):
     project.write_file("counts.csv", "value\n1\n2\n")
     project.run(["import dask.dataframe as dd\ntable = dd.read_csv('counts.csv')"])

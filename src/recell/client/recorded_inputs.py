@@ -15,6 +15,7 @@ from typing import TYPE_CHECKING, NamedTuple
 from recell.client.file import copy_saved_file
 from recell.client.live_references import add_holder
 from recell.cluster.catalog_messages import Run
+from recell.cluster.imports import load_import_details
 from recell.cluster.process_store import get_process_store
 from recell.fingerprint.context import get_decoding_context
 from recell.fingerprint.files import get_file_states
@@ -27,8 +28,16 @@ from recell.formats.file_content import hash_file
 from recell.formats.records import load_record
 from recell.formats.task_tree import TaskTable
 from recell.formats.trace import EffectKind, Effects, FileEffect, Observation, ObservationKind, View
-from recell.tracing.files.states import ABSENT, get_status, list_directory
-from recell.tracing.locations.paths import PathMapper, is_covered, iterate_ancestors, strip_selector
+from recell.tracing.files.states import ABSENT, get_status, hash_listing, list_directory, select_listed_names
+from recell.tracing.locations.paths import (
+    MODULE_SEARCH_PATTERN,
+    PathMapper,
+    is_covered,
+    iterate_ancestors,
+    split_listing_subject,
+    strip_selector,
+)
+from recell.tracing.observations.assumptions import group_by_directory
 from recell.tracing.scope import make_absolute, mark_volatile, suspend_tracing
 
 if TYPE_CHECKING:
@@ -85,6 +94,7 @@ class CheckpointInputs:
 
     def __init__(self, session: "Session", run: Run, cells: Sequence[Entry]) -> None:
         self._store, self._mapper = session.store, PathMapper(session.get_view())
+        self._catalog = session.catalog
         self.namespace, self._create_validator = run.namespace, session.create_validator
         session.protect_checkpoint(run)
         later_cells = load_record(session.store, run.checkpoint, Checkpoint).cells
@@ -194,7 +204,7 @@ class LoadedInputs(CheckpointInputs):
             pairs = zip(paths, get_file_states(paths), strict=True)
             paths = [path for path, state in pairs if state != self._versions[path].state]
             return (
-                list(filter(os.path.exists, paths))
+                [*filter(os.path.exists, paths), *self._list_changed_import_directories()]
                 if self.namespace
                 else paths + self._list_changed_directories()
             )
@@ -211,6 +221,30 @@ class LoadedInputs(CheckpointInputs):
         return sorted(
             {f"{directories[item]}/" for item in self._create_validator().find_changes(directories)}
         )
+
+    def _list_changed_import_directories(self) -> list[str]:
+        """Return those that have an entry which the author's did not, or lack one that the run used."""
+        used_names = group_by_directory(path for path, version in self._versions.items() if version.state)
+        directories = set()
+        for item in self._dask_observations:
+            subject, pattern, excluded_names = split_listing_subject(item.subject)
+            if item.kind is not ObservationKind.LISTING or pattern == MODULE_SEARCH_PATTERN:
+                continue
+            path = self._mapper.to_path(subject) or ""
+            entries = list_directory(path)
+            if hash_listing(entries, pattern, excluded_names) != item.state:
+                names = select_listed_names(entries, pattern, excluded_names)
+                listed, used = self._listed_names.get(item.subject, set()), used_names.get(path, set())
+                if names - listed - used or (listed & used) - names:
+                    directories.add(f"{path}/")
+        return sorted(directories)
+
+    @functools.cached_property
+    def _listed_names(self) -> dict[str, set[str]]:
+        """The inputs that the author of the import found, by the subject of the listing."""
+        details = self._store.run(load_import_details(self._catalog, self._store.contents, self.namespace))
+        listings = details.layout.listings if details.layout else []
+        return {item.observation.subject: set(item.other_names) for item in listings}
 
     @functools.cached_property
     def _dask_observations(self) -> set[Observation]:

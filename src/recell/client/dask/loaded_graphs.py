@@ -2,12 +2,13 @@
 
 Every computation, under any scheduler, starts with `Expr.simplify`. Until then, a derived collection contains
 the loaded dataframe's expression, or the loaded output layer of another collection, as the same object.
+An optimized or converted copy inherits the checks of its original.
 """
 
 import contextvars
 import functools
 import weakref
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 from dask.core import flatten
@@ -22,6 +23,10 @@ from recell.libraries.patching import patch_function
 
 # By the id of a live expression or layer. Equal expressions of two checkpoints are one object.
 _bindings: dict[int, set[LoadedInputs]] = {}
+# The inputs of a loaded part, and a function that returns its graph and output keys.
+_Check = tuple[LoadedInputs, Callable[[], tuple[Any, list[Any]]]]
+# By the id of a live copy, and then by those of the loaded part and its inputs.
+_inherited_checks: dict[int, dict[tuple[int, int], _Check]] = {}
 _is_checking = contextvars.ContextVar("is_checking", default=False)
 
 
@@ -50,27 +55,61 @@ def _list_roots(collection: Any) -> list[Any]:
 @functools.cache
 def _install_hook() -> None:
     patch_function("dask._expr", "Expr.simplify", _check_expression, is_optional=True)
+    patch_function("dask._expr", "optimize_until", _bind_optimized, is_optional=True)
+    for name in ("FrameBase.to_delayed", "FrameBase.to_dask_array"):
+        patch_function("dask.dataframe.dask_expr._collection", name, _bind_converted, is_optional=True)
+
+
+def _bind_optimized(original: Any, expression: Any, stage: str) -> Any:
+    optimized = original(expression, stage)
+    if _bindings and not _is_checking.get():
+        _inherit_checks(optimized, _find_checks(expression), _find_checks(optimized))
+    return optimized
+
+
+def _bind_converted(original: Any, frame: Any, /, *args: Any, **kwargs: Any) -> Any:
+    result, checks = original(frame, *args, **kwargs), _find_checks(frame.expr)
+    for collection in result if isinstance(result, list) else [result]:
+        for root in _list_roots(collection):
+            _inherit_checks(root, checks, {})
+    return result
+
+
+def _inherit_checks(
+    copy: Any, checks: dict[tuple[int, int], _Check], own_checks: dict[tuple[int, int], _Check]
+) -> None:
+    if missing := {key: check for key, check in checks.items() if key not in own_checks}:
+        if id(copy) not in _inherited_checks:
+            weakref.finalize(copy, _inherited_checks.pop, id(copy))
+        _inherited_checks.setdefault(id(copy), {}).update(missing)
 
 
 def _check_expression(original: Any, expression: Any) -> Any:
     if _bindings and not _is_checking.get():
         list_changed_files = functools.cache(LoadedInputs.list_changed_files)
         with use_value(_is_checking, True):
-            for root, build_graph in _iterate_loaded_roots(expression):
-                for inputs in list(_bindings[id(root)]):
-                    check_graph(build_graph, list_changed_files(inputs))
+            for inputs, build_graph in _find_checks(expression).values():
+                check_graph(build_graph, list_changed_files(inputs))
     return original(expression)
+
+
+def _find_checks(expression: Any) -> dict[tuple[int, int], _Check]:
+    checks: dict[tuple[int, int], _Check] = {}
+    for root, build_graph in _iterate_loaded_roots(expression):
+        checks |= _inherited_checks.get(id(root), {})
+        checks |= {(id(root), id(item)): (item, build_graph) for item in list(_bindings.get(id(root), ()))}
+    return checks
 
 
 def _iterate_loaded_roots(expression: Any) -> Iterator[tuple[Any, Any]]:
     """Yield each bound part of `expression`, with a function that returns its graph and output keys."""
     for node in expression.walk():
-        if id(node) in _bindings:
+        if id(node) in _bindings or id(node) in _inherited_checks:
             yield node, functools.partial(_optimize_expression, node)
         for operand in node.operands:
             graph = operand.dask if isinstance(operand, Delayed) else operand
             for name, layer in graph.layers.items() if isinstance(graph, HighLevelGraph) else ():
-                if id(layer) in _bindings:
+                if id(layer) in _bindings or id(layer) in _inherited_checks:
                     yield layer, functools.partial(_select_layer, graph, name)
 
 

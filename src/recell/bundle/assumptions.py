@@ -2,11 +2,14 @@
 
 import contextlib
 import os
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+
+from msgspec.structs import replace
 
 from recell.bundle.environment import LOCK_FILE_NAME
 from recell.bundle.records import CheckpointRecords
 from recell.formats.assumptions import FileLayout, ListingNames
+from recell.formats.digest import hash_parts
 from recell.formats.trace import EffectKind, FileEffect, Observation, ObservationKind
 from recell.tracing.files.states import (
     ABSENT,
@@ -23,8 +26,10 @@ from recell.tracing.locations.paths import (
     is_covered,
     is_utf8,
     split_listing_subject,
+    strip_selector,
 )
 from recell.tracing.observations.assumptions import PATH_KINDS, group_by_directory
+from recell.tracing.observations.resolution import describe_changed_input
 
 _ABSENT_STATES = (ABSENT, ABSENT_OR_FILE, ABSENT_OR_DIRECTORY)
 
@@ -46,22 +51,45 @@ class AssumptionSelector:
         self._source = records.source
         self._effects: list[FileEffect] = []
         self._absent_paths: set[str] = set()
+        self._empty_listings: set[str] = set()
+        self.updated_paths: set[str] = set()
         # By kind, subject, and the outputs that a listing included.
         self._latest: dict[tuple[ObservationKind, str, tuple[str, ...]], list[Observation]] = {}
         positions = records.source.cell_positions
         current_positions = set(range(len(cell_observations)) if positions is None else positions)
         outputs: dict[str, set[str]] = {}
         unwritten = set(omitted_outputs)
+        omitted_paths = {item.subject for item in unwritten}
+        self.notebook_prefix = _find_notebook_prefix([item for items in cell_observations for item in items])
         for position, observations in enumerate(cell_observations):
-            self._add_observations([item for item in observations if item not in unwritten], outputs)
+            # A path that the author's code derived from its location is another one at the partner.
+            relocated = [
+                replace(item, subject=f"{NOTEBOOK_ROOT}/{item.subject.removeprefix(self.notebook_prefix)}")
+                for item in (observations if self.notebook_prefix else ())
+                if strip_selector(item.subject).startswith(self.notebook_prefix)
+                and item.subject not in omitted_paths
+            ]
+            self._add_observations(
+                [item for item in observations if item not in unwritten] + relocated, outputs
+            )
             unwritten.difference_update(observations)
             if position in current_positions:
+                reasons = set(records.cells[position].volatile_reasons)
+                self.updated_paths.update(
+                    item.path
+                    for item in (records.effects[position].files if reasons else ())
+                    if describe_changed_input(item.path) in reasons and not _contains_path(outputs, item.path)
+                )
                 self._effects += records.effects[position].files
                 _apply_effects(outputs, records.effects[position].files)
         self.inputs = sorted({item for items in self._latest.values() for item in items})
 
     def describe_layout(
-        self, mapper: PathMapper, included_paths: Iterable[str], is_excluded: Callable[[str], bool]
+        self,
+        mapper: PathMapper,
+        included_paths: Iterable[str],
+        is_excluded: Callable[[str], bool],
+        commit_time: float,
     ) -> FileLayout:
         """`included_paths` are the inputs that the bundle holds. This blocks."""
         source = self._source
@@ -70,19 +98,29 @@ class AssumptionSelector:
         ]
         input_paths = {item.subject for item in self.inputs if item.kind in PATH_KINDS}
         known_names = group_by_directory([*input_paths, *included_paths, *extracted])
+        extracted_names = group_by_directory(extracted)
         changed_names = group_by_directory(item.path for item in self._effects)
         listings, listed_paths = [], set[str]()
         for (kind, subject, output_names), observations in sorted(self._latest.items()):
             for item in observations if kind is ObservationKind.LISTING else ():
                 directory = split_listing_subject(subject)[0].rstrip("/")
                 later_names = changed_names.get(directory, set()).difference(output_names)
-                names = _recover_names(item, later_names, mapper)
-                names = {name for name in names if not is_excluded(f"{directory}/{name}")}
+                recovered = _recover_names(item, later_names, mapper, commit_time)
+                # A listing of outputs or of the notebook has another digest after a partner's run.
+                has_unknown_names = not (
+                    recovered
+                    or _select_names(changed_names, subject)
+                    or _select_names(extracted_names, subject)
+                    or _has_only_known_names(item, known_names)
+                )
+                names = {name for name in recovered if not is_excluded(f"{directory}/{name}")}
                 if split_listing_subject(subject)[1] != MODULE_SEARCH_PATTERN:
                     listed_paths.update(f"{directory}/{name}" for name in names)
                 names |= _select_names(known_names, subject)
                 listings.append(
-                    ListingNames(item, list(output_names), sorted(names.difference(output_names)))
+                    ListingNames(
+                        item, list(output_names), sorted(names.difference(output_names)), has_unknown_names
+                    )
                 )
         deleted_trees = {item.path for item in self._effects if item.kind is EffectKind.DELETE}
         output_paths = [
@@ -102,6 +140,8 @@ class AssumptionSelector:
                 if _select_names(changed_names, subject := item.observation.subject)
             ],
             listed_directories=[path for path in unread_paths if os.path.isdir(mapper.require_path(path))],
+            empty_listings=sorted(self._empty_listings),
+            updated_paths=sorted(self.updated_paths),
         )
 
     def _add_observations(self, observations: list[Observation], outputs: dict[str, set[str]]) -> None:
@@ -110,12 +150,27 @@ class AssumptionSelector:
             if item.state in _ABSENT_STATES:
                 if item.kind is ObservationKind.PROBE and item.state == ABSENT:
                     self._absent_paths.add(item.subject)
+                elif item.kind is ObservationKind.LISTING:
+                    self._empty_listings.add(item.subject)
             elif item.kind is ObservationKind.LISTING:
                 output_names = tuple(sorted(_select_names(outputs, item.subject)))
                 versions.setdefault((item.kind, item.subject, output_names), []).append(item)
             elif item.kind not in PATH_KINDS or not _contains_path(outputs, item.subject):
                 versions.setdefault((item.kind, item.subject, ()), []).append(item)
         self._latest |= versions
+
+
+def _find_notebook_prefix(observations: list[Observation]) -> str:
+    """Return the author's directory and a slash, if the run derived absolute paths from it, or ""."""
+    states = {
+        item.state
+        for item in observations
+        if (item.kind, item.subject) == (ObservationKind.LOCATION, NOTEBOOK_ROOT)
+    }
+    directories = group_by_directory(
+        item.subject for item in observations if states and item.subject[:1] == "/"
+    )
+    return next((f"{path}/" for path in directories if hash_parts(os.fsencode(path)) in states), "")
 
 
 def _apply_effects(names: dict[str, set[str]], effects: list[FileEffect]) -> None:
@@ -145,15 +200,30 @@ def _select_names(names: dict[str, set[str]], listing_subject: str) -> set[str]:
     return select_listed_names(names.get(directory.rstrip("/"), ()), pattern, excluded_names)
 
 
-def _recover_names(listing: Observation, later_names: set[str], mapper: PathMapper) -> set[str]:
-    """Return the names behind the digest of `listing`, or none if its directory has other names today.
+def _has_only_known_names(listing: Observation, known_names: dict[str, set[str]]) -> bool:
+    directory, pattern, excluded_names = split_listing_subject(listing.subject)
+    names = _select_names(known_names, listing.subject)
+    entries = {name: f"{directory.rstrip('/')}/{name}" in known_names for name in names}
+    return pattern == MODULE_SEARCH_PATTERN or hash_listing(entries, pattern, excluded_names) == listing.state
 
-    The run may have created `later_names` after the listing.
+
+def _recover_names(
+    listing: Observation, later_names: set[str], mapper: PathMapper, commit_time: float
+) -> set[str]:
+    """Return the names behind the digest of `listing`, or none if its directory no longer shows them.
+
+    The run may have created `later_names` after the listing, and others may have arrived after `commit_time`.
     """
     directory, pattern, excluded_names = split_listing_subject(listing.subject)
     with contextlib.suppress(OSError):
-        entries = list_directory(mapper.to_path(directory) or "")
-        for skipped_names in (excluded_names, [*excluded_names, *later_names]):
-            if hash_listing(entries, pattern, skipped_names) == listing.state:
-                return set(filter(is_utf8, select_listed_names(entries, pattern, skipped_names)))
+        for entries in _iterate_earlier_entries(mapper.to_path(directory) or "", commit_time):
+            for skipped_names in (excluded_names, [*excluded_names, *later_names]):
+                if hash_listing(entries, pattern, skipped_names) == listing.state:
+                    return set(filter(is_utf8, select_listed_names(entries, pattern, skipped_names)))
     return set()
+
+
+def _iterate_earlier_entries(directory: str, commit_time: float) -> Iterator[dict[str, bool]]:
+    """Yield all entries of `directory`, and then those that have not changed since `commit_time`."""
+    yield (entries := list_directory(directory))
+    yield {name: entries[name] for name in entries if os.lstat(f"{directory}/{name}").st_ctime < commit_time}

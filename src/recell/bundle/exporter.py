@@ -29,7 +29,7 @@ from recell.formats.errors import ContentMissingError, InvalidInputError, Recell
 from recell.formats.merkle import StreamTree
 from recell.formats.records import encode_record
 from recell.formats.trace import EffectKind, FileEffect, Observation, View
-from recell.tracing.locations.paths import HOME_ROOT, NOTEBOOK_ROOT, PathMapper
+from recell.tracing.locations.paths import PathMapper
 
 
 class _UnusableInputError(RecellError):
@@ -82,7 +82,7 @@ async def preview_export(store: StoreClient, run: Run, options: ExportOptions, v
         if os.path.isfile(path := mapper.require_path(item.subject))
     ]
     summary = await summarize_bundle(
-        selection.staging.contents, await _build_manifest(selection, run, inputs, mapper), view
+        selection.staging.contents, await _build_manifest(selection, run, inputs, view), view
     )
     summary.bytes = sum(selection.blob_sizes.values()) + sum(get_size(item.content) for item in inputs)
     summary.warnings = selection.list_warnings()
@@ -99,6 +99,7 @@ class Exporter:
         self._catalog = CatalogClient(store)
         self._location = BundleLocation(url)
         self._options = options
+        self._view = view
         self._mapper = PathMapper(view)
         self._bases = [BundleReader(base_url) for base_url in options.base_urls]
         parts = (store.config.credential.user, revision, self._location.url)
@@ -148,7 +149,7 @@ class Exporter:
             raise RecellError(
                 f"{error}. To export a later checkpoint, first run `recell export --abort {self._export_id}`"
             ) from error
-        manifest = await _build_manifest(selection, run, inputs, self._mapper)
+        manifest = await _build_manifest(selection, run, inputs, self._view)
         manifest.bases = [base.digest for base in self._bases]
         record_sizes = selection.staging.record_sizes
         data_digests = [digest for digest in selection.blob_sizes if digest not in record_sizes]
@@ -225,21 +226,16 @@ class Exporter:
             )
 
 
-async def _build_manifest(
-    selection: Selection, run: Run, inputs: list[FileEffect], mapper: PathMapper
-) -> Manifest:
+async def _build_manifest(selection: Selection, run: Run, inputs: list[FileEffect], view: View) -> Manifest:
     staging, inputs = selection.staging, [*inputs, *selection.earlier_outputs]
+    run_roots = selection.records.source.roots
+    mapper = PathMapper(msgspec.structs.replace(view, roots=run_roots | view.roots))
     layout = await asyncio.to_thread(selection.describe_layout, mapper, [item.path for item in inputs])
     store = selection.staging.store
     imported = await load_import_details(CatalogClient(store), ContentClient(store), run.namespace)
-    roots = {
-        name: path
-        for name, path in mapper.root_directories.items()
-        if name not in ("", NOTEBOOK_ROOT, HOME_ROOT)
-    }
     layout.root_directories = [
         *(imported.layout or FileLayout()).root_directories,
-        *([roots] if roots else []),
+        *filter(None, [view.roots] if view.roots == run_roots else [run_roots, view.roots]),
     ]
     (details,) = await staging.contents.put(
         [

@@ -26,6 +26,8 @@ from recell.formats.trace import EffectKind, Effects, FileEffect, Observation, O
 from recell.notebook.records import CellRecord, ReadKind, Variable, split_part_name
 from recell.tracing.locations.paths import PathMapper, is_covered, iterate_ancestors
 
+MAX_CREDENTIAL_FILE_SIZE = 64 * 1024
+
 
 async def find_earlier_outputs(
     store: StoreClient, run: Run, inputs: Sequence[Observation], pinned_checkpoints: Sequence[Content]
@@ -74,6 +76,20 @@ def list_unread_chunks(inputs: Sequence[Observation], mapper: PathMapper) -> lis
         for directory, _, names in os.walk(path):
             found.update(root + os.path.join(directory, name).removeprefix(path) for name in names)
     return [Observation(ObservationKind.FILE, subject, b"") for subject in sorted(found - subjects)]
+
+
+def find_private_inputs(
+    inputs: Sequence[Observation], secret_sources: Container[bytes], mapper: PathMapper
+) -> set[str]:
+    """Return the subjects of the small `inputs` that are hidden, or whose digest is in `secret_sources`."""
+    stores = _find_zarr_stores(item.subject for item in inputs)
+    return {
+        item.subject
+        for item in inputs
+        if ("/." in item.subject or item.state in secret_sources) and not is_covered(item.subject, stores)
+        if not os.path.isfile(path := mapper.require_path(item.subject))
+        or os.path.getsize(path) <= MAX_CREDENTIAL_FILE_SIZE
+    }
 
 
 def select_store_files(subjects: Collection[str], selected: Collection[str]) -> set[str]:

@@ -12,6 +12,7 @@ from recell.bundle.exclusions import Exclusions
 from recell.bundle.inputs import (
     find_earlier_outputs,
     find_file_openers,
+    find_private_inputs,
     find_summarized_tasks,
     list_unread_chunks,
     select_store_files,
@@ -36,7 +37,7 @@ from recell.formats.trace import FileEffect, Observation, ObservationKind
 from recell.notebook.dependencies import join_phrases
 from recell.notebook.process.settings import UNSAVED_VALUE
 from recell.tracing.environment.library_inputs import LIBRARY_KINDS
-from recell.tracing.locations.paths import PathMapper, is_inside_root
+from recell.tracing.locations.paths import PathMapper, format_subject, is_inside_root
 
 ENTRY_BATCH_SIZE = 16384
 _MIN_SEARCHED_LENGTH = 6
@@ -86,6 +87,8 @@ class Selection:
         self._lost_result_count = 0
         self._invalidated_cell_count = 0
         self._visible_names: list[str] = []
+        self._secret_sources: set[bytes] = set()
+        self._private_inputs: set[str] = set()
 
     async def load_checkpoint(self, pinned_checkpoints: Sequence[Content] = ()) -> None:
         contents = self.staging.contents
@@ -103,6 +106,9 @@ class Selection:
             for entry in checkpoint.cells
         ]
         self._observations = sorted(set(itertools.chain(*cell_observations)))
+        for cell, observations in zip(self.records.cells, cell_observations, strict=True):
+            if any(reason.endswith(UNSAVED_VALUE) for reason in cell.volatile_reasons):
+                self._secret_sources.update(item.state for item in observations)
         self._assumptions = AssumptionSelector(
             self.records, cell_observations, self._exclusions.omitted_outputs
         )
@@ -188,7 +194,9 @@ class Selection:
         ]
 
     def describe_layout(self, mapper: PathMapper, included_paths: list[str]) -> FileLayout:
-        layout = self._assumptions.describe_layout(mapper, included_paths, self._exclusions.is_file_excluded)
+        layout = self._assumptions.describe_layout(
+            mapper, included_paths, self._exclusions.is_file_excluded, self._run.committed_at
+        )
         return replace(layout, omitted_outputs=sorted(self._exclusions.omitted_outputs))
 
     def list_site_inputs(self) -> list[Observation]:
@@ -203,6 +211,8 @@ class Selection:
             for item in self._list_unwritten_files()
             if self._is_requested(item) and item.subject not in stored
         ]
+        self._private_inputs = find_private_inputs(files, self._secret_sources, mapper)
+        files = [item for item in files if item.subject not in self._private_inputs]
         chunks = list_unread_chunks(files, mapper)
         skipped = stored | self._list_written_paths()
         return files + [
@@ -269,12 +279,19 @@ class Selection:
             item.subject
             for item in filter(self._is_requested, self.list_assumed_inputs())
             if item.kind == ObservationKind.FILE and not is_inside_root(item.subject)
+            if not (prefix := self._assumptions.notebook_prefix) or not item.subject.startswith(prefix)
         ]
         lists = {
             "Written files outside the notebook's directory and the data roots are left out": sorted(
                 exclusions.unconfined_paths
             ),
             "Inputs outside the notebook's directory and the data roots are left out": outside_inputs,
+            "Inputs that may hold secrets are left out, so send them separately if they are public": sorted(
+                map(format_subject, self._private_inputs)
+            ),
+            "The partner needs these inputs, which the run changed and no bundle holds": sorted(
+                map(format_subject, self._assumptions.updated_paths)
+            ),
             "The notebook's source or outputs still show the value of": self._visible_names,
             "The partner repeats the work that read from these servers, because its URLs may hold secrets "
             "and are left out; keep a public URL in the source or in a variable": sorted(

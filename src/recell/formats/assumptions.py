@@ -12,11 +12,15 @@ _ZARR_METADATA_NAMES = frozenset({".zarray", ".zgroup", ".zmetadata", "zarr.json
 
 
 class ListingNames(msgspec.Struct, array_like=True):
-    """`observation` is assumed where a directory has all `output_names`, and otherwise only `other_names`."""
+    """`observation` is assumed where a directory has all `output_names`, and otherwise only `other_names`.
+
+    If it `has_unknown_names`, the author's listing had further entries.
+    """
 
     observation: Observation
     output_names: list[str] = []
     other_names: list[str] = []
+    has_unknown_names: bool = False
 
 
 class FileLayout(msgspec.Struct, omit_defaults=True):
@@ -27,6 +31,7 @@ class FileLayout(msgspec.Struct, omit_defaults=True):
     that the bundle leaves out. `root_directories` are the author's data roots, whose paths the code may name.
     `output_listings` select a file that the run changed.
     `listed_directories` are those of `listed_paths` that are directories.
+    `empty_listings` selected nothing, and are None if unknown. The run read and then changed `updated_paths`.
     """
 
     listings: list[ListingNames] = []
@@ -37,6 +42,8 @@ class FileLayout(msgspec.Struct, omit_defaults=True):
     root_directories: list[dict[str, str]] = []
     output_listings: list[str] = []
     listed_directories: list[str] = []
+    empty_listings: list[str] | None = None
+    updated_paths: list[str] = []
 
 
 def find_zarr_directories(paths: Iterable[str]) -> set[str]:

@@ -247,7 +247,7 @@ class CellIndex:
     def find_changed_inputs(self, entry: Entry) -> list[Observation]:
         return self._find_changes(entry.observations)
 
-    def _has_absent_file(self, entry: Entry) -> bool:
+    def has_absent_file(self, entry: Entry) -> bool:
         validator = self._session.create_validator()
         validator.find_changes(self.load_observations(entry))
         return any(item.kind is ObservationKind.FILE for item in validator.used_assumptions)
@@ -317,7 +317,7 @@ class CellIndex:
                     continue
                 cell = self.load_cell(candidate)
                 # Only an import indexes a volatile cell, for the sites that cannot execute it.
-                if cell.record.volatile_reasons and not self._has_absent_file(cell.entry):
+                if cell.record.volatile_reasons and not self.has_absent_file(cell.entry):
                     continue
                 miss.rebase_candidate = cell
             except ContentMissingError:

@@ -20,6 +20,8 @@ from recell.formats.merkle import ContentTree, build_tree
 from recell.formats.records import encode_record
 from recell.formats.trace import (
     Effects,
+    Observation,
+    ObservationKind,
     View,
     compute_variant,
     encode_effects,
@@ -59,7 +61,7 @@ from recell.tracing.observations.assumptions import AbsentInputError
 from recell.tracing.observations.nested_work import merge_effects, merge_observations
 from recell.tracing.outputs.effects import BatchedFiles, save_effects
 from recell.tracing.outputs.updates import add_updated_inputs, convert_updates
-from recell.tracing.recording.access_log import AccessLog
+from recell.tracing.recording.access_log import AccessLog, NoteKind
 from recell.tracing.scope import mark_volatile
 from recell.tracing.seccomp.launcher import Supervisor
 from recell.tracing.tracer import install_hooks, start_tracer
@@ -180,7 +182,15 @@ class Executor:
         """Fail the stopped `cell` if it succeeded without an input that the import in use assumes."""
         if self._shell.cell_error is not None or self._tracer.log is None:
             return
-        if missed := self._session.assumptions.find_missed_inputs(self._tracer.log.inputs, cell.view):
+        log = self._tracer.log
+        names = [note.subject for note in log.notes if note.kind is NoteKind.VARIABLE]
+        records = (
+            step.cell.record for step in self._engine.steps if step.cell.record.code == cell.source.digest
+        )
+        if names and any(list_unsaved_variables(record.settings.items()) for record in records):
+            names = []  # A kernel repeats the cell that loads the withheld variables.
+        variables = [Observation(ObservationKind.ENVIRONMENT_VARIABLE, name, b"") for name in names]
+        if missed := self._session.assumptions.find_missed_inputs([*log.inputs, *variables], cell.view):
             self._shell.cell_error = error = AbsentInputError(min(missed.values()))
             self._shell.showtraceback((type(error), error, None), exception_only=True)
 
@@ -360,7 +370,10 @@ class Executor:
         if isinstance(failure, RepeatedImportError):
             # The new execution must not lose a race to the saved one, whose modules cannot be rebuilt.
             for step in self._engine.steps:
-                if step.origin in failure.origins and not step.is_unchecked:
+                # Without its inputs, an imported cell cannot be repeated.
+                if step.origin in failure.origins and not (
+                    step.is_unchecked or self._engine.index.has_absent_file(step.cell.entry)
+                ):
                     self._engine.index.discard_cell(step.cell)
         return failure
 

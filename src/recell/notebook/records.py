@@ -254,7 +254,7 @@ class NotebookSource(msgspec.Struct, omit_defaults=True):
 
     A Jupyter kernel lists its cells in order of execution. `cell_positions` then has the position in that
     list of the notebook's first, second and following code cells, up to the first that is not current.
-    `location` is the digest of the path of the kernel's notebook.
+    `location` is the digest of the path of the kernel's notebook. `roots` are the run's data roots.
     """
 
     file_name: str
@@ -265,6 +265,7 @@ class NotebookSource(msgspec.Struct, omit_defaults=True):
     location: bytes = b""
     guarded_files: list[GuardedFile] = []
     continuation: ContinuationRecord | None = None
+    roots: dict[str, str] = {}
 
 
 def compute_cell_fingerprint(code: Digest, dependencies: Iterable[Dependency]) -> Digest:

@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterable, Iterator
 
 from recell.fingerprint.environment import get_library_directories
 from recell.formats.digest import hash_parts
+from recell.formats.errors import InvalidInputError
 from recell.notebook.process.known_text import is_known_text
 from recell.tracing.environment.variables import copy_environ, is_session_variable, withheld_variables
 
@@ -67,7 +68,7 @@ class ProcessSettings:
             if value == self._applied.get(name, b""):
                 continue
             if name == WORKING_DIRECTORY:
-                os.chdir(os.path.join(self._directory, os.fsdecode(value)))
+                self._enter_directory(os.path.join(self._directory, os.fsdecode(value)))
             elif name == UMASK:
                 self._apply_umask(value)
             elif name == MODULE_PATH:
@@ -225,6 +226,14 @@ class ProcessSettings:
                 remaining.remove(entry)
             remaining.reverse()
         return remaining
+
+    def _enter_directory(self, path: str) -> None:
+        """An import assumes a directory of inputs that this site lacks."""
+        if not os.path.exists(path):
+            if not os.path.normpath(path).startswith(f"{self._directory}/"):
+                raise InvalidInputError(f"A restored cell changed to the directory {path}, which is absent")
+            os.makedirs(path)
+        os.chdir(path)
 
     def _apply_umask(self, value: bytes) -> None:
         if (mask := int(value, 8) if value else self._initial_umask) is not None:

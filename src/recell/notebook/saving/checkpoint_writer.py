@@ -17,6 +17,7 @@ from recell.notebook.engine import Step
 from recell.notebook.process.settings import use_search_path
 from recell.notebook.records import ContinuationRecord, NotebookSource, ReadKind
 from recell.tracing.scope import suspend_thread
+from recell.tracing.view import capture_view
 
 MAX_REASON_LENGTH = 200
 # For all cells together. A commit writes them twice, in a transaction of at most 1 MiB.
@@ -41,6 +42,7 @@ class CheckpointWriter:
         self.name = name
         self.continuation: ContinuationRecord | None = None
         self._session = session
+        self._roots = capture_view(session.directory).roots
         self._run_id = os.urandom(16).hex()
         self._executor = ThreadPoolExecutor(1, "recell-commit", suspend_thread)
         self._latest: Future[Content] | None = None
@@ -73,6 +75,7 @@ class CheckpointWriter:
             location,
             [item for step in steps for item in step.guarded_files],
             self.continuation,
+            self._roots,
         )
         max_size = MAX_DETAILS_SIZE // max(len(steps), 1)
         outcomes = tuple(_describe_outcome(step, max_size) for step in steps)

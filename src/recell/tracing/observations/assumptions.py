@@ -16,7 +16,7 @@ from recell.formats.errors import RecellError
 from recell.formats.trace import Observation, ObservationKind, View
 from recell.tracing.environment.variables import withheld_variables
 from recell.tracing.files.checks import UNAVAILABLE
-from recell.tracing.files.states import ABSENT, list_directory, select_listed_names
+from recell.tracing.files.states import ABSENT, hash_listing, list_directory, select_listed_names
 from recell.tracing.locations.paths import (
     MODULE_SEARCH_PATTERN,
     PathMapper,
@@ -63,7 +63,7 @@ class Assumptions:
         self._paths_by_roots: dict[tuple[tuple[str, str], ...], list[_InputPaths]] = {}
 
     def __bool__(self) -> bool:
-        return bool(self._states or self._omitted_outputs)
+        return bool(self._states or self._omitted_outputs or self._layout.updated_paths)
 
     def list_states(self, observation: Observation, present_state: bytes, mapper: PathMapper) -> list[bytes]:
         """Return the states at which the input of `observation` is taken, given its `present_state`."""
@@ -178,15 +178,31 @@ class _InputPaths:
         for directory, pattern, _ in map(split_listing_subject, listings):
             if pattern != MODULE_SEARCH_PATTERN:
                 self._listed_patterns.setdefault(mapper.to_path(directory), set()).add(pattern)
+        self._unnamed_listings: dict[str | None, list[ListingNames]] = {}
+        for listing in (item for item in layout.listings if item.has_unknown_names):
+            path = mapper.to_path(split_listing_subject(listing.observation.subject)[0])
+            self._unnamed_listings.setdefault(path, []).append(listing)
         omitted = [item.subject for item in layout.omitted_outputs]
         self._subjects = {*subjects, *layout.listed_paths, *omitted}.difference(layout.output_paths)
+        self._subjects.update(layout.updated_paths)
         self._absent_paths = set(map(mapper.to_path, layout.absent_paths))
+        self._updated_paths = set(map(mapper.to_path, layout.updated_paths))
+        self._empty_listings = (
+            None
+            if layout.empty_listings is None
+            else {
+                (mapper.to_path(directory), pattern)
+                for directory, pattern, _ in map(split_listing_subject, layout.empty_listings)
+            }
+        )
         self._mapper = mapper
         self._complete_stores: set[str] = set()
 
     def find_probed_input(self, path: str | None) -> str | None:
         if path is None or path in self._absent_paths:
             return None
+        if path in self._updated_paths:
+            return path
         directory, name = os.path.split(path)
         # Zarr reads an absent chunk as fill values, and the author may not have read this one.
         is_input = name in self._names.get(directory, ()) or any(
@@ -205,6 +221,12 @@ class _InputPaths:
         )
         if missing:
             return os.path.join(directory, min(missing))
+        # Without its names, only the digest shows that this site has all entries of the author's listing.
+        for unnamed in self._unnamed_listings.get(directory, ()) if pattern != MODULE_SEARCH_PATTERN else ():
+            _, author_pattern, author_exclusions = split_listing_subject(unnamed.observation.subject)
+            entries = list_directory(directory) | view.assumed_entries.get(directory, {})
+            if hash_listing(entries, author_pattern, author_exclusions) != unnamed.observation.state:
+                return os.path.join(directory, author_pattern)
         # A bundle may have only the digest of a listing, which still shows that it was not empty.
         patterns = self._listed_patterns.get(directory)
         if patterns and listing.state == ABSENT and pattern != MODULE_SEARCH_PATTERN:
@@ -214,6 +236,21 @@ class _InputPaths:
                 for item in patterns & {pattern} or patterns
             ):
                 return os.path.join(directory, min(patterns & {pattern} or patterns))
+        return self._find_absent_directory(directory, pattern) if listing.state == ABSENT else None
+
+    def _find_absent_directory(self, directory: str, pattern: str) -> str | None:
+        """Return the absent input that is or holds `directory`, unless the author's listing was empty."""
+        if (
+            self._empty_listings is None
+            or pattern == MODULE_SEARCH_PATTERN
+            or (directory, pattern) in self._empty_listings
+        ):
+            return None
+        for path in (directory, *iterate_ancestors(directory)):
+            if path in self._absent_paths or os.path.exists(path):
+                break
+            if os.path.basename(path) in self._names.get(os.path.dirname(path), ()):
+                return path
         return None
 
     @functools.cached_property
@@ -243,6 +280,16 @@ class _InputPaths:
             names.issubset(list_directory(directory))
             and all(self._is_complete(f"{directory}/{name}") for name in names)
         )
+
+
+def select_searches(observations: Iterable[Observation]) -> list[Observation]:
+    """Return the `observations` that `Assumptions.find_missed_inputs` can report."""
+    return [
+        item
+        for item in observations
+        if item.kind in (ObservationKind.LISTING, ObservationKind.ENVIRONMENT_VARIABLE)
+        or (item.kind is ObservationKind.PROBE and item.state == ABSENT)
+    ]
 
 
 def _find_withheld_variable(observation: Observation, view: View) -> str | None:

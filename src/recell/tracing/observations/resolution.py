@@ -100,6 +100,10 @@ def observe_location(view: View, root: str = NOTEBOOK_ROOT) -> Observation:
     return Observation(ObservationKind.LOCATION, root, hash_location(view, root))
 
 
+def describe_changed_input(subject: str) -> str:
+    return f"read {format_subject(subject)}, which then changed or became unreadable"
+
+
 def _is_version_read(item: Observation, version: FileVersion) -> bool:
     """Return whether `version` is the one whose signature, and perhaps digest, `item` took at the open.
 
@@ -196,9 +200,7 @@ class _Resolver:
                 observations += [Observation(item.kind, name, version.digest, signature) for name in subjects]
             else:
                 self._changed_inputs.append(subject)
-                self._reasons.append(
-                    f"read {format_subject(subject)}, which then changed or became unreadable"
-                )
+                self._reasons.append(describe_changed_input(subject))
         return observations
 
     def _get_versions(self, signatures: dict[str, bytes]) -> dict[str, FileVersion | None]:

@@ -1,10 +1,11 @@
-"""A bundle holds a secret that is part of a URL's path.
+"""A bundle, or with --store the store, holds a secret that is part of a URL's path.
 
 Cause: tracing/observations/urls.py recognizes credentials only in the user information and the query.
 --control has the secret in the query.
 """
 
 import http.server
+import sys
 import threading
 
 from harness import IS_CONTROL, Run, run_scenario
@@ -31,7 +32,8 @@ def get_results(site):
     (site.project / "url.txt").write_text(f"http://127.0.0.1:{server.server_port}/{path}")
     site.require_run(Run(["import fsspec", "print(fsspec.filesystem('http').cat_file(open('url.txt').read()))"]))
     site.require_command("recell", "export", "analysis", site.root / "bundle")
-    paths = [path for path in (site.root / "bundle").rglob("*") if path.is_file()]
+    directory = site.root / ("recell" if "--store" in sys.argv else "bundle")
+    paths = [path for path in directory.rglob("*") if path.is_file()]
     return [], [path.name for path in paths if SECRET.encode() in path.read_bytes()]
 
 

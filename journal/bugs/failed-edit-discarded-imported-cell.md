@@ -1,0 +1,14 @@
+# A failed edit discarded an imported cell
+
+**Found by** the independent test of the operator's tools.
+
+**Symptom.** The unedited notebook failed from then on.
+
+**Cause.** A local module could not be imported again without its settings file, and the cell was taken for outdated.
+
+**Fix.** A cell with an absent input is not discarded.
+
+**Test.** `bundles/failed_edit_discards_imported_cell.py`.
+
+**Left.** `--editable-from` omits that file, so the edit fails (`--edit`). That was not attempted: a record does not tell a
+module's reads from its cell's.

@@ -1,0 +1,12 @@
+# A glob in an absent input directory was empty
+
+**Found by** the independent test of the operator's tools.
+
+**Cause.** Only names that the author's patterns had matched were missed, not a directory that was merely listed, or a link.
+
+**Fix.** An empty listing in or below an absent input fails, unless the author's was empty too.
+
+**Tests.** `bundles/edited_pattern_lists_only_included_inputs.py`, and `derived_data_path_reads_as_empty.py --link`.
+
+**Left.** A wider pattern in a present directory sees only the included files (`--flat`). That was not attempted: the bundle would
+need names that the run never saw.

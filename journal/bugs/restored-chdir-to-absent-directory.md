@@ -1,0 +1,9 @@
+# Restoring `os.chdir` to an absent directory crashed
+
+**Found by** the independent test of the operator's tools.
+
+**Cause.** The directory held only inputs, which the bundle lacked.
+
+**Fix.** It is created if it is below the notebook's directory. Otherwise an error names it.
+
+**Test.** `bundles/restored_chdir_to_absent_input_directory.py`.

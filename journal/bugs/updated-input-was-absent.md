@@ -1,0 +1,14 @@
+# A partner computed without an input that the run had changed
+
+**Found by** the independent test of the operator's tools.
+
+**Cause.** Every changed path counted as an output.
+
+**Fix.** `FileLayout.updated_paths` has those that a cell read first. Work that finds one absent fails, and the export names them.
+
+**Test.** `bundles/updated_input_is_absent_at_partner.py`.
+
+**Cost.** A partner needs the author's copy even of a cache that the cell could rebuild.
+
+**Left.** The failed cell's own write stays, and is a present input of the next run. Files that are updated in place, such as
+logs, are not covered.

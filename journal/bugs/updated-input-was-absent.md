@@ -10,5 +10,5 @@
 
 **Cost.** A partner needs the author's copy even of a cache that the cell could rebuild.
 
-**Left.** The failed cell's own write stays, and is a present input of the next run. Files that are updated in place, such as
+**Left.** Files that are updated in place, such as
 logs, are not covered.

@@ -181,3 +181,18 @@ def test_lazy_value_refuses_another_listing(author, partner):
     new_path.unlink()
     (partner.directory / "data/1.bin").unlink()
     assert "InputChangedError" in partner.run_python("-c", reader, exit_code=1).stderr
+
+
+def test_failed_cell_keeps_no_new_file(author, partner):
+    author.write_file("total.txt", "5")
+    source = (
+        "from pathlib import Path\npath = Path('total.txt')\nPath('report.txt').write_text('new')\n"
+        "path.write_text((path.read_text() if path.exists() else '') + '0');"
+    )
+    author.run([source])
+    share_notebook(author, partner)
+    report_path = partner.write_file("report.txt", "old")
+    for _ in range(2):
+        assert ABSENT_INPUT in partner.run(exit_code=1).process.stderr
+    assert report_path.exists()
+    assert [path.read_text() for path in author.root.glob("home/backups/*/*")] == ["0"]

@@ -21,6 +21,7 @@ from recell.notebook.libraries.cell_libraries import CellLibraries
 from recell.notebook.libraries.changes import LibraryChanges
 from recell.notebook.libraries.held_objects import capture_library_objects
 from recell.notebook.libraries.imports import CellImports
+from recell.notebook.libraries.module_state import has_module_path
 from recell.notebook.libraries.pending_imports import expand_library_imports
 from recell.notebook.process.known_text import CellInputs, cell_inputs
 from recell.notebook.process.random_state import take_unseeded_draws
@@ -247,7 +248,10 @@ class CellExecution:
         )
         trace.observations = [*libraries.add_observations(observations, view), time_zone]
         directory = os.fsencode(view.directory)
-        if view.directory not in self._source.text and any(directory in output for output in outputs):
+        if view.directory not in self._source.text and (
+            any(directory in output for output in outputs)
+            or has_module_path(map(bytes, variables.pickles), view.directory)
+        ):
             trace.observations.append(observe_location(view))
         return reasons
 

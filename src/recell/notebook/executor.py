@@ -29,6 +29,7 @@ from recell.formats.trace import (
 from recell.notebook.cell_execution import CellCapture, CellExecution
 from recell.notebook.cell_index import Miss, SavedCell, build_reads_tree, create_unindexed_cell
 from recell.notebook.cell_source import CellSource
+from recell.notebook.dependencies import join_phrases
 from recell.notebook.engine import Engine, Step
 from recell.notebook.ipython.directory_history import DirectoryHistory
 from recell.notebook.ipython.output_history import find_history_holders, provide_output_history
@@ -59,7 +60,9 @@ from recell.tracing.hooks.patching import call_untraced, wrap_function
 from recell.tracing.locations.paths import PathMapper
 from recell.tracing.observations.assumptions import AbsentInputError
 from recell.tracing.observations.nested_work import merge_effects, merge_observations
+from recell.tracing.outputs.backups import Backups
 from recell.tracing.outputs.effects import BatchedFiles, save_effects
+from recell.tracing.outputs.invalid_outputs import remove_new_outputs
 from recell.tracing.outputs.updates import add_updated_inputs, convert_updates
 from recell.tracing.recording.access_log import AccessLog, NoteKind
 from recell.tracing.scope import mark_volatile
@@ -193,6 +196,13 @@ class Executor:
         if missed := self._session.assumptions.find_missed_inputs([*log.inputs, *variables], cell.view):
             self._shell.cell_error = error = AbsentInputError(min(missed.values()))
             self._shell.showtraceback((type(error), error, None), exception_only=True)
+            backups = Backups(cell.view, self._session.store, self._session.files, 0.0)
+            remove_new_outputs(log, backups)
+            if backups.paths:
+                self._session.files.invalidate_all()
+                self._session.notify(
+                    f"Moved the files that the failed cell created to {join_phrases(backups.paths)}"
+                )
 
     @pause_cyclic_gc()
     def capture_cell(self, cell: RunningCell, error: BaseException | None = None) -> CellCapture:

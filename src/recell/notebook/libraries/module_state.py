@@ -203,6 +203,13 @@ class ModuleState:
         (self.reloaded_names if is_reload else self.loaded_names).append(name)
 
 
+def has_module_path(pickles: Iterable[bytes], directory: str) -> bool:
+    """Return whether `pickles` have a path in `directory` that a module may have derived from `__file__`."""
+    return tracing_state.has_module_location and any(
+        _hash_relocated_pickle(pickle, directory) for pickle in pickles
+    )
+
+
 def _hash_relocated_pickle(pickle: bytes, directory: str) -> bytes:
     """Return a digest of `pickle` that is the same in a copy of the notebook's `directory`.
 

@@ -283,3 +283,35 @@ def test_edit_of_an_installed_module_reruns_cells_and_tasks(tmp_path, site_direc
         (site_directory / "physics.py").write_text(f"GRAVITY = {value}")
         result = project.run(cells)
         assert (result.texts[1:], result.counts["task"]) == ([f"{value}\n"] * 2, expected_count)
+
+
+def test_task_fails_if_a_library_sets_a_variable_for_a_preloaded_import(
+    tmp_path, site_directory, private_cluster
+):
+    install_library(site_directory, "loader", "1.0", "import os\ndef load(): os.environ['GRID'] = 'exact'")
+    install_library(site_directory, "grids", "1.0", "import os\nbackend = os.getenv('GRID', 'fast')")
+    cells = [
+        "import loader, recell",
+        "def import_last():\n  loader.load()\n  import grids\n  return grids.backend",
+        "def import_first():\n  import grids\n  loader.load()\n  return grids.backend",
+        "print(recell.task(import_first).submit().result())",
+        "try: recell.task(import_last).submit().result()\nexcept recell.RecellError as error: print(error)",
+        "loader.load()\nprint(recell.task(import_last).submit().result())",
+    ]
+    *_, first_text, error_text, last_text = Project(tmp_path).run(cells).texts
+    assert (first_text, last_text) == ("fast\n", "exact\n")
+    assert "variable GRID and then imported grids" in error_text
+
+
+def test_edit_of_an_audited_package_reruns_cells_and_tasks(tmp_path, site_directory, private_cluster):
+    install_library(site_directory, "eofs", "1.0", "SCALE = 10")
+    project = Project(tmp_path)
+    cells = [
+        "import eofs, recell",
+        "print(eofs.SCALE)",
+        "print(recell.task(lambda: COUNT('task') and eofs.SCALE).submit().result())",
+    ]
+    for value, expected_count in [(10, 1), (10, 0), (98, 1)]:
+        (site_directory / "eofs.py").write_text(f"SCALE = {value}")
+        result = project.run(cells)
+        assert (result.texts[1:], result.counts["task"]) == ([f"{value}\n"] * 2, expected_count)

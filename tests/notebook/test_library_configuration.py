@@ -114,3 +114,26 @@ def call_nested():
         assert project.run([definitions, "print(call_nested.submit().result())"]).texts[-1] == "True\n"
     result = project.run([definitions, "print(not call_nested.submit().result())"])
     assert (result.texts[-1], result.counts["parent"]) == ("False\n", 0)
+
+
+@pytest.mark.parametrize("directory", [".config", ".local/share"])
+def test_file_in_the_user_directory_of_a_library_is_an_input_unless_it_is_written(
+    cluster, tmp_path, directory
+):
+    project = Project(tmp_path)
+    project.environment["HOME"] = str(tmp_path / "home")
+    (library_directory := tmp_path / "home" / directory / "nbformat").mkdir(parents=True)
+    cells = [
+        "import os, pathlib, recell\n"
+        f"get_path = lambda name: pathlib.Path('~/{directory}/nbformat', name).expanduser()",
+        "read_unit = lambda: COUNT('') and get_path('unit').exists() and get_path('unit').read_text()",
+        "get_path('session').write_bytes(os.urandom(4))\nprint(read_unit())",
+        "print(recell.task(read_unit).submit().result())",
+    ]
+    assert project.run(cells).texts[2:] == ["False\n"] * 2
+    for unit in ("kelvin", "celsius"):
+        (library_directory / "unit").write_text(unit)
+        assert project.run().texts[2:] == [f"{unit}\n"] * 2
+    (library_directory / "session").unlink()
+    assert project.run().executed == []
+    assert not (library_directory / "session").exists()

@@ -7,6 +7,7 @@ import msgspec
 from recell.client.batch import TaskDefinition
 from recell.client.capture import Capture, record_locators
 from recell.execution.messages import TaskGroup
+from recell.fingerprint.edited_packages import hash_environment_edits
 from recell.fingerprint.snapshot import FunctionSnapshot, snapshot_function
 from recell.formats.digest import hash_parts
 from recell.formats.errors import SerializationError
@@ -65,6 +66,7 @@ def capture_definition(task: "Task[Any, Any]", session: "Session") -> CapturedDe
         retries=task.retries,
         timeout=task.timeout,
         cache=task.cache and not view.sandbox,
+        library_edits=hash_environment_edits(tuple(snapshot.environment)),
         library_settings=snapshot.settings,
         needs_fresh_imports=not all(map(is_session_variable, snapshot.assigned_variables)),
     )

@@ -21,7 +21,7 @@ class TaskGroup(msgspec.Struct, frozen=True, omit_defaults=True):
     `call_keywords` are the names under which the last arguments of each call are passed.
     `worker_owner` is that of EncodedGroup. If it `is_unstaged`, its tasks change the real files.
     If it `needs_fresh_imports`, a task may set a variable for one, so each gets a process with no library.
-    `library_settings` are those of the FunctionSnapshot.
+    `library_settings` are those of the FunctionSnapshot. `library_edits` has a digest per edited package.
     `force_id` identifies the execution of a `%%recell force` cell, whose nested tasks must not be reused.
     """
 
@@ -39,6 +39,7 @@ class TaskGroup(msgspec.Struct, frozen=True, omit_defaults=True):
     is_unstaged: bool = False
     needs_fresh_imports: bool = False
     library_settings: bytes = b""
+    library_edits: dict[str, bytes] = {}
     force_id: bytes = b""
 
 

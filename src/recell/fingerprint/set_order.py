@@ -73,7 +73,9 @@ def reduce_ordered_set(items: set[Any] | frozenset[Any], encoder: "Encoder") -> 
         return None
     is_mutable, is_variable = isinstance(items, set), context.namespace is not None
     sharing = Sharing.ALIASED if is_mutable else Sharing.IGNORED
-    if is_variable and (reduction := _reduce_with_table(items, encoder)):
+    if (is_variable or (is_mutable and _has_value_hashes(items, set()))) and (
+        reduction := _reduce_with_table(items, encoder)
+    ):
         return reduction._replace(sharing=sharing)
     if len(items) < 2:
         return None

@@ -22,6 +22,7 @@ from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.environment import get_environment
 from recell.fingerprint.library_objects import list_settings
 from recell.fingerprint.locators import Locator
+from recell.fingerprint.mapped_copies import reset_mapped_copies
 from recell.fingerprint.modules import is_user_module, replace_modules
 from recell.fingerprint.packed_settings import PackedSetting, pack_settings, unpack_settings
 from recell.fingerprint.quoted_functions import unbind_functions
@@ -103,7 +104,7 @@ def snapshot_function(
         or findings.indexes
     )
     trailer = _Trailer(is_stateful, encode_sidecar(findings, []), get_custom_serializers(), has_plain_state)
-    trailer.edits = hash_environment_edits(tuple(environment))
+    trailer.edits = b"".join(hash_environment_edits(tuple(environment)).values())
     trailer_data = msgspec.msgpack.encode(trailer)
     if previous and (previous.identity, previous.payload.frames[-1]) == (identity, trailer_data):
         return previous
@@ -159,6 +160,8 @@ class LoadedFunction:
         """
         global _active_context, _displaced_modules
         unbind_functions()
+        if self._scopes:
+            reset_mapped_copies()
         if self._scopes and (
             self._scopes.is_extended
             or (self._trailer.is_stateful and not (self._state and self._state.is_unchanged()))
@@ -193,6 +196,7 @@ _displaced_modules: dict[str, types.ModuleType | None] = {}
 def load_function(frames: Sequence[Buffer], settings: bytes = b"") -> LoadedFunction:
     """Load the frames of `FunctionSnapshot.payload`. This imports the libraries that it uses."""
     revert_patches()
+    reset_mapped_copies()
     set_shared_scopes(None)
     packed_settings = unpack_settings(settings)
     for setting in packed_settings:

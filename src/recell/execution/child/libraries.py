@@ -7,9 +7,11 @@ import sys
 from recell.execution.child.library_changes import watch_loaded_libraries
 from recell.execution.messages import TaskGroup
 from recell.fingerprint import environment
+from recell.fingerprint.mapped_copies import check_mapped_copies
 from recell.fingerprint.modules import is_user_module
 from recell.formats.module_names import get_package
 from recell.formats.trace import Observation, ObservationKind, View
+from recell.tracing.environment.late_variables import check_late_variables, late_variables
 from recell.tracing.environment.library_graph import (
     Subject,
     Usage,
@@ -54,6 +56,7 @@ class GroupLibraries:
     def begin_task(self) -> None:
         self.modules = self._group_modules
         read_options.clear()
+        late_variables.clear()
         if pending_imports:
             self.collect_imports(is_loading=True)
 
@@ -78,6 +81,9 @@ class GroupLibraries:
 
     def observe_task(self) -> list[Observation]:
         """Return what the task that just ran depends on through libraries, besides its group's versions."""
+        check_mapped_copies()
+        if late_variables:
+            check_late_variables()
         self.collect_imports()
         if not self.modules:
             return []

@@ -27,6 +27,7 @@ def watch_import(package: str) -> Iterator[None]:
     """Note whether the imports of `package` in this context replace data or options of other packages."""
     if package in SELF_CONTAINED_PACKAGES:
         yield
+        _hash_loaded_packages()
         return
     _watch_audited_packages()
     watch_loaded_libraries()
@@ -35,8 +36,7 @@ def watch_import(package: str) -> Iterator[None]:
         yield
     finally:
         initial, present = _initial_options.pop(), _read_options()
-        for name in set(map(get_package, list(sys.modules))):
-            hash_edits(name)
+        _hash_loaded_packages()
         changes = library_watch.find_changes()
         library_watch.commit_changes(changes, INITIAL_EPOCH)
         has_set_options = any(subtract_options(initial[name], present[name]) for name in initial)
@@ -44,13 +44,18 @@ def watch_import(package: str) -> Iterator[None]:
             _patching_packages.add(package)
 
 
-def list_foreign_patches(modules: list[str]) -> list[str]:
+def list_foreign_patches(modules: list[str], client_edits: dict[str, bytes]) -> list[str]:
     """Return the loaded patching packages that importing `modules` would not have loaded.
 
     A package that they would load in another form, because it was edited since, counts too.
     """
     packages = find_usage(frozenset(modules)).packages
-    return sorted((_patching_packages - packages) | list_outdated_packages(packages))
+    return sorted((_patching_packages - packages) | list_outdated_packages(packages, client_edits))
+
+
+def _hash_loaded_packages() -> None:
+    for name in set(map(get_package, list(sys.modules))):
+        hash_edits(name)
 
 
 def _read_options() -> dict[str, Options]:

@@ -103,7 +103,7 @@ class TaskRunner:
             sys.path[:] = [group.view.directory, *self._library_path]
             self._files = TaskFileResolver(group.view, FileDigests(self._store))
             set_file_resolver(self._files)
-        self.foreign_patches = list_foreign_patches(group.preload_modules)
+        self.foreign_patches = list_foreign_patches(group.preload_modules, group.library_edits)
         self.is_reusable &= not self.foreign_patches
         if group.view.sandbox and group.view.sandbox.shifts_clock:
             shift_clock()

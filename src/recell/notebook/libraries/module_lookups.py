@@ -1,12 +1,14 @@
 """Finding the unaudited libraries that take another library from `sys.modules`, which nothing reports."""
 
 import ast
+import contextlib
 import functools
 import importlib.util
-import sys
 import warnings
+from importlib.machinery import ModuleSpec
 from pathlib import Path
 
+from recell.fingerprint.environment import get_environment, get_packages
 from recell.formats.module_names import get_package
 from recell.libraries.core import is_core
 from recell.libraries.packages import ENGINE_PACKAGES, is_audited
@@ -16,14 +18,40 @@ _OWN_NAMES = ("__module__", "__name__", "__package__")
 
 @functools.cache
 def has_foreign_lookup(package: str) -> bool:
-    """Return whether the source of the installed `package` may get a library outside the core that way."""
-    if is_audited(package) or package in ENGINE_PACKAGES or package in sys.stdlib_module_names:
-        return False
+    """Return whether the installed `package` or a dependency may get a library outside the core that way."""
+    packages = [package]
+    for name in packages:
+        packages += _list_dependencies(name).difference(packages)
+    return any(map(_has_own_lookup, packages))
+
+
+def _find_unaudited_spec(package: str) -> ModuleSpec | None:
     try:
-        spec = importlib.util.find_spec(package)
+        return None if is_audited(package) else importlib.util.find_spec(package)
     except (ImportError, ValueError):
-        return False
-    if spec is None:
+        return None
+
+
+@functools.cache
+def _list_dependencies(package: str) -> set[str]:
+    """Return the packages that `package` requires, or that its top-level module always imports."""
+    if (spec := _find_unaudited_spec(package)) is None:
+        return set()
+    names = {name for distribution in get_environment([package]) for name in get_packages(distribution)}
+    with contextlib.suppress(OSError, SyntaxError, ValueError), warnings.catch_warnings(action="ignore"):
+        path = Path(str(spec.origin))
+        for statement in ast.parse(path.read_bytes()).body if path.suffix == ".py" else ():
+            match statement:
+                case ast.Import(aliases):
+                    names.update(alias.name for alias in aliases)
+                case ast.ImportFrom(str(name), _, 0):
+                    names.add(name)
+    return set(map(get_package, names))
+
+
+@functools.cache
+def _has_own_lookup(package: str) -> bool:
+    if (spec := _find_unaudited_spec(package)) is None:
         return False
     paths = [
         path for directory in spec.submodule_search_locations or () for path in Path(directory).rglob("*.py")

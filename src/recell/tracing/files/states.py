@@ -29,6 +29,8 @@ TEMPORARY_PREFIX = ".recell-partial-"
 # FUSE file systems and automounters may add an entry without changing the times of its directory.
 _POSIX_FILE_SYSTEMS = frozenset({"btrfs", "ext4", "gpfs", "lustre", "overlay", "tmpfs", "xfs", "zfs"})
 _UNLISTED_NAMES = frozenset({"__pycache__", ".ipynb_checkpoints", ".DS_Store"})
+# The fields that are inputs if an unaudited library reads them.
+LIBRARY_TIME_FIELDS = ("st_ctime_ns", "st_mtime_ns")
 
 
 def guard_racy_read(path: str, status: os.stat_result) -> bytes:
@@ -62,6 +64,11 @@ def get_directory_signature(path: str, reader: StatusReader) -> bytes:
     signature = get_version_signature(path, status, reader)
     is_reliable = is_settled(path, status) and is_verifiable(signature)
     return signature if is_reliable and os.access(path, os.R_OK) else b""
+
+
+def get_library_field(field: str) -> str:
+    """Return the detail of a METADATA note for a library's read of `field`."""
+    return f"library {field}"
 
 
 def get_file_id(status: os.stat_result) -> str:

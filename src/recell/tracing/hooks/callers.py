@@ -9,6 +9,7 @@ from types import CodeType, FrameType
 
 from recell.fingerprint.environment import get_library_directories
 from recell.formats.module_names import get_package
+from recell.libraries.packages import is_audited
 
 _HOOKS_PACKAGE = __name__.rpartition(".")[0]
 _TRANSPARENT_PACKAGES = sys.stdlib_module_names | {"importlib_metadata", "cffi", "donfig"}
@@ -28,10 +29,23 @@ def is_user_call(transparent_modules: Container[str]) -> bool:
 
 def find_user_frame(transparent_modules: Container[str]) -> FrameType | None:
     """Return the frame of the caller for which `is_user_call` holds, if there is one."""
+    frame = _find_calling_frame(transparent_modules)
+    return None if frame is None or is_library_code(frame.f_code) else frame
+
+
+def is_unaudited_call(transparent_modules: Container[str]) -> bool:
+    """As `is_user_call`, but the caller may also be a library that is not audited."""
+    frame = _find_calling_frame(transparent_modules)
+    return frame is not None and not (
+        is_library_code(frame.f_code) and is_audited(get_package(str(frame.f_globals.get("__name__"))))
+    )
+
+
+def _find_calling_frame(transparent_modules: Container[str]) -> FrameType | None:
     for frame in _iterate_frames():
         module_name = str(frame.f_globals.get("__name__"))
         if module_name not in transparent_modules and not module_name.startswith(_HOOKS_PACKAGE):
-            return None if is_library_code(frame.f_code) else frame
+            return frame
     return None
 
 

@@ -10,6 +10,7 @@ from recell.formats.module_names import get_package
 from recell.formats.trace import ObservationKind
 from recell.libraries.packages import is_audited
 from recell.libraries.patching import patch_function
+from recell.tracing.environment.late_variables import record_variable_change, record_variable_read
 from recell.tracing.environment.library_graph import add_library_input
 from recell.tracing.environment.library_inputs import SOURCE_PREFIX
 from recell.tracing.environment.programs import LOCALE_VARIABLES
@@ -65,6 +66,7 @@ def _get_variable(original: Function, environ: Any, key: Any) -> Any:
             if is_library:
                 add_library_input(caller, ObservationKind.LIBRARY_VARIABLES, name)
                 _library_reads.add((caller, name))
+                record_variable_read(name)
         if (
             name != "_"
             and Note(NoteKind.VARIABLE, name) not in state.sent_notes
@@ -100,6 +102,8 @@ def _set_variable(original: Function, environ: Any, key: Any, value: Any) -> Non
         )
     else:
         state.replaced_variables.pop(name, None)
+        if previous != environ.encodevalue(value):
+            record_variable_change(name)
         frame = _find_accessing_frame()
         if frame and (is_library_code(frame.f_code) or dict.get(frame.f_globals, "__name__") == "__main__"):
             public_values.update(item for item in frame.f_code.co_consts if type(item) is str)

@@ -6,8 +6,8 @@ import os
 import sys
 from typing import Any
 
-from recell.tracing.files.states import get_file_id
-from recell.tracing.hooks.callers import is_library_code, is_user_call
+from recell.tracing.files.states import LIBRARY_TIME_FIELDS, get_file_id, get_library_field
+from recell.tracing.hooks.callers import is_library_code, is_unaudited_call, is_user_call
 from recell.tracing.hooks.patching import Function, wrap_function
 from recell.tracing.observations.identity import USER_ID
 from recell.tracing.outputs.accounts import is_foreign
@@ -49,12 +49,11 @@ def install_metadata_hooks() -> None:
 
 def _create_property(get_value: Function, field: str) -> property:
     def get_attribute(status: os.stat_result) -> Any:
-        if (
-            state.view is not None
-            and is_recording()
-            and is_user_call(_PATH_MODULES if "time" in field else ())
-        ):
-            _record_field(status, field)
+        if state.view is not None and is_recording():
+            if is_user_call(_PATH_MODULES if "time" in field else ()):
+                _record_field(status, field)
+            elif field in LIBRARY_TIME_FIELDS and is_unaudited_call(_PATH_MODULES):
+                _record_field(status, get_library_field(field))
         return get_value(status)
 
     return property(get_attribute)

@@ -7,11 +7,13 @@ Some packages only assign functions to a host's modules and classes, as fastcore
 Nearly every cell can reach those, so their calls are counted. A cell that called none did not use the plugin.
 """
 
+import functools
+import gc
 import itertools
 import os
 import sys
 from collections.abc import Iterable
-from types import CodeType, FunctionType
+from types import CellType, CodeType, FunctionType, MethodType, ModuleType
 from typing import Any
 
 from recell.fingerprint.code_analysis import analyze_code, iterate_code
@@ -20,11 +22,12 @@ from recell.formats.module_names import get_package
 from recell.libraries.packages import is_audited
 from recell.tracing.library_state.call_counter import INITIAL_COUNT, get_call_count
 from recell.tracing.library_state.nodes import ATOM_TYPES
-from recell.tracing.library_state.owners import find_defining_package, is_unaudited_code
+from recell.tracing.library_state.owners import find_defining_package, get_class_bases, is_unaudited_code
 
 # The host of the plugins that code can reach without a module, as `text.encode(name)` reaches a codec.
 ANY_HOST = "builtins"
 _MAX_CONTAINER_DEPTH = 3
+_HOLDER_TYPES = (CellType, MethodType, dict, frozenset, functools.partial, list, set, tuple)
 
 # A package, or a host with the package whose import patched it.
 Plugin = str | tuple[str, str]
@@ -120,7 +123,7 @@ def _count_calls(plugin: Plugin, function: FunctionType) -> None:
 
 
 def _list_reachable_code(function: FunctionType) -> list[CodeType]:
-    """Return the code of `function` and, transitively, of the unaudited definitions that it names."""
+    """Return the code of `function` and, transitively, of the unaudited objects that it names or holds."""
     codes, pending, visited_ids = list[CodeType](), list[Any]([function]), set[int]()
     while pending:
         if id(value := pending.pop()) in visited_ids:
@@ -131,8 +134,14 @@ def _list_reachable_code(function: FunctionType) -> list[CodeType]:
             pending += (
                 dict.get(value.__globals__, name) for name in analyze_code(value.__code__).global_names
             )
+            pending += (value.__closure__, value.__defaults__, value.__kwdefaults__)
         elif issubclass(type(value), type) and is_unaudited_code(value):
             pending += itertools.chain.from_iterable(map(_unwrap_descriptor, vars(value).values()))
+            pending += get_class_bases(value)
+        elif issubclass(type(value), _HOLDER_TYPES) or (
+            not issubclass(type(value), ModuleType) and is_unaudited_code(value)
+        ):
+            pending += (item for item in gc.get_referents(value) if type(item) not in ATOM_TYPES)
     return codes
 
 

@@ -21,8 +21,10 @@ from recell.tracing.files.states import (
     ABSENT_OR_DIRECTORY,
     ABSENT_OR_FILE,
     DIRECTORY,
+    LIBRARY_TIME_FIELDS,
     get_directory_signature,
     get_file_id,
+    get_library_field,
     get_metadata_state,
     get_probe_state,
     get_signature,
@@ -64,6 +66,7 @@ class InputSet:
         self._probing_callers: dict[str, Caller] = {}
         # The Python sources that were probed after a program had started, by module name.
         self._probed_sources: dict[str, set[str]] = {}
+        self._library_signatures: dict[str, bytes | None] = {}
         self._reader = StatusReader()
         self._rehashed_size = 0
         self._recheck_delay = 0.0
@@ -119,6 +122,11 @@ class InputSet:
                 self._report_event(FileOpened(path, get_signature(status)))
         else:
             self._log.mark_volatile(f"opened {path}, which is not a regular file")
+
+    def add_library_file(self, path: str) -> None:
+        """Make `path` an input unless the work changes it. It may be a credential, so it is no output."""
+        if not self.ignore_depth and path not in self._library_signatures:
+            self._library_signatures[path] = _read_file_signature(path)
 
     def add_listing(self, path: str, pattern: str = "*") -> None:
         if self.ignore_depth or (path, pattern) in self._listings or self._outputs.is_cleared(path):
@@ -178,6 +186,9 @@ class InputSet:
     def complete_log(self) -> None:
         """Add the inputs to the log, which already has its writes."""
         log = self._log
+        for path, signature in self._library_signatures.items():
+            if signature is not None and signature == _read_file_signature(path):
+                self.add_read(path)
         log.inputs = [item for item in self._inputs.values() if not self._is_redundant(item)]
         if trees := set(log.temporary_trees):  # Tasks may have written these files.
             log.inputs = [item for item in log.inputs if not is_covered(item.subject, trees)]
@@ -209,7 +220,10 @@ class InputSet:
             append_event(self._policy.change_feed_path, event)
 
     def _observe_metadata(self) -> list[Observation]:
-        """Find the files whose stat fields were read. The times of the work's own outputs are its clock."""
+        """Find the files whose stat fields were read. The times of the work's own outputs are its clock.
+
+        A library also examines its lock files and its installation, so its reads count only for inputs.
+        """
         fields_by_file: dict[str, set[str]] = {}
         for note in self._log.notes:
             if note.kind == NoteKind.METADATA:
@@ -219,16 +233,23 @@ class InputSet:
         )
         if not fields_by_file and not common_fields:
             return []
+        library_fields = {get_library_field(field): field for field in LIBRARY_TIME_FIELDS}
+        written_paths = {item.path for item in self._log.writes}
         observations = [
             Observation(ObservationKind.METADATA, path, get_metadata_state(status, field))
             for path, status in self._first_statuses.items()
-            for field in common_fields.union(fields_by_file.get(get_file_id(status), ()))
+            for field in common_fields.union(
+                library_fields.get(detail, detail)
+                for detail in fields_by_file.get(get_file_id(status), ())
+                if detail not in library_fields or path not in written_paths
+            )
         ]
         statuses = [
             *self._first_statuses.values(),
             *(self.get_status(item.path) for item in self._log.writes),
         ]
-        if fields_by_file.keys() - map(get_file_id, filter(None, statuses)):
+        file_ids = {file_id for file_id, fields in fields_by_file.items() if fields - library_fields.keys()}
+        if file_ids.difference(map(get_file_id, filter(None, statuses))):
             self._log.mark_volatile("read the status of a file that it did not examine itself")
         return observations
 
@@ -256,6 +277,15 @@ class InputSet:
         return item.kind == ObservationKind.PROBE and (
             (item.state != ABSENT and self.has_read(item.subject)) or self._outputs.is_temporary(item.subject)
         )
+
+
+def _read_file_signature(path: str) -> bytes | None:
+    """Return the signature of the readable regular file `path`, ABSENT if there is no entry, or else None."""
+    try:
+        status = os.stat(path)
+    except OSError as error:
+        return ABSENT if isinstance(error, FileNotFoundError) else None
+    return get_signature(status) if stat.S_ISREG(status.st_mode) and os.access(path, os.R_OK) else None
 
 
 def _observe_listing(

@@ -35,6 +35,7 @@ class PathNormalizer:
         self, policy: PathPolicy, outputs: OutputSet, log: AccessLog, on_component: Callable[[str], None]
     ) -> None:
         self.is_suspended = False
+        self.on_library_file: Callable[[str], None] = lambda path: None
         self._on_component = on_component
         self._literal_components: set[str] = set()
         self._relative_components: set[str] = set()
@@ -122,6 +123,8 @@ class PathNormalizer:
             if self._log.commands and (match := _INSTALLED_MODULE.search(path)):
                 # A Python subprocess has no import hooks.
                 self._log.notes.add(Note(NoteKind.SUBPROCESS_IMPORT, match[1]))
+            if not self.is_suspended and self._policy.is_library_file(path) and is_utf8(path):
+                self.on_library_file(path)
             return None
         if not is_utf8(path):
             self._log.mark_volatile(f"used the path {path!a}, which is not valid UTF-8")

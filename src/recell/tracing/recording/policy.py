@@ -106,6 +106,17 @@ class PathPolicy(msgspec.Struct, frozen=True):
             return path.startswith(_SYSTEM_DATA_PREFIXES) and self._is_system_data(path)
         return _match_longest(path, self.tracked_prefixes) > _match_longest(path, self.ignored_prefixes)
 
+    def is_library_file(self, path: str) -> bool:
+        """Return whether the untracked `path` is ignored only for being in a library's user directory."""
+        if not path.startswith(self.application_prefixes) or f"{path}/".startswith(self.ignored_prefixes):
+            return False
+        relative_path = path[_match_longest(path, self.application_prefixes) :]
+        return "/" in relative_path and not (
+            _APPLICATION_NAME.match(relative_path.partition("/")[0])
+            or _CREDENTIAL_NAME.search(relative_path)
+            or "/__pycache__" in path
+        )
+
     def contains_root(self, path: str) -> bool:
         """Return whether `path` is a root, or an ancestor of a root or of an ignored directory."""
         prefix = path.rstrip("/") + "/"

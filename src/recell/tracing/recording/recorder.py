@@ -90,6 +90,7 @@ class Recorder:
         self.log = AccessLog()
         self.paths = PathNormalizer(policy, self.outputs, self.log, self.record_link_read)
         self.inputs = InputSet(policy, self.overlay, self.outputs, self.log)
+        self.paths.on_library_file = self.inputs.add_library_file
         self.gate = gate
         self.update_listener: UpdateListener | None = None
         self._last_request: UpdateRequest | None = None

@@ -51,5 +51,5 @@ def _is_untracked_path(policy: PathPolicy, encoded_path: bytes) -> bool:
     return (
         is_normalized
         and not path.startswith((NOTE_PREFIX, WORKING_DIRECTORY_PREFIX))
-        and not policy.is_tracked(path)
+        and not (policy.is_tracked(path) or policy.is_library_file(path))
     )

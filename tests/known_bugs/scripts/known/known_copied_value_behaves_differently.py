@@ -2,8 +2,6 @@
 
 --fill-value: restored masked arrays do not share a default fill value. The control's is not the default.
 --index-slice: a write to an index's array misses a slice that was saved before. The control slices afterwards.
---set-order: items that a task adds to a set iterate in another order. The control sorts them.
---memory-map: a task writes to a copy of a writable `numpy.memmap`. The control passes the path.
 --numba: a script's task ignores the globals that numba compiled before `import recell`. The control imports it first.
 --resize: a restored array in a container of over 64 MB cannot be resized. The control's array is smaller.
 docs/identity.md and docs/tasks.md describe each limit.
@@ -18,31 +16,6 @@ scaled = values * 2
 """
 SERIES = "import pandas as pd\nfield = pd.Series([1, 2, 3], index=[0.0, 90.0, 270.0])"
 SLICE_AND_ARRAY = ["east = field.iloc[1:]", "labels = field.index.array._ndarray"][:: -1 if IS_CONTROL else 1]
-SET_SCRIPT = f"""
-import recell
-years = set(range(1950, 2020))
-for year in range(1950, 2016):
-    years.discard(year)
-
-@recell.task
-def add_year(years):
-    years.add(1940)
-    return {"sorted" if IS_CONTROL else "list"}(years)
-
-print(add_year.submit(years).result())
-"""
-MEMORY_MAP_SCRIPT = f"""
-import numpy as np, recell
-
-@recell.task
-def fill_array(target):
-    array = np.memmap(target, mode="r+") if isinstance(target, str) else target
-    array[:] = 7
-
-array = np.memmap("values.bin", mode="w+", shape=3)
-fill_array.submit({"'values.bin'" if IS_CONTROL else "array"}).result()
-print(np.fromfile("values.bin", "u1"))
-"""
 NUMBA_SCRIPT = f"""
 import {"recell, " * IS_CONTROL}numba, numpy as np
 WEIGHTS = np.ones(3)
@@ -64,8 +37,6 @@ CASES = {
     "--index-slice": [
         Run([SERIES, *SLICE_AND_ARRAY, f"labels[2] = {label}", "print(east.index.tolist())"]) for label in (-90, -45)
     ],
-    "--set-order": [Run([SET_SCRIPT], interface="script")],
-    "--memory-map": [Run([MEMORY_MAP_SCRIPT], interface="script")],
     "--numba": [Run([NUMBA_SCRIPT], interface="script")],
     "--resize": [Run([CONTAINER, f"arrays[0].resize({size})\nprint(arrays[0].size)"]) for size in (10, 20)],
 }

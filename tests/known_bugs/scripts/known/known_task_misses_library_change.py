@@ -3,8 +3,7 @@
 --private-entry: a cell makes the library add an entry to a private dictionary.
   Cause: a cache looks the same, and sending caches would rerun tasks after every call of the library.
   The control makes the change inside the task.
---added-entry, --replaced-function, --script: these are fixed.
---library-variable: a library sets an environment variable in the task, before an import that reads it.
+--library-variable: a library sets an environment variable in the task, before an import that reads it. The task fails.
   Cause: only an assignment in the task's own bytecode prevents preloading. The control has that assignment.
 """
 
@@ -35,9 +34,6 @@ def get_backend():
 """
 CASES = {
     "--private-entry": build_change_steps("units.register_offset('kelvin', 273)"),
-    "--added-entry": build_change_steps("units.factors['km'] = 1000"),
-    "--replaced-function": build_change_steps("units.round_value = round"),
-    "--script": build_change_steps("units.offset = 273", "script"),
     "--library-variable": [
         install_library("settings_loader", "import os\ndef load_settings(): os.environ['GRID_BACKEND'] = 'exact'"),
         install_library("grids", "import os\nbackend = os.environ.get('GRID_BACKEND', 'fast')"),

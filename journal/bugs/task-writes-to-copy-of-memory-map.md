@@ -1,0 +1,18 @@
+# A task's write to a `numpy.memmap` never reached the file
+
+**Found by** the review of the manual's limits.
+
+**Trigger.** A task assigns to a writable memory map that is its argument or global.
+
+**Effect.** The task succeeded, and the file kept its old content.
+
+**Cause.** A task receives the viewed bytes.
+
+**Fix.** The copy is hashed before and after the call, and a change fails the task with an error that names the remedy. A
+copy of over 64 MB is read-only instead. Opening the file in the task was rejected, because tasks that only read would need a
+shared file system. A view whose type is `ndarray` is still an ordinary copy.
+
+**Test.** `test_write_to_a_copy_of_a_memory_map_fails` in `tests/execution/test_task_isolation.py`.
+
+**Cost.** Two hashes per call. Compiled code that needs a writable buffer rejects a large copy, unless the map has
+`mode="c"`.

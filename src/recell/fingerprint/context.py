@@ -31,6 +31,8 @@ class EncodingContext(msgspec.Struct):
     omits_globals: bool = False
     # The globals that every function reaches if they are callable, because a formula may name them.
     shadowing_names: frozenset[str] = frozenset()
+    # Any function may set an environment variable, so the local modules that read one are left to the task.
+    defers_imports: bool = False
     # The iteration order of sets is left out.
     sorts_sets: bool = False
     # ids of the sets whose order is left out, because it is random and no code sees it.
@@ -103,6 +105,7 @@ class Findings(msgspec.Struct):
     # The payload has the order of a set that depends on this process's hash seed.
     has_random_order: bool = False
     has_mutable_code_state: bool = False
+    has_late_imports: bool = False
 
     def copy(self) -> "Findings":
         fields = msgspec.structs.astuple(self)

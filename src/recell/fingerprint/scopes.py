@@ -6,12 +6,10 @@ import gc
 import importlib
 import importlib.machinery
 import importlib.util
-import os
 import re
 import sys
 import types
 from collections.abc import Iterable
-from importlib.machinery import SourceFileLoader
 from typing import Any
 
 import msgspec
@@ -27,6 +25,7 @@ from recell.fingerprint.code_analysis import (
 from recell.fingerprint.context import EncodingContext
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.files import reduce_path
+from recell.fingerprint.late_modules import list_late_directories
 from recell.fingerprint.library_references import (
     capture_accessors,
     find_submodules,
@@ -109,11 +108,14 @@ def capture_references(function: types.FunctionType, encoder: Encoder) -> None:
     if references.reads_all_globals:
         _capture_all_globals(scope, encoder)
     for statement in references.imports:
-        if directory := _find_late_module(statement, references.assigned_variables):
+        may_defer = references.assigned_variables or encoder.context.defers_imports
+        directories = list_late_directories(statement) if may_defer else []
+        findings.has_late_imports |= bool(directories)
+        for directory in directories:
             encoder.defer_statement(
                 (extend_module_path, directory), make_call(extend_module_path, reduce_path(directory))
             )
-        else:
+        if not directories:
             _capture_import(statement, scope, encoder)
     capture_accessors(references, encoder)
     for name, colormap in find_colormaps(function).items():
@@ -267,30 +269,6 @@ def _reduce_to_source(scope: dict[str, Any], name: str, encoder: Encoder) -> Red
         _capture_global(scope, "__file__", [()], encoder)
     encoder.findings.has_mutable_code_state = True
     return make_call(evaluate_global, get_scope(scope, encoder), scope.get("__package__"), source, name)
-
-
-def _find_late_module(statement: Import, variable_names: set[str]) -> str:
-    """Return the directory of a local module that `statement` first imports, if it may read the variables.
-
-    A task that sets the variable imports the module itself, from the file, which is then one of its inputs.
-    """
-    name = statement.module_name
-    if (
-        not variable_names
-        or statement.level
-        or "." in name
-        or name in sys.modules
-        or not is_local_module(name)
-    ):
-        return ""
-    loader = getattr(importlib.util.find_spec(name), "loader", None)
-    if not isinstance(loader, SourceFileLoader):
-        return ""
-    source = loader.get_source(name) or ""
-    if not (re.search(r"\b(environ|getenv)\b", source) and any(item in source for item in variable_names)):
-        return ""
-    directory = os.path.dirname(os.path.abspath(loader.path))
-    return os.path.dirname(directory) if loader.is_package(name) else directory
 
 
 def _capture_import(statement: Import, scope: dict[str, Any], encoder: Encoder) -> None:

@@ -130,10 +130,16 @@ def snapshot_function(
 
 def _encode_function(function: Callable[..., Any], roots: dict[str, str]) -> Encoder:
     """A formula may be computed, so a function that can evaluate one gets all that would shadow a default."""
-    encoder = encode_verified(function, EncodingContext(portable_roots=roots))
+    encoder = encode_verified(function, EncodingContext(portable_roots=roots, defers_imports=True))
+    defers_imports = any(analyze_code(code).assigned_variables for code in encoder.findings.code_objects)
+    if encoder.findings.has_late_imports and not defers_imports:
+        encoder = encode_verified(function, EncodingContext(portable_roots=roots))
     modules = [name for name in encoder.findings.modules if not is_user_module(name)]
     if names := list_fallback_names(set(get_environment(sorted(modules)))):
-        return encode_verified(function, EncodingContext(portable_roots=roots, shadowing_names=names))
+        return encode_verified(
+            function,
+            EncodingContext(portable_roots=roots, shadowing_names=names, defers_imports=defers_imports),
+        )
     return encoder
 
 

@@ -16,8 +16,9 @@ def build_file_steps(directory):
     path = f"~/{directory.removeprefix('../user/')}/unit"
     run = Run(["import recell, stations", "print(recell.task(lambda: stations.read_unit()).submit().result())"])
     reader = f"open(os.path.expanduser({path!r})).read()"
+    result = reader if IS_CONTROL else "unit"
     return [
-        install_library("stations", f"import os\nunit = {reader}\ndef read_unit(): return {reader if IS_CONTROL else 'unit'}"),
+        install_library("stations", f"import os\nunit = {reader}\ndef read_unit(): return {result}"),
         f"mkdir -p {directory}; echo kelvin > {directory}/unit",
         run,
         f"echo celsius > {directory}/unit",

@@ -1,0 +1,65 @@
+"""Finds the local modules that a task must import itself, because they may read a variable that it sets."""
+
+import importlib.util
+import os
+import sys
+from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
+
+from recell.fingerprint.code_analysis import Import, analyze_code, iterate_code
+from recell.fingerprint.modules import is_local_module
+from recell.formats.module_names import get_package
+
+_ENVIRONMENT_NAMES = frozenset({"environ", "environb", "expandvars", "getenv", "getenvb"})
+
+
+def list_late_directories(statement: Import) -> list[str]:
+    """Return the `sys.path` entries of the local modules that `statement` would be the first to import.
+
+    Return none unless one of those modules may read an environment variable.
+    """
+    names, directories, reads_environment = _list_module_names(statement, ""), set[str](), False
+    for name in names:
+        if name in sys.modules or not is_local_module(name) or not (spec := _find_spec(name)):
+            continue
+        if not isinstance(loader := spec.loader, SourceFileLoader):
+            continue
+        try:
+            code = compile(loader.get_data(loader.path), loader.path, "exec", dont_inherit=True)
+        except (OSError, SyntaxError, ValueError):
+            continue
+        depth = name.count(".") + 1 + loader.is_package(name)
+        directories.add(os.path.abspath(loader.path).rsplit(os.sep, depth)[0] or os.sep)
+        reads_environment |= any(
+            _ENVIRONMENT_NAMES.intersection(item.co_names) for item in iterate_code(code)
+        )
+        for item in analyze_code(code).imports:
+            names += set(_list_module_names(item, spec.parent or "")).difference(names)
+    return sorted(directories) if reads_environment else []
+
+
+def _list_module_names(statement: Import, package: str) -> list[str]:
+    """Return the modules that `statement` may load in a module of `package`."""
+    try:
+        name = importlib.util.resolve_name("." * statement.level + statement.module_name, package)
+    except ImportError:
+        return []
+    if not is_local_module(get_package(name)):
+        return []
+    parents = [name.rsplit(".", count)[0] for count in range(name.count(".") + 1)]
+    return parents + [f"{name}.{item}" for item in statement.imported_names]
+
+
+def _find_spec(name: str) -> ModuleSpec | None:
+    """Unlike `importlib.util.find_spec`, this imports no parent package."""
+    package, *children = name.split(".")
+    try:
+        spec = importlib.util.find_spec(package)
+    except ValueError:
+        return None
+    if spec is None or not children:
+        return spec
+    paths = [os.path.join(path, *children[:-1]) for path in spec.submodule_search_locations or ()]
+    try:
+        return PathFinder.find_spec(name, paths)
+    except KeyError:  # A namespace package, which has no code, looks up its parent in `sys.modules`.
+        return None

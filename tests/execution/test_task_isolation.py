@@ -356,3 +356,35 @@ def test_import_in_a_task_follows_the_variable_that_it_set(cluster, tmp_path):
     for factor in (1, 10):
         project.write_file("src/limits.py", f"import os\nLIMIT = {factor} * int(os.getenv('LIMIT', 0))")
         assert run_script(project, script) == f"{[factor * limit**2 for limit in (2, 3, 4)]}"
+
+
+def test_write_to_a_copy_of_a_memory_map_fails(project):
+    source = """
+        import numpy
+        values = numpy.memmap("values.bin", mode="w+", shape=4)
+        large = numpy.memmap("large.bin", mode="w+", shape=2**26 + 1)
+        fill_array = recell.task(lambda array: array.fill(7))
+        references = [fill_array.submit(array) for array in (values, values[::2], large)]
+        for reference in [*references, recell.task(lambda: values.fill(7)).submit()]:
+            try:
+                print(reference.result())
+            except Exception as error:
+                print("copy of a numpy.memmap" in str(error) or "read-only" in str(error))
+        print(fill_array.submit(numpy.memmap("values.bin", mode="c")).result())
+        add_items = recell.task(lambda index, array: array[index] + values[index])
+        print(sum(add_items.map(range(4), array=values).result()))
+    """
+    assert run_script(project, source).split() == ["True"] * 4 + ["None", "0"]
+
+
+def test_item_that_a_task_adds_to_a_set_has_the_same_position(project):
+    source = """
+        years = set(range(1950, 2020))
+        for year in range(1950, 2016):
+            years.discard(year)
+        def add_year(years):
+            years.add(1940)
+            return list(years)
+        print(recell.task(add_year).submit(years).result() == add_year(years))
+    """
+    assert run_script(project, source) == "True"

@@ -1,9 +1,13 @@
 """Selects the changes to a client's libraries that its tasks adopt."""
 
+import datetime
+import enum
 import itertools
+import numbers
 import sys
 import types
 from collections.abc import Iterable, Set
+from pathlib import PurePath
 from typing import Any
 
 from recell.fingerprint.accessors import ACCESSOR_OWNERS
@@ -12,12 +16,13 @@ from recell.fingerprint.task_patches import ALL_ITEMS, Absent, Setting
 from recell.formats.module_names import get_package
 from recell.libraries.packages import ENGINE_PACKAGES, is_audited
 from recell.tracing.library_state.containers import ATTRIBUTES_KEY, NAMESPACE, SEQUENCE, Items
-from recell.tracing.library_state.nodes import Node, is_literal, list_path
+from recell.tracing.library_state.nodes import Node, compute_difference, is_literal, list_path
 from recell.tracing.library_state.owners import get_class_module
 from recell.tracing.library_state.sections import Change
 from recell.tracing.library_state.watch import IMPORT_EPOCH, INITIAL_EPOCH, LibraryWatch
 
 _MAX_DATA_DEPTH = 8
+_VALUE_TYPES = (PurePath, datetime.date, datetime.time, datetime.timedelta, enum.Enum, numbers.Number)
 
 
 class Assignments:
@@ -58,11 +63,11 @@ class Assignments:
 def _list_assignments(path: list[Node], old_values: Items) -> list[tuple[Any, Any]]:
     """Return the keys and values that turn the `old_values` at the end of `path` into the present ones."""
     node = path[-1]
-    if node.accessor is SEQUENCE and (cls := type(node.value)) in (list, set):
+    if node.accessor is SEQUENCE and type(node.value) in (list, set):
         if any(_is_private(item.key) for item in path[1:]) or not _is_plain_data(node.value):
             return []
-        old_value = cls(old_values.values())
-        return [] if _is_plain_data(old_value) and old_value == node.value else [(ALL_ITEMS, node.value)]
+        is_changed = compute_difference(node, old_values, node.accessor.read(node.value))
+        return [(ALL_ITEMS, node.value)] if is_changed else []
     if node.accessor is not NAMESPACE and not isinstance(node.value, dict):
         return []
     items = node.accessor.read(node.value)
@@ -125,9 +130,15 @@ def _is_private(key: object) -> bool:
 
 def _is_plain_data(value: Any, depth: int = 0) -> bool:
     if type(value) not in (dict, frozenset, list, set, tuple):
-        return is_literal(value)
+        return is_literal(value) or issubclass(type(value), _VALUE_TYPES) or _is_array_value(value)
     items = [*value, *value.values()] if type(value) is dict else value
     return depth < _MAX_DATA_DEPTH and all(_is_plain_data(item, depth + 1) for item in items)
+
+
+def _is_array_value(value: Any) -> bool:
+    numpy = sys.modules.get("numpy")
+    is_array = type(value) is getattr(numpy, "ndarray", None)
+    return (is_array or issubclass(type(value), getattr(numpy, "generic", ()))) and not value.dtype.hasobject
 
 
 def _get_defining_module(value: Any) -> str:

@@ -13,8 +13,8 @@ from typing import Any
 
 from recell.fingerprint.code_analysis import iterate_code
 
-# The name of a module, the attribute names or dictionary keys that lead on from it, and a value.
-Setting = tuple[str, tuple[Any, ...], Any]
+# A module's name, the attribute names or keys that lead on from it, a value and the original one.
+Setting = tuple[str, tuple[Any, ...], Any, Any]
 # As the last key of a Setting, this stands for the content of a list or set.
 ALL_ITEMS = ...
 
@@ -37,8 +37,8 @@ def patch_class(owner: type, name: str, value: object) -> None:
     setattr(owner, name, value)
 
 
-def adopt_setting(setting: Setting) -> None:
-    module_name, (*path, key), value = setting
+def adopt_setting(module_name: str, keys: tuple[Any, ...], value: Any) -> None:
+    *path, key = keys
     owner: Any = functools.reduce(_get_item, path, importlib.import_module(module_name))
     if key is ALL_ITEMS:
         old_value: object = list(owner)
@@ -46,7 +46,16 @@ def adopt_setting(setting: Setting) -> None:
         old_value = dict.get(owner, key, Absent) if isinstance(owner, dict) else vars(owner).get(key, Absent)
     _reverters.setdefault((id(owner), repr(key)), functools.partial(_set_item, owner, key, old_value))
     _set_item(owner, key, value)
-    adopted_settings[setting[:2]] = setting
+    previous = adopted_settings.get((module_name, keys))
+    adopted_settings[module_name, keys] = (module_name, keys, value, previous[3] if previous else old_value)
+
+
+def get_original_value(module_name: str, keys: tuple[Any, ...]) -> Any:
+    """Return what the library had at `keys` before this process adopted a setting there."""
+    if setting := adopted_settings.get((module_name, keys)):
+        return setting[3]
+    owner = functools.reduce(_get_item, keys[:-1], importlib.import_module(module_name))
+    return _get_item(owner if isinstance(owner, dict) else dict(vars(owner)), keys[-1])
 
 
 def _get_item(owner: Any, key: Any) -> Any:

@@ -43,7 +43,7 @@ class Assignments:
             change.node: self._merge_old_values(change) for change in self._watch.find_changes(packages)
         }
         settings = [
-            (path[0].key, (*(item.key for item in path[1:]), key), value)
+            (path[0].key, (*(item.key for item in path[1:]), key), value, old_values.get(key))
             for node, old_values in (self._old_values | pending).items()
             if (node.package in packages or node.package in dependencies)
             and _is_shared_with_tasks(path := list_path(node))

@@ -112,11 +112,7 @@ def test_deterministic_modules_stay_restored_in_a_colleagues_copy(project):
         "Path('marker').touch()",
         "os.utime(descriptor := os.open('marker', os.O_RDONLY))\nos.close(descriptor)\ndel descriptor",
         "os.chmod('marker', 0o755)",
-        pytest.param(
-            "os.chmod(descriptor := os.open('marker', os.O_RDONLY), 0o755)\nos.close(descriptor)\n"
-            "del descriptor",
-            marks=pytest.mark.xfail(strict=True, reason="fchmod is not intercepted"),
-        ),
+        "os.chmod(descriptor := os.open('marker', os.O_RDONLY), 0o755)\nos.close(descriptor)\ndel descriptor",
     ],
 )
 def test_replay_keeps_the_times_and_mode_of_a_real_entry(project, statement):

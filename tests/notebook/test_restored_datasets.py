@@ -1,11 +1,13 @@
 """A restored dataset reads the same version of a replaced file as its saved original."""
 
+import numpy
 import pytest
 import xarray as xr
 
+from recell.tracing.outputs.previous_entries import MAX_CONTENT_SIZE
 from tests.support.notebooks import Project
 
-IMPORTS = "import os, shutil, subprocess, xarray as xr"
+IMPORTS = "import ctypes, os, recell, shutil, subprocess, xarray as xr"
 OPEN = "data = xr.open_dataset('data/a.nc')"
 PRINT = "print(int(data.t.sum()))"
 REPLACEMENTS = {
@@ -14,6 +16,8 @@ REPLACEMENTS = {
     "rename directory": "os.rename('data', 'old')",
     "remove tree": "shutil.rmtree('data')",
     "subprocess": "subprocess.run(['mv', 'b.nc', 'data/a.nc'])",
+    "native": "ctypes.CDLL(None).unlink(b'data/a.nc')",
+    "task": "recell.task(lambda: os.remove('data/a.nc')).submit().result()",
     "shell": "!mv b.nc data/a.nc",
 }
 
@@ -29,8 +33,9 @@ def project(cluster, tmp_path):
 
 @pytest.mark.parametrize("replacement", REPLACEMENTS)
 def test_restored_dataset_keeps_its_unlinked_file(project, replacement):
+    prefix = "data.sizes\n" if replacement in ("native", "task") else ""
     project.run([IMPORTS, OPEN])
-    result = project.run([IMPORTS, OPEN, f"{REPLACEMENTS[replacement]}\n{PRINT}"])
+    result = project.run([IMPORTS, OPEN, f"{prefix}{REPLACEMENTS[replacement]}\n{PRINT}"])
     assert 2 not in result.executed
     assert result.texts[-1] == "3\n"
 
@@ -41,3 +46,34 @@ def test_restored_closed_dataset_opens_the_new_file(project):
     result = project.run([*cells, f"{REPLACEMENTS['replace']}\n{PRINT}"])
     assert 2 not in result.executed
     assert result.texts[-1] == "30\n"
+
+
+@pytest.mark.parametrize(
+    "removal",
+    [
+        "os.remove('data/a.nc')",
+        "!rm data/a.nc",
+        pytest.param(
+            REPLACEMENTS["native"],
+            marks=pytest.mark.xfail(strict=True, reason="no hook loads the dataset before a native unlink"),
+        ),
+    ],
+)
+def test_dataset_keeps_its_file_if_the_removing_cell_does_not_read_it(project, removal):
+    values = numpy.zeros(MAX_CONTENT_SIZE, "int8")
+    xr.Dataset({"t": ("x", [1, 2]), "large": ("y", values)}).to_netcdf(project.directory / "data/a.nc")
+    project.run([IMPORTS, OPEN])
+    assert project.run([IMPORTS, OPEN, removal, PRINT]).texts[-1] == "3\n"
+
+
+@pytest.mark.parametrize("new_values", ["depths * 2", "[7, 8, 9]"])
+def test_memory_map_keeps_its_replaced_file(project, new_values):
+    cells = [
+        "import os, numpy\nnumpy.save('depths.npy', numpy.arange(3))",
+        "depths = numpy.load('depths.npy', mmap_mode='r')",
+        f"numpy.save('new.npy', {new_values})\nos.replace('new.npy', 'depths.npy')",
+        "tail = depths[1:]",
+    ]
+    project.run([*cells, "print(depths.max())"])
+    result = project.run([*cells, "print(repr(depths), tail)"])
+    assert result.texts[-1] == "memmap([0, 1, 2]) [1 2]\n"

@@ -10,6 +10,10 @@ from recell.fingerprint.registry import Reduction
 
 # With the logical path of a file, the entry of `global_names` that marks the variables that have it open.
 OPEN_FILE_PREFIX = "open file "
+# The same for the files of xarray datasets, whose reads are traced.
+DATASET_FILE_PREFIX = "dataset file "
+# The default size of xarray's file cache. A value's further files are not marked.
+_MAX_MARKED_FILE_COUNT = 128
 
 # For each of xarray's read-only file managers, the status of the file that it last opened.
 opened_statuses: weakref.WeakKeyDictionary[Any, os.stat_result] = weakref.WeakKeyDictionary()
@@ -28,6 +32,11 @@ def reduce_held_file(path: str, encoder: Encoder) -> Reduction:
     if encoder.context.namespace is not None:
         encoder.findings.global_names.add(OPEN_FILE_PREFIX + get_logical_path(path))
     return reduce_file(path, encoder)
+
+
+def mark_dataset_file(path: str, encoder: Encoder) -> None:
+    if encoder.context.namespace is not None and len(encoder.findings.global_names) < _MAX_MARKED_FILE_COUNT:
+        encoder.findings.global_names.add(DATASET_FILE_PREFIX + get_logical_path(path))
 
 
 def holds_replaced_file(manager: Any) -> bool:

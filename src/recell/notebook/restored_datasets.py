@@ -1,13 +1,15 @@
 """Gives a restored xarray dataset the open file that its saved original had.
 
 An open file stays readable after its path is removed or replaced. A restored file manager opens its path at
-the first read, so it is opened before an operation that may unlink that path.
+the first read, so it is opened before an operation that may unlink that path. Tasks and native code give no
+such notice, so a dataset of few files is opened as soon as it is loaded.
 """
 
 import contextlib
 import functools
 import os
 import weakref
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from recell.fingerprint.open_handles import closed_managers
@@ -19,8 +21,12 @@ from recell.tracing.scope import is_recording, suspend_tracing
 _MANAGER_MODULE = "xarray.backends.file_manager"
 _MANAGER_ID_INDEX = 5
 _PROGRAM_EVENTS = ("os.forkpty", "os.posix_spawn", "os.system", "subprocess.Popen")
+_MAX_EAGER_OPEN_COUNT = 16
 
+# Each is called with the physical paths that are about to be unlinked, or with None if any may be.
+unlink_listeners: list[Callable[[set[str] | None], None]] = []
 _unopened_managers: weakref.WeakSet[Any] = weakref.WeakSet()
+_restored_managers: weakref.WeakSet[Any] = weakref.WeakSet()
 _real_paths: weakref.WeakKeyDictionary[Any, str] = weakref.WeakKeyDictionary()
 
 
@@ -34,6 +40,16 @@ def install_dataset_hooks() -> None:
         set_audit_handler(event, _open_before_program)
 
 
+@contextlib.contextmanager
+def open_loaded_datasets() -> Iterator[None]:
+    """Open the files of the managers that are restored meanwhile, unless there are many."""
+    _restored_managers.clear()
+    yield
+    if len(managers := list(_restored_managers)) <= _MAX_EAGER_OPEN_COUNT:
+        for manager in managers:
+            _open_manager(manager)
+
+
 def _restore_manager(original: Function, manager: Any, state: tuple[Any, ...]) -> None:
     """Only the states that recell encodes have no manager id."""
     original(manager, state)
@@ -41,6 +57,7 @@ def _restore_manager(original: Function, manager: Any, state: tuple[Any, ...]) -
     is_local = isinstance(path, str) and os.path.isabs(path)
     if state[_MANAGER_ID_INDEX] is None and is_local and manager._mode == "r":
         _unopened_managers.add(manager)
+        _restored_managers.add(manager)
 
 
 def _close_manager(original: Function, manager: Any, *args: Any, **kwargs: Any) -> None:
@@ -54,13 +71,15 @@ def _open_before_rename(source: Any, target: Any, source_dir_fd: int, target_dir
 
 def _open_before_unlink(*entries: tuple[Any, int]) -> None:
     """Each of `entries` is a path and the directory descriptor that it is relative to, or -1."""
-    if not (_unopened_managers and is_recording()):
+    if not ((_unopened_managers or unlink_listeners) and is_recording()):
         return
     with suspend_tracing():
         paths = {
             os.path.realpath(os.path.join("" if dir_fd < 0 else f"/proc/self/fd/{dir_fd}", os.fsdecode(path)))
             for path, dir_fd in entries
         }
+        for listener in unlink_listeners:
+            listener(paths)
         for manager in list(_unopened_managers):
             if is_covered(_resolve_path(manager), paths):
                 _open_manager(manager)
@@ -74,8 +93,10 @@ def _resolve_path(manager: Any) -> str:
 
 
 def _open_before_program(*arguments: Any) -> None:
-    if _unopened_managers and is_recording():
+    if is_recording():
         with suspend_tracing():
+            for listener in unlink_listeners:
+                listener(None)
             for manager in list(_unopened_managers):
                 _open_manager(manager)
 
@@ -83,5 +104,5 @@ def _open_before_program(*arguments: Any) -> None:
 def _open_manager(manager: Any) -> None:
     _unopened_managers.discard(manager)
     if manager not in closed_managers:
-        with contextlib.suppress(OSError):  # The first read raises it again.
+        with contextlib.suppress(Exception):  # The first read raises it again.
             manager.acquire()

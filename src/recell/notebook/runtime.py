@@ -18,6 +18,7 @@ from recell.libraries.core import is_core
 from recell.libraries.packages import ENGINE_PACKAGES
 from recell.libraries.patching import patch_function
 from recell.libraries.plugins import PLUGIN_SELECTORS
+from recell.notebook.held_files import FileHolders
 from recell.notebook.interrupts import defer_first_interrupt
 from recell.notebook.ipython.tracked_shell import TrackedShell
 from recell.notebook.libraries.accessors import find_accessor_modules, find_pending_accessor_modules
@@ -43,6 +44,7 @@ from recell.notebook.replay.lineage import get_use_setting
 from recell.notebook.replay.replayer import Replayer
 from recell.notebook.replay.stopwatch import preparation_time
 from recell.notebook.replay.temporary_names import install_name_hooks
+from recell.notebook.restored_datasets import unlink_listeners
 from recell.notebook.state import Binding, Origin, State
 from recell.notebook.temporary_directories import register_directory_reducer
 from recell.notebook.variables.access_tracker import AccessTracker
@@ -130,7 +132,7 @@ class Runtime:
         set_variable_resolver(self._resolve_variable)
         register_directory_reducer()
         install_name_hooks()
-        self._install_hooks()
+        self._install_hooks(directory)
 
     def synchronize_process(self, state: State) -> None:
         """Repeat the imports and setup of the cells that were restored, and apply the settings of `state`."""
@@ -330,7 +332,7 @@ class Runtime:
                 self.imports.complete_imports(item.module for item in self.variables.state.imports)
             self.on_assignment(name)
 
-    def _install_hooks(self) -> None:
+    def _install_hooks(self, directory: str) -> None:
         namespace = self.shell.namespace
 
         def handle_frame_access(frame: object = None) -> None:
@@ -384,6 +386,16 @@ class Runtime:
                 if caller == "multiprocessing.popen_fork":
                     namespace.listener.load_functions()
 
+        holders: FileHolders | None = None
+
+        def load_file_holders(paths: set[str] | None) -> None:
+            nonlocal holders
+            if type(tracker := namespace.listener) is AccessTracker:
+                if holders is None or holders.written_names is not tracker.writes:
+                    holders = FileHolders(self.variables, self.replayer, tracker, directory)
+                holders.load_holders(paths)
+
+        unlink_listeners.append(load_file_holders)
         self.shell.on_magic = self._handle_magic
         wrap_permanently("os", "umask", self.process_settings.set_umask)
         wrap_function("importlib", "import_module", self._import_by_name)

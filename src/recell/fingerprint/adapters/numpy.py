@@ -2,7 +2,9 @@
 
 import mmap
 import operator
+import os
 import pickle
+import posix
 from collections.abc import Sequence
 from typing import Any
 
@@ -286,10 +288,29 @@ def _reduce_memory_map(array: Any, encoder: Encoder) -> Reduction | Reference:
         raise TypeError(f"restoring it would open {array.filename} for writing")
     start, stop = get_bounds(array)
     mapping_address = get_address(numpy.frombuffer(array._mmap, numpy.uint8))
+    if _is_file_replaced(str(array.filename), mapping_address, len(array._mmap)):
+        return Reduction(restore_detached_map, (array.view(numpy.ndarray),))
     file_offset = array.offset - array.offset % mmap.ALLOCATIONGRANULARITY + start - mapping_address
     layout = (array.shape, array.dtype, get_address(array) - start, array.strides)
     path = reduce_held_file(str(array.filename), encoder)
     return Reduction(restore_memory_map, (path, file_offset, stop - start, layout))
+
+
+def _is_file_replaced(path: str, address: int, size: int) -> bool:
+    """Return whether Linux shows that `path` no longer leads to the file of the mapping at `address`."""
+    try:
+        location = posix.readlink(
+            f"/proc/self/map_files/{address:x}-{address + size + -size % mmap.PAGESIZE:x}"
+        )
+        return location.endswith(" (deleted)") or not (
+            os.path.exists(path) and os.path.samefile(location, path)
+        )
+    except OSError:
+        return False
+
+
+def restore_detached_map(array: Array) -> Any:
+    return array.view(numpy.memmap)
 
 
 def restore_memory_map(path: str, file_offset: int, size: int, layout: tuple[Any, ...]) -> Any:

@@ -16,7 +16,12 @@ from recell.fingerprint.atoms import ATOM_ENCODERS, is_flat
 from recell.fingerprint.classes import is_user_class
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.files import bind_relative_path, reduce_file, reduce_path
-from recell.fingerprint.open_handles import closed_managers, create_closed_manager, holds_replaced_file
+from recell.fingerprint.open_handles import (
+    closed_managers,
+    create_closed_manager,
+    holds_replaced_file,
+    mark_dataset_file,
+)
 from recell.fingerprint.registry import (
     Reduction,
     Reference,
@@ -189,6 +194,8 @@ def _reduce_file_manager(manager: Any, encoder: Encoder) -> Reduction:
             raise TypeError(f"restoring it would open {path} with mode {mode!r}")
         if holds_replaced_file(manager):
             raise TypeError(f"it has {path} open, which has since been replaced or removed")
+        if manager not in closed_managers:
+            mark_dataset_file(path, encoder)
         arguments = (reduce_file(path, encoder) if is_read_only else reduce_path(path), *arguments[1:])
     elif arguments and type(arguments[0]) is str and _is_read_only(mode):
         arguments = (make_call(bind_relative_path, arguments[0]), *arguments[1:])

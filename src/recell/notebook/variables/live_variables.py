@@ -19,7 +19,7 @@ from recell.notebook.libraries.deferred_imports import DeferredImports
 from recell.notebook.records import Variable, get_owner_module
 from recell.notebook.replay.errors import record_engine_errors
 from recell.notebook.replay.stopwatch import preparation_time
-from recell.notebook.restored_datasets import install_dataset_hooks
+from recell.notebook.restored_datasets import install_dataset_hooks, open_loaded_datasets
 from recell.notebook.state import Binding, Origin, State
 from recell.notebook.variables.external_variables import install_external_values
 from recell.notebook.variables.group_values import deserialize_group
@@ -302,11 +302,20 @@ class LiveVariables:
                 if token in cached_arrays and is_array_cache(cache) and not is_filled(cache):
                     self._restorer.fill_cache(cache, *cached_arrays[token])
 
+    def load_stored_group(self, binding: Binding, overwritten_names: Iterable[str]) -> None:
+        """As `load_variables`, for a group without notebook code. Do nothing if it cannot be deserialized."""
+        modules = {name for variable in binding.group.variables.values() for name in variable.modules}
+        self._load_groups([binding], modules, overwritten_names, can_rebuild=False)
+
     def _list_variables(self, bindings: Iterable[Binding]) -> list[Variable]:
         return [item.group.variables[name] for item in bindings for name in self.state.list_members(item)]
 
     def _load_groups(
-        self, bindings: list[Binding], modules: set[str], overwritten_names: Iterable[str]
+        self,
+        bindings: list[Binding],
+        modules: set[str],
+        overwritten_names: Iterable[str],
+        can_rebuild: bool = True,
     ) -> None:
         with self._lock, suspend_tracing(), preparation_time, record_engine_errors():
             self._restorer.prepare_use(self.state, bindings, modules)
@@ -324,11 +333,14 @@ class LiveVariables:
                 try:
                     # Unpickling imports modules, which an interrupt would leave partly initialized.
                     with (
+                        open_loaded_datasets(),
                         defer_first_interrupt(),
                         copy_loaded_arrays() if is_small else contextlib.nullcontext(),
                     ):
                         values = deserialize_group(binding.group, frames, self.namespace.globals)
                 except SerializationError:
+                    if not can_rebuild:
+                        continue
                     values = self._restorer.rebuild_group(self.state, binding)
                 else:
                     if not is_small and len(values) == 1:

@@ -20,7 +20,19 @@ from recell.tracing.hooks.patching import Function, wrap_function
 
 _UNRETRIED_FUNCTIONS = (
     *("stat", "lstat", "listdir", "scandir", "readlink", "getcwd", "chdir"),
-    *("mkdir", "rmdir", "unlink", "remove", "rename", "replace", "link", "chmod", "utime"),
+    *(
+        "mkdir",
+        "rmdir",
+        "unlink",
+        "remove",
+        "rename",
+        "replace",
+        "link",
+        "chmod",
+        "fchmod",
+        "fchown",
+        "utime",
+    ),
 )
 _timers = RestartingTimers()
 

@@ -181,6 +181,12 @@ class SyscallHandler:
             self._boundary.prepare_metadata_change(path)
         return self._handle_probe(call)
 
+    def _handle_descriptor_metadata(self, call: Call) -> int | None:
+        if self.recorder.keeps_changes_staged or self.recorder.policy.has_sandbox:
+            with contextlib.suppress(FileNotFoundError):  # The kernel reports a bad descriptor.
+                return 0 if self._is_real_entry(call.get_descriptor_path(call.arguments[0]), "/") else None
+        return None
+
     def _names_real_entry(self, call: Call) -> bool:
         """Return whether `call` changes the times, owner, mode or attributes of a tracked, unstaged entry.
 
@@ -189,6 +195,9 @@ class SyscallHandler:
         raw_path, directory = call.read_path(0)
         if not raw_path and call.syscall.is_at:  # As for `futimens`.
             raw_path = call.get_descriptor_path(call.arguments[0])
+        return self._is_real_entry(raw_path, directory)
+
+    def _is_real_entry(self, raw_path: str, directory: str) -> bool:
         path = self._normalize_path(raw_path, directory)
         return path is not None and not self._is_staged(path) and os.path.lexists(path)
 

@@ -42,7 +42,16 @@ class Syscall(NamedTuple):
 
     @property
     def has_path(self) -> bool:
-        return self.operation not in ("list", "getcwd", "connect", "message", "bind", "lock", "foreign")
+        return self.operation not in (
+            "list",
+            "getcwd",
+            "connect",
+            "message",
+            "bind",
+            "lock",
+            "foreign",
+            "descriptor_metadata",
+        )
 
 
 _SYSCALLS_BY_NAME = {
@@ -83,11 +92,17 @@ _SYSCALLS_BY_NAME = {
     "chown": (_select(92), Syscall("metadata")),
     "lchown": (_select(94), Syscall("metadata")),
     "fchownat": (_select(260, 54), Syscall("metadata", True)),
+    "fchmod": (_select(91, 52), Syscall("descriptor_metadata")),
+    "fchown": (_select(93, 55), Syscall("descriptor_metadata")),
+    "fsetxattr": (_select(190, 7), Syscall("descriptor_metadata")),
+    "fremovexattr": (_select(199, 16), Syscall("descriptor_metadata")),
     "utime": (_select(132), Syscall("metadata", buffer_size=16)),
     "utimes": (_select(235), Syscall("metadata", buffer_size=32)),
     "utimensat": (_select(280, 88), Syscall("metadata", True, buffer_size=32)),
     "setxattr": (_select(188, 5), Syscall("set_xattr")),
     "lsetxattr": (_select(189, 6), Syscall("set_xattr")),
+    "removexattr": (_select(197, 14), Syscall("set_xattr")),
+    "lremovexattr": (_select(198, 15), Syscall("set_xattr")),
     "getxattr": (_select(191, 8), Syscall("xattr")),
     "lgetxattr": (_select(192, 9), Syscall("xattr")),
     "listxattr": (_select(194, 11), Syscall("xattr")),
@@ -107,6 +122,7 @@ _SYSCALLS_BY_NAME = {
 _NOFOLLOW_INDICES = {
     **dict.fromkeys(("creat", "truncate", "stat", "statfs", "access", "faccessat", "execve", "chdir")),
     **dict.fromkeys(("chmod", "fchmodat", "chown", "utime", "utimes", "setxattr", "getxattr", "listxattr")),
+    "removexattr": None,
     **{"statx": 0, "newfstatat": 1, "faccessat2": 1, "fchmodat2": 1, "utimensat": 1, "fchownat": 2},
 }
 

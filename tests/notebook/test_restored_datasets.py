@@ -7,7 +7,7 @@ import xarray as xr
 from recell.tracing.outputs.previous_entries import MAX_CONTENT_SIZE
 from tests.support.notebooks import Project
 
-IMPORTS = "import ctypes, os, recell, shutil, subprocess, xarray as xr"
+IMPORTS = "import ctypes, os, recell, shutil, subprocess, sys, xarray as xr"
 OPEN = "data = xr.open_dataset('data/a.nc')"
 PRINT = "print(int(data.t.sum()))"
 REPLACEMENTS = {
@@ -77,3 +77,25 @@ def test_memory_map_keeps_its_replaced_file(project, new_values):
     project.run([*cells, "print(depths.max())"])
     result = project.run([*cells, "print(repr(depths), tail)"])
     assert result.texts[-1] == "memmap([0, 1, 2]) [1 2]\n"
+
+
+@pytest.mark.parametrize(
+    "call", ["open_dataset(path)", "open_dataset(path, chunks={})", "open_mfdataset([path])"]
+)
+@pytest.mark.parametrize("is_close_restored", [True, False])
+def test_closed_dataset_does_not_lock_its_file(project, call, is_close_restored):
+    project.write_file("convert.py", "import xarray\nxarray.load_dataset('b.nc').to_netcdf('data/a.nc')")
+    cells = [IMPORTS, f"path = 'data/a.nc'\ndata = xr.{call}\n{PRINT}", "data.close()"]
+    project.run(cells if is_close_restored else cells[:2])
+    for name in ("sizes", "dims"):
+        project.run([*cells, f"data.{name}\nsubprocess.check_call([sys.executable, 'convert.py'])"])
+        assert int(xr.load_dataset(project.directory / "data/a.nc").t.sum()) == 30
+        xr.Dataset({"t": ("x", [1, 2])}).to_netcdf(project.directory / "data/a.nc")
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_restored_chunked_dataset_closes_only_its_own_files(project, order):
+    cells = [IMPORTS, "model = xr.open_dataset('b.nc', chunks={})"]
+    project.run(cells)
+    statements = ["os.remove('data/a.nc')", "model.close()"][::order]
+    assert project.run([*cells, "\n".join([OPEN, *statements, PRINT])]).texts[-1] == "3\n"

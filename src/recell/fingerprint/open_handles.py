@@ -1,5 +1,6 @@
 """What identifies the files that live values have open."""
 
+import contextvars
 import os
 import weakref
 from typing import Any
@@ -19,6 +20,10 @@ _MAX_MARKED_FILE_COUNT = 128
 opened_statuses: weakref.WeakKeyDictionary[Any, os.stat_result] = weakref.WeakKeyDictionary()
 # The file managers that the notebook has closed and not read since. Eviction from the cache does not count.
 closed_managers: weakref.WeakSet[Any] = weakref.WeakSet()
+# The read-only file managers that a kernel has restored, and whose files may not be open.
+unopened_managers: weakref.WeakSet[Any] = weakref.WeakSet()
+# While a group is loaded, the paths of its closed chunked datasets.
+loaded_closed_paths = contextvars.ContextVar[set[str]]("loaded_closed_paths")
 
 
 def create_closed_manager(manager_class: type[Any]) -> Any:

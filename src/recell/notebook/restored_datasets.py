@@ -6,13 +6,22 @@ such notice, so a dataset of few files is opened as soon as it is loaded.
 """
 
 import contextlib
+import contextvars
 import functools
 import os
+import sys
 import weakref
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from recell.fingerprint.open_handles import closed_managers
+from recell.fingerprint.files import get_logical_path
+from recell.fingerprint.open_handles import (
+    DATASET_FILE_PREFIX,
+    closed_managers,
+    loaded_closed_paths,
+    unopened_managers,
+)
+from recell.notebook.records import Group
 from recell.tracing.hooks.audit_events import set_audit_handler
 from recell.tracing.hooks.patching import Function, wrap_function, wrap_permanently
 from recell.tracing.locations.paths import is_covered
@@ -25,8 +34,7 @@ _MAX_EAGER_OPEN_COUNT = 16
 
 # Each is called with the physical paths that are about to be unlinked, or with None if any may be.
 unlink_listeners: list[Callable[[set[str] | None], None]] = []
-_unopened_managers: weakref.WeakSet[Any] = weakref.WeakSet()
-_restored_managers: weakref.WeakSet[Any] = weakref.WeakSet()
+_loaded_managers = contextvars.ContextVar[list[Any]]("loaded_managers")
 _real_paths: weakref.WeakKeyDictionary[Any, str] = weakref.WeakKeyDictionary()
 
 
@@ -41,13 +49,34 @@ def install_dataset_hooks() -> None:
 
 
 @contextlib.contextmanager
-def open_loaded_datasets() -> Iterator[None]:
-    """Open the files of the managers that are restored meanwhile, unless there are many."""
-    _restored_managers.clear()
-    yield
-    if len(managers := list(_restored_managers)) <= _MAX_EAGER_OPEN_COUNT:
-        for manager in managers:
+def open_loaded_datasets(group: Group) -> Iterator[None]:
+    """Open the files that the original of `group`, which is loaded meanwhile, had open, if they are few."""
+    managers, closed_paths = list[Any](), set[str]()
+    managers_token, paths_token = _loaded_managers.set(managers), loaded_closed_paths.set(closed_paths)
+    try:
+        yield
+    finally:
+        _loaded_managers.reset(managers_token)
+        loaded_closed_paths.reset(paths_token)
+    closed_managers.update(item for item in managers if item._args[0] in closed_paths)
+    for manager in managers if len(managers) <= _MAX_EAGER_OPEN_COUNT else ():
+        key = DATASET_FILE_PREFIX + get_logical_path(manager._args[0])
+        if any(key in variable.global_names for variable in group.variables.values()):
             _open_manager(manager)
+            unopened_managers.add(manager)  # A FileCloser must find it, and the cache may evict it.
+
+
+@contextlib.contextmanager
+def close_reopened_files() -> Iterator[None]:
+    """Close the files of closed datasets that recell itself reads meanwhile. HDF5 locks an open file."""
+    cache = getattr(sys.modules.get(_MANAGER_MODULE), "FILE_CACHE", {})
+    earlier_keys = set(cache)
+    try:
+        yield
+    finally:
+        if keys := set(cache) - earlier_keys:
+            for manager in [item for item in closed_managers if getattr(item, "_key", None) in keys]:
+                manager.close()
 
 
 def _restore_manager(original: Function, manager: Any, state: tuple[Any, ...]) -> None:
@@ -56,8 +85,8 @@ def _restore_manager(original: Function, manager: Any, state: tuple[Any, ...]) -
     path = manager._args[0] if manager._args else None
     is_local = isinstance(path, str) and os.path.isabs(path)
     if state[_MANAGER_ID_INDEX] is None and is_local and manager._mode == "r":
-        _unopened_managers.add(manager)
-        _restored_managers.add(manager)
+        unopened_managers.add(manager)
+        _loaded_managers.get([]).append(manager)
 
 
 def _close_manager(original: Function, manager: Any, *args: Any, **kwargs: Any) -> None:
@@ -71,7 +100,7 @@ def _open_before_rename(source: Any, target: Any, source_dir_fd: int, target_dir
 
 def _open_before_unlink(*entries: tuple[Any, int]) -> None:
     """Each of `entries` is a path and the directory descriptor that it is relative to, or -1."""
-    if not ((_unopened_managers or unlink_listeners) and is_recording()):
+    if not ((unopened_managers or unlink_listeners) and is_recording()):
         return
     with suspend_tracing():
         paths = {
@@ -80,7 +109,7 @@ def _open_before_unlink(*entries: tuple[Any, int]) -> None:
         }
         for listener in unlink_listeners:
             listener(paths)
-        for manager in list(_unopened_managers):
+        for manager in list(unopened_managers):
             if is_covered(_resolve_path(manager), paths):
                 _open_manager(manager)
 
@@ -97,12 +126,12 @@ def _open_before_program(*arguments: Any) -> None:
         with suspend_tracing():
             for listener in unlink_listeners:
                 listener(None)
-            for manager in list(_unopened_managers):
+            for manager in list(unopened_managers):
                 _open_manager(manager)
 
 
 def _open_manager(manager: Any) -> None:
-    _unopened_managers.discard(manager)
+    unopened_managers.discard(manager)
     if manager not in closed_managers:
         with contextlib.suppress(Exception):  # The first read raises it again.
             manager.acquire()

@@ -1,6 +1,7 @@
 """Reducers for xarray, without caches, lock tokens, file manager ids or absolute paths."""
 
 import enum
+import functools
 import os
 import types
 from typing import Any
@@ -20,7 +21,10 @@ from recell.fingerprint.open_handles import (
     closed_managers,
     create_closed_manager,
     holds_replaced_file,
+    loaded_closed_paths,
     mark_dataset_file,
+    opened_statuses,
+    unopened_managers,
 )
 from recell.fingerprint.registry import (
     Reduction,
@@ -151,12 +155,59 @@ def _replace_closer(value: Any, closer: object) -> object:
     packages = {
         get_package(type(array).__module__) for array in arrays if not isinstance(array, numpy.ndarray)
     }
-    return close_read_only_files if packages == {"dask"} else closer if packages else None
+    if packages != {"dask"}:
+        return closer if packages else None
+    files = _list_closer_files(closer)
+    if files is None:
+        return close_read_only_files
+    return FileCloser([path for path, _ in files], all(is_closed for _, is_closed in files))
 
 
-def close_read_only_files() -> None:
-    """Close the files that xarray keeps open for reading. It opens each again when it needs it."""
+def _list_closer_files(closer: Any) -> list[tuple[str, bool]] | None:
+    """Return the path of each file of `closer` and whether it is closed, or None for an unknown `closer`."""
+    if isinstance(closer, FileCloser):
+        return [(path, closer.is_closed) for path in closer.paths]
+    if isinstance(closer, functools.partial) and closer.func is xarray.backends.api._multi_file_closer:
+        parts = [_list_closer_files(item) for item in closer.args[0]]
+        return None if None in parts else [item for part in parts for item in part or ()]
+    manager = owner = getattr(closer, "__self__", None)
+    if isinstance(owner, AbstractDataStore) and get_package(type(owner).__module__) == "xarray":
+        manager = getattr(owner, "_manager", None)
+        if manager is None:
+            return []
+    if isinstance(manager, CachingFileManager) and manager._args and isinstance(manager._args[0], str):
+        return [(manager._args[0], manager in closed_managers)]
+    return None
+
+
+class FileCloser:
+    """The `_close` of a chunked dataset that does not hold the file managers of `paths` itself."""
+
+    def __init__(self, paths: list[str], is_closed: bool = False) -> None:
+        self.paths, self.is_closed = paths, is_closed
+        if is_closed:
+            loaded_closed_paths.get(set()).update(paths)
+
+    def __call__(self) -> None:
+        self.is_closed, paths = True, set(self.paths)
+        closed_managers.update(item for item in list(unopened_managers) if item._args[0] in paths)
+        close_read_only_files(paths)
+
+
+@register_reducer(FileCloser)
+def _reduce_file_closer(closer: FileCloser, encoder: Encoder) -> Reduction:
+    for path in () if closer.is_closed else filter(os.path.isabs, closer.paths):
+        mark_dataset_file(path, encoder)
+    is_closed = closer.is_closed and encoder.context.namespace is not None
+    return make_call(FileCloser, list(map(reduce_path, closer.paths)), is_closed)
+
+
+def close_read_only_files(paths: set[str] | None = None) -> None:
+    """Close `paths`, by default all files that xarray has open for reading, unless it cannot reopen them."""
+    kept_keys = {manager._key for manager in list(opened_statuses) if holds_replaced_file(manager)}
     for key in list(FILE_CACHE):
+        if key in kept_keys or (paths is not None and paths.isdisjoint(key[1][:1])):
+            continue
         if _is_read_only(key[2]) and (file := FILE_CACHE.pop(key, None)) is not None:
             with locks.NETCDFC_LOCK, locks.HDF5_LOCK:
                 file.close()

@@ -19,7 +19,11 @@ from recell.notebook.libraries.deferred_imports import DeferredImports
 from recell.notebook.records import Variable, get_owner_module
 from recell.notebook.replay.errors import record_engine_errors
 from recell.notebook.replay.stopwatch import preparation_time
-from recell.notebook.restored_datasets import install_dataset_hooks, open_loaded_datasets
+from recell.notebook.restored_datasets import (
+    close_reopened_files,
+    install_dataset_hooks,
+    open_loaded_datasets,
+)
 from recell.notebook.state import Binding, Origin, State
 from recell.notebook.variables.external_variables import install_external_values
 from recell.notebook.variables.group_values import deserialize_group
@@ -298,9 +302,10 @@ class LiveVariables:
         members = [name for binding in bindings for name in self.state.list_members(binding)]
         self.indexes.complete_block_references(self.state, members)
         if cached_arrays := self.state.cached_arrays:
-            for _, (cache, token, *_) in self.indexes.iterate_indexes(self.state, members):
-                if token in cached_arrays and is_array_cache(cache) and not is_filled(cache):
-                    self._restorer.fill_cache(cache, *cached_arrays[token])
+            with suspend_tracing(), close_reopened_files():
+                for _, (cache, token, *_) in self.indexes.iterate_indexes(self.state, members):
+                    if token in cached_arrays and is_array_cache(cache) and not is_filled(cache):
+                        self._restorer.fill_cache(cache, *cached_arrays[token])
 
     def load_stored_group(self, binding: Binding, overwritten_names: Iterable[str]) -> None:
         """As `load_variables`, for a group without notebook code. Do nothing if it cannot be deserialized."""
@@ -333,7 +338,7 @@ class LiveVariables:
                 try:
                     # Unpickling imports modules, which an interrupt would leave partly initialized.
                     with (
-                        open_loaded_datasets(),
+                        open_loaded_datasets(binding.group),
                         defer_first_interrupt(),
                         copy_loaded_arrays() if is_small else contextlib.nullcontext(),
                     ):

@@ -20,7 +20,7 @@ from dask.utils import funcname
 from xarray.backends import api
 
 from recell.client.dask.scheduler import dask_get
-from recell.fingerprint.adapters.xarray import close_read_only_files
+from recell.fingerprint.adapters.xarray import FileCloser
 from recell.libraries.core import is_core
 from recell.libraries.patching import Function
 
@@ -62,7 +62,7 @@ def open_path_grid(open_mfdataset: Function, /, *args: Any, **kwargs: Any) -> An
     for length in reversed(paths.shape[2:]):
         nested = [nested[start : start + length] for start in range(0, len(nested), length)]
     combined = xarray.combine_nested(nested, other_dimensions, **combine_options)
-    combined.set_close(close_read_only_files)
+    combined.set_close(FileCloser(list(map(str, paths.flat))))
     return combined
 
 

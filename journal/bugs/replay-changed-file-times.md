@@ -8,7 +8,6 @@
 
 **Cause.** These calls were staged only for files that the replay had written.
 
-**Fix.** A replay's changes of times, mode, owner and extended attributes of an unstaged entry succeed without effect. `fchmod` and `fchown` are not
-intercepted.
+**Fix.** A replay's changes of times, mode, owner and extended attributes of an unstaged entry succeed without effect.
 
 **Test.** `test_replay_keeps_the_times_and_mode_of_a_real_entry` in `tests/notebook/test_replay_isolation.py`.

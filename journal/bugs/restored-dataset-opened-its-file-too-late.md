@@ -18,4 +18,4 @@ alone, it was restored, and the next reader of the dataset failed with a `Replay
 
 **Cost.** That cell runs every time. Closing a dataset, and reading it afterwards, count as changes of its variable.
 
-**Not covered.** A task or native code that unlinks the file after the dataset is restored and before its first read.
+**Not covered.** See [the later fix](unloaded-dataset-lost-its-file.md).

@@ -198,12 +198,20 @@ class Resolver:
             batch.volatile_reasons[index] = volatile.reasons
             batch.updated_files += volatile.updated_files
             batch.subtrees.add(volatile.entry.tasks)
-            if volatile.entry.effects:
+            if volatile.entry.effects or volatile.searches:
                 entry = msgspec.structs.replace(volatile.entry, flags=0)
                 if batch.definition.group.view.sandbox:  # Its observations are not of the real files.
                     entry = msgspec.structs.replace(entry, observations=b"")
                 self._candidates.append(
-                    Candidate(batch, index, [entry], True, submission_time, volatile.has_modified_in_place)
+                    Candidate(
+                        batch,
+                        index,
+                        [entry],
+                        True,
+                        submission_time,
+                        volatile.has_modified_in_place,
+                        searches=volatile.searches,
+                    )
                 )
             else:
                 batch.executed_count += 1

@@ -8,7 +8,7 @@ from recell.formats.arguments import Argument
 from recell.formats.content import NO_CONTENT, Content
 from recell.formats.digest import Digest
 from recell.formats.entry import Entry, Key
-from recell.formats.trace import UpdatedFile, View
+from recell.formats.trace import Observation, UpdatedFile, View
 
 
 class TaskGroup(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -82,13 +82,17 @@ class Saved(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
 
 
 class Volatile(msgspec.Struct, array_like=True, gc=False):
-    """An execution that must not be reused. The contents of `entry` are stored, but it is not indexed."""
+    """An execution that must not be reused. The contents of `entry` are stored, but it is not indexed.
+
+    Under an import, `searches` are the observations that may have missed an assumed input.
+    """
 
     index: int
     entry: Entry
     reasons: list[str]
     has_modified_in_place: bool = False
     updated_files: list[UpdatedFile] = []
+    searches: list[Observation] = []
 
 
 class Failure(msgspec.Struct, frozen=True, omit_defaults=True):

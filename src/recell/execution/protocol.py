@@ -13,7 +13,7 @@ from recell.formats.content import Content
 from recell.formats.digest import Digest
 from recell.formats.entry import KEY_SIZE, Entry, Key
 from recell.formats.errors import ClusterError
-from recell.formats.trace import UpdatedFile
+from recell.formats.trace import Observation, UpdatedFile
 from recell.rpc.method import Method
 
 # The index key of the task, plus a suffix if it must not merge with ordinary calls of that key.
@@ -207,6 +207,7 @@ class VolatileResult(msgspec.Struct, array_like=True):
     reasons: list[str]
     has_modified_in_place: bool = False
     updated_files: list[UpdatedFile] = []
+    searches: list[Observation] = []
 
 
 class TaskFailure(msgspec.Struct, array_like=True):

@@ -414,7 +414,12 @@ class TaskQueue:
         if owner := task.owner:
             index = owner.get_index(result.task_id)
             outcome = Volatile(
-                index, result.entry, result.reasons, result.has_modified_in_place, result.updated_files
+                index,
+                result.entry,
+                result.reasons,
+                result.has_modified_in_place,
+                result.updated_files,
+                result.searches,
             )
             self._delivery.answer_waiter(owner).volatile.append(outcome)
         self.table.set_state(task, _FINISHED)

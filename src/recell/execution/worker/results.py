@@ -37,6 +37,7 @@ from recell.formats.trace import (
     encode_effects,
 )
 from recell.tracing.locations.paths import PathMapper
+from recell.tracing.observations.assumptions import select_searches
 from recell.tracing.observations.resolution import resolve_trace
 from recell.tracing.outputs.accounts import is_foreign
 from recell.tracing.outputs.destinations import select_preconditions
@@ -193,7 +194,8 @@ class ResultWriter:
                 UpdatedFile(mapper.to_subject(path), *log.versions_before_update.get(path, (b"", b"")))
                 for path in set(log.modified_in_place).intersection(log.opened_for_update)
             ]
-            return VolatileResult(task_id, entry, reasons, has_modified_in_place, updated_files)
+            searches = select_searches(trace.observations) if group.view.namespace else []
+            return VolatileResult(task_id, entry, reasons, has_modified_in_place, updated_files, searches)
         return TaskResult(task_id, entry)
 
     def _offer_files(self, offers: list[_Offer]) -> None:

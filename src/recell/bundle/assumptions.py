@@ -15,6 +15,7 @@ from recell.tracing.files.states import (
     ABSENT,
     ABSENT_OR_DIRECTORY,
     ABSENT_OR_FILE,
+    DIRECTORY,
     hash_listing,
     list_directory,
     select_listed_names,
@@ -24,6 +25,7 @@ from recell.tracing.locations.paths import (
     NOTEBOOK_ROOT,
     PathMapper,
     is_covered,
+    is_inside_root,
     is_utf8,
     split_listing_subject,
     strip_selector,
@@ -88,16 +90,23 @@ class AssumptionSelector:
         self,
         mapper: PathMapper,
         included_paths: Iterable[str],
+        written_paths: Iterable[str],
         is_excluded: Callable[[str], bool],
         commit_time: float,
     ) -> FileLayout:
-        """`included_paths` are the inputs that the bundle holds. This blocks."""
+        """`included_paths` are the inputs that the bundle holds. This blocks.
+
+        `written_paths` include the outputs that it does not hold.
+        """
         source = self._source
         extracted = [
             f"{NOTEBOOK_ROOT}/{path}" for path in (source.file_name, LOCK_FILE_NAME, *source.modules)
         ]
         input_paths = {item.subject for item in self.inputs if item.kind in PATH_KINDS}
-        known_names = group_by_directory([*input_paths, *included_paths, *extracted])
+        directories = [path for path in self._list_found_directories(written_paths) if not is_excluded(path)]
+        known_names = group_by_directory(
+            [*input_paths, *included_paths, *extracted, *(f"{path}/" for path in directories)]
+        )
         extracted_names = group_by_directory(extracted)
         changed_names = group_by_directory(item.path for item in self._effects)
         listings, listed_paths = [], set[str]()
@@ -129,6 +138,12 @@ class AssumptionSelector:
             if _contains_path(changed_names, path) or is_covered(path, deleted_trees)
         ]
         unread_paths = sorted(listed_paths.difference(input_paths, extracted))
+        # Every listing of an absent input directory fails, which a listing of an empty one may not.
+        read_paths = {item.subject for item in self.inputs if item.kind is ObservationKind.FILE}
+        input_directories = group_by_directory(
+            (read_paths | listed_paths).difference(output_paths)
+            | {strip_selector(item.observation.subject) + "/" for item in listings if item.has_unknown_names}
+        )
         return FileLayout(
             listings,
             unread_paths,
@@ -142,6 +157,19 @@ class AssumptionSelector:
             listed_directories=[path for path in unread_paths if os.path.isdir(mapper.require_path(path))],
             empty_listings=sorted(self._empty_listings),
             updated_paths=sorted(self.updated_paths),
+            required_directories=[path for path in directories if path not in input_directories],
+        )
+
+    def _list_found_directories(self, written_paths: Iterable[str]) -> list[str]:
+        """Return the notebook's subdirectories that the run did not create, and wrote to or found empty."""
+        empty_directories = {strip_selector(item) for item in self._empty_listings if item.endswith("//*")}
+        empty_directories &= {item.subject for item in self.inputs if item.state == DIRECTORY}
+        changed_paths = self._absent_paths.union(item.path for item in self._effects)
+        return sorted(
+            path
+            for path in group_by_directory([*written_paths, *(f"{item}/" for item in empty_directories)])
+            if path.startswith(f"{NOTEBOOK_ROOT}/") and is_inside_root(path)
+            if not is_covered(path, changed_paths)
         )
 
     def _add_observations(self, observations: list[Observation], outputs: dict[str, set[str]]) -> None:

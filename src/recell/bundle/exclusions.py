@@ -1,7 +1,7 @@
 """Rewriting records so that exclusions and the values of earlier runs do not leave the site."""
 
 import fnmatch
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence
 
 from msgspec.structs import replace
 
@@ -37,7 +37,7 @@ from recell.notebook.records import (
     split_part_name,
 )
 from recell.tracing.files.states import ABSENT
-from recell.tracing.locations.paths import format_subject, is_inside_root, iterate_ancestors
+from recell.tracing.locations.paths import NOTEBOOK_ROOT, format_subject, is_inside_root, iterate_ancestors
 
 EXCLUDED = "it was excluded from the bundle"
 
@@ -47,7 +47,7 @@ class Exclusions:
 
     `contents` collects the contents that rewriting removed, and `unconfined_paths` those files.
     `omitted_outputs` has the digests of the latter, and `task_trees` the trees of the cells that assigned an
-    excluded variable.
+    excluded variable. `file_aliases` has the subjects that name an excluded file through a link.
     """
 
     def __init__(
@@ -58,6 +58,7 @@ class Exclusions:
         self.unconfined_paths: set[str] = set()
         self.omitted_outputs: set[Observation] = set()
         self.task_trees: list[Content] = []
+        self.file_aliases: Container[str] = ()
         self.private_urls = PrivateUrls(staging.store)
         self._client = staging.contents
         self._variable_patterns = variable_patterns
@@ -65,6 +66,9 @@ class Exclusions:
         self._unused_patterns = {*self._variable_patterns, *self._file_patterns}
 
     def is_file_excluded(self, subject: str) -> bool:
+        return self.matches_file_pattern(subject) or subject in self.file_aliases
+
+    def matches_file_pattern(self, subject: str) -> bool:
         if not self._file_patterns:
             return False
         path = format_subject(subject)
@@ -73,7 +77,7 @@ class Exclusions:
     def check_patterns(self, input_subjects: Iterable[str]) -> None:
         """Refuse a pattern that matched nothing, because a typing error would publish what it names."""
         for subject in input_subjects:
-            self.is_file_excluded(subject)
+            self.matches_file_pattern(subject)
         if self._unused_patterns:
             raise InvalidInputError(
                 f"No variable or file matches the exclusion {min(self._unused_patterns)!r}"
@@ -204,7 +208,11 @@ class Exclusions:
         return replace(
             source,
             cells=texts,
-            modules={path: data for path, data in source.modules.items() if not self.is_file_excluded(path)},
+            modules={
+                path: data
+                for path, data in source.modules.items()
+                if not self.is_file_excluded(f"{NOTEBOOK_ROOT}/{path}")
+            },
             guarded_files=[
                 replace(item, dependencies=self._remove_previews(item.dependencies))
                 for item in source.guarded_files

@@ -67,7 +67,7 @@ async def abort_export(store: StoreClient, id_or_url: str) -> Pin:
 
 async def preview_export(store: StoreClient, run: Run, options: ExportOptions, view: View) -> BundleSummary:
     """Return what an export would hold, without writing anything."""
-    selection = Selection(store, run, options)
+    selection = Selection(store, run, options, view)
     await selection.load_checkpoint()
     async for _ in selection.iterate_entries():
         pass
@@ -119,7 +119,7 @@ class Exporter:
 
     async def export_run(self, run: Run, on_progress: ProgressCallback) -> ExportReport:
         """Write the bundle of the pinned `run`, then release the pin."""
-        selection = Selection(self._store, run, self._options)
+        selection = Selection(self._store, run, self._options, self._view)
         pins = [pin for pin in await list_exports(self._store) if pin.pin_id == self._export_id]
         try:
             await selection.load_checkpoint([item for pin in pins for item in pin.other_checkpoints])

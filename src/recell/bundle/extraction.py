@@ -1,5 +1,6 @@
 """Writing a bundle's notebook, local modules, lock file and included inputs."""
 
+import asyncio
 import contextlib
 import itertools
 import json
@@ -50,7 +51,17 @@ class Extractor:
         async for path in map_concurrently(self._write_file, self._files):
             paths.append(path)
             on_progress(next(finished_sizes), total_size)
+        await asyncio.to_thread(self._create_directories)
         return paths
+
+    def _create_directories(self) -> None:
+        """A directory inside an absent input directory is skipped."""
+        for subject in self._details.layout.required_directories if self._details.layout else ():
+            try:
+                with contextlib.suppress(FileExistsError, FileNotFoundError):
+                    os.mkdir(self._mapper.require_path(subject))
+            except OSError as error:
+                raise BundleAccessError(f"Cannot create {error.filename}: {error.strerror}") from error
 
     def list_absent_inputs(self, effects: Iterable[Effects]) -> list[str]:
         written = {item.path for record in effects for item in record.files}

@@ -24,6 +24,9 @@ from recell.formats.module_names import get_package
 from recell.formats.task_tree import TaskTable
 from recell.formats.trace import EffectKind, Effects, FileEffect, Observation, ObservationKind
 from recell.notebook.records import CellRecord, ReadKind, Variable, split_part_name
+from recell.notebook.replay.decision import Progress, plan_replay
+from recell.notebook.replay.lineage import is_state_setting
+from recell.notebook.state import State
 from recell.tracing.locations.paths import PathMapper, is_covered, iterate_ancestors
 
 MAX_CREDENTIAL_FILE_SIZE = 64 * 1024
@@ -97,6 +100,20 @@ def select_store_files(subjects: Collection[str], selected: Collection[str]) -> 
     ancestors = {ancestor for subject in selected for ancestor in iterate_ancestors(subject)}
     roots = _find_zarr_stores(subjects) & ancestors
     return {subject for subject in subjects if is_covered(subject, roots)}
+
+
+def find_replayed_cells(state: State, positions: Collection[int]) -> set[int]:
+    """Return the positions of the other cells of `state` without whose replay those at `positions` fail."""
+    origins, last_position = [], max(positions)
+    while origin := state.last_origin:
+        if origin.position in positions or (origin.record.is_setup and origin.position < last_position):
+            origins.append(origin)
+        state = origin.state
+    plan = plan_replay(state, Progress((), set()), origins=origins)
+    inputs = (item for origin in plan for item in origin.list_inputs() if origin.state.is_unsaved(item))
+    required = {item.origin for item in inputs}
+    required.update(origin for origin in plan if any(map(is_state_setting, origin.record.library_changes)))
+    return {origin.position for origin in required}.difference(positions)
 
 
 def find_file_openers(cells: Sequence[CellRecord], positions: Iterable[int]) -> set[int]:

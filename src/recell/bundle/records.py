@@ -1,6 +1,7 @@
 """A checkpoint's records, loaded from a store or a bundle. Nothing here unpickles."""
 
 import asyncio
+import re
 from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import TypeVar
@@ -12,10 +13,13 @@ from recell.formats.errors import CorruptDataError, LimitExceededError
 from recell.formats.trace import Effects
 from recell.notebook.records import CellRecord, NotebookSource, Variable
 from recell.notebook.state import Origin, State
+from recell.tracing.locations.paths import HOME_ROOT, NOTEBOOK_ROOT
 
 T = TypeVar("T")
 
 MAX_RECORD_SIZE = 1024**3
+
+_UPDATE_REASON = re.compile(r"(?:ran task \S+, which )*modified (.+) in place")
 
 
 @dataclass
@@ -28,10 +32,21 @@ class CheckpointRecords:
     effects: list[Effects]
 
     def get_variables(self) -> dict[str, Variable]:
+        return self.build_state().get_variables()
+
+    def build_state(self) -> State:
         state = State()
         for index, cell in enumerate(self.cells, 1):
             state = state.apply_record(cell, Origin(index, "", state))
-        return state.get_variables()
+        return state
+
+    def list_in_place_outputs(self) -> set[str]:
+        """Return the subjects of the logs, and of the other files that the run modified in place."""
+        reasons = (reason for cell in self.cells for reason in cell.volatile_reasons)
+        paths = {match[1] for match in map(_UPDATE_REASON.fullmatch, reasons) if match}
+        roots = {"", HOME_ROOT, *self.source.roots}
+        subjects = {path if path.partition("/")[0] in roots else f"{NOTEBOOK_ROOT}/{path}" for path in paths}
+        return subjects.union(*(cell.logged_texts for cell in self.cells))
 
 
 async def load_records(

@@ -9,10 +9,12 @@ from msgspec.structs import replace
 
 from recell.bundle.assumptions import AssumptionSelector
 from recell.bundle.exclusions import Exclusions
+from recell.bundle.file_aliases import FileAliases
 from recell.bundle.inputs import (
     find_earlier_outputs,
     find_file_openers,
     find_private_inputs,
+    find_replayed_cells,
     find_summarized_tasks,
     list_unread_chunks,
     select_store_files,
@@ -33,7 +35,7 @@ from recell.formats.content import Content, get_digest, is_stored
 from recell.formats.digest import Digest
 from recell.formats.entry import DIGEST_ONLY, SHARED_NAMESPACE, Entry, EntryKind, make_key
 from recell.formats.errors import ContentMissingError, InvalidInputError
-from recell.formats.trace import FileEffect, Observation, ObservationKind
+from recell.formats.trace import EffectKind, FileEffect, Observation, ObservationKind, View
 from recell.notebook.dependencies import join_phrases
 from recell.notebook.process.settings import UNSAVED_VALUE
 from recell.tracing.environment.library_inputs import LIBRARY_KINDS
@@ -71,7 +73,7 @@ class Selection:
     records: CheckpointRecords
     _assumptions: AssumptionSelector
 
-    def __init__(self, store: StoreClient, run: Run, options: ExportOptions) -> None:
+    def __init__(self, store: StoreClient, run: Run, options: ExportOptions, view: View) -> None:
         self.staging = StagingStore(store)
         self.blob_sizes: dict[Digest, int] = {}
         self.task_count = 0
@@ -81,6 +83,8 @@ class Selection:
         self._editable_results: set[Content] = set()
         self._run = run
         self._options = options
+        self._view = view
+        self._output_paths: set[str] = set()
         self._exclusions = Exclusions(self.staging, options.excluded_variables, options.excluded_files)
         self._excluded_digests: set[Digest] = set()
         self._observations: list[Observation] = []
@@ -93,6 +97,15 @@ class Selection:
     async def load_checkpoint(self, pinned_checkpoints: Sequence[Content] = ()) -> None:
         contents = self.staging.contents
         original = await load_checkpoint_records(contents, self._run.checkpoint)
+        self._output_paths = original.list_in_place_outputs()
+        self._output_paths.update(
+            item.path
+            for effects in original.effects
+            for item in effects.files
+            if item.kind is not EffectKind.DELETE
+        )
+        if self._options.excluded_files:
+            await self._exclude_file_aliases(original)
         self.checkpoint = await self._exclusions.rewrite_checkpoint(original) or self._run.checkpoint
         self.records = await load_checkpoint_records(contents, self.checkpoint)
         checkpoint = self.records.checkpoint
@@ -136,7 +149,14 @@ class Selection:
         excluded, _ = await self.staging.walk_contents(self._exclusions.contents + results, self.blob_sizes)
         self._excluded_digests = set(excluded)
         if self._options.first_editable_cell is not None:
-            await self._select_editable_inputs(self._options.first_editable_cell)
+            await self._select_editable_inputs(self._options.first_editable_cell, original)
+
+    async def _exclude_file_aliases(self, records: CheckpointRecords) -> None:
+        subjects = await self._list_read_files(records.checkpoint.cells) | self._output_paths
+        mapper = PathMapper(replace(self._view, roots=records.source.roots | self._view.roots))
+        self._exclusions.file_aliases = await asyncio.to_thread(
+            FileAliases, subjects, self._exclusions.matches_file_pattern, mapper
+        )
 
     async def iterate_entries(self) -> AsyncGenerator[list[IndexedEntry]]:
         """Yield the entries of the checkpoint's tasks. Volatile and invalidated tasks have none.
@@ -195,7 +215,11 @@ class Selection:
 
     def describe_layout(self, mapper: PathMapper, included_paths: list[str]) -> FileLayout:
         layout = self._assumptions.describe_layout(
-            mapper, included_paths, self._exclusions.is_file_excluded, self._run.committed_at
+            mapper,
+            included_paths,
+            self._output_paths,
+            self._exclusions.is_file_excluded,
+            self._run.committed_at,
         )
         return replace(layout, omitted_outputs=sorted(self._exclusions.omitted_outputs))
 
@@ -237,7 +261,8 @@ class Selection:
         ]
         return [item for item in files if is_inside_root(item.subject) and item.subject not in written]
 
-    async def _select_editable_inputs(self, first_cell: int) -> None:
+    async def _select_editable_inputs(self, first_cell: int, original: CheckpointRecords) -> None:
+        """`original` precedes the exclusions, which must not add the inputs of an excluded variable."""
         all_cells, positions = self.records.checkpoint.cells, self.records.source.cell_positions
         positions = list(range(len(all_cells))) if positions is None else positions
         cells = [all_cells[position] for position in positions]
@@ -260,7 +285,9 @@ class Selection:
                 self._editable_subjects |= await self._list_read_files(
                     entry for task, entry in entries.items() if task[:2] not in summarized
                 )
-        openers = find_file_openers(self.records.cells, positions[first_cell - 1 :])
+        editable_positions = set(positions[first_cell - 1 :])
+        replayed = find_replayed_cells(original.build_state(), editable_positions)
+        openers = replayed | find_file_openers(self.records.cells, editable_positions | replayed)
         self._editable_subjects |= await self._list_read_files(all_cells[position] for position in openers)
         subjects = {item.subject for item in self._observations}
         self._editable_subjects |= select_store_files(subjects, self._editable_subjects)

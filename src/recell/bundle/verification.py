@@ -14,7 +14,7 @@ from recell.cluster.imports import ImportDetails
 from recell.cluster.pipeline import map_concurrently
 from recell.formats.checkpoint import IndexedEntry
 from recell.formats.entry import EntryKind
-from recell.formats.trace import Effects
+from recell.formats.trace import EffectKind, Effects, FileEffect
 
 _ENTRY_KINDS = {EntryKind.TASK, EntryKind.CELL, EntryKind.CELL_READS}
 
@@ -34,6 +34,8 @@ async def load_checked_records(
         await size_check
     check_source(records.source)
     check_effects([*details.input_files, *(item for effects in records.effects for item in effects.files)])
+    directories = details.layout.required_directories if details.layout else ()
+    check_effects(FileEffect(EffectKind.MAKE_DIRECTORY, path) for path in directories)
     await check_entries(reader.contents, records.checkpoint.index_entries)
     return records, details
 

@@ -32,6 +32,7 @@ class FileLayout(msgspec.Struct, omit_defaults=True):
     `output_listings` select a file that the run changed.
     `listed_directories` are those of `listed_paths` that are directories.
     `empty_listings` selected nothing, and are None if unknown. The run read and then changed `updated_paths`.
+    `required_directories` existed before the run, which wrote there or found them empty, and hold no input.
     """
 
     listings: list[ListingNames] = []
@@ -44,6 +45,7 @@ class FileLayout(msgspec.Struct, omit_defaults=True):
     listed_directories: list[str] = []
     empty_listings: list[str] | None = None
     updated_paths: list[str] = []
+    required_directories: list[str] = []
 
 
 def find_zarr_directories(paths: Iterable[str]) -> set[str]:

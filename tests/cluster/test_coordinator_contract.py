@@ -15,6 +15,7 @@ from recell.cluster.config import CoordinatorConfig
 from recell.cluster.coordinator import MAX_OPERATIONS, MAX_TRANSACTION_BYTES, Record
 from recell.cluster.coordinator_factory import open_coordinator
 from recell.formats.errors import ClusterUnavailableError, LimitExceededError
+from recell.server.doctor import check_etcd_writes
 from recell.server.etcd_member import call_gateway, is_member_healthy
 from tests.support.cluster import LocalCluster, run_recell, wait_until
 from tests.support.rpc import run_async
@@ -149,6 +150,50 @@ def test_space_alarm_of_etcd_does_not_outlast_its_cause(etcd_cluster):
         with pytest.raises(ClusterUnavailableError, match="ETCD_QUOTA_BACKEND_BYTES"):
             asyncio.run(coordinator.transact({}, {"a": b"1"}))
         assert asyncio.run(coordinator.transact({}, {"a": b"1"}))
+
+
+def test_doctor_reports_the_space_alarm_of_etcd(etcd_cluster):
+    config = etcd_cluster.config
+    assert not list(check_etcd_writes(config))
+    alarm = {"action": "ACTIVATE", "alarm": "NOSPACE", "memberID": 1}
+    assert call_gateway(config, config.etcd_nodes[0], "maintenance/alarm", alarm)
+    assert "ETCD_QUOTA_BACKEND_BYTES" in str(list(check_etcd_writes(config)))
+
+
+@pytest.mark.skipif(shutil.which("etcd") is None, reason="etcd is not installed")
+@pytest.mark.xfail(strict=True, raises=ClusterUnavailableError, reason="a prune also writes its session")
+def test_full_etcd_accepts_the_transaction_of_a_prune(tmp_path, monkeypatch):
+    monkeypatch.setenv("ETCD_QUOTA_BACKEND_BYTES", "1")
+    cluster = LocalCluster(tmp_path)
+    run_recell("cluster", "init", "--dir", cluster.path, "--etcd", "--workers", 0)
+    try:
+        start_members(cluster)
+        with contextlib.closing(open_coordinator(cluster.config.coordinator, "quota")) as coordinator:
+            assert asyncio.run(coordinator.transact({}, {"run": None, "session": b"1"}))
+    finally:
+        cluster.destroy()
+
+
+@pytest.mark.xfail(strict=True, raises=ClusterUnavailableError, reason="only a stopped child is killed")
+def test_frozen_child_that_holds_the_write_lock_is_killed(tmp_path):
+    path = tmp_path / "coordinator.sqlite"
+    # A process that a cgroup has frozen does not have the state "stopped" either.
+    code = (
+        "import signal, sqlite3, sys\ndatabase = sqlite3.connect(sys.argv[-1], uri=True)\n"
+        "database.execute('BEGIN IMMEDIATE')\nprint(flush=True)\nsignal.pause()"
+    )
+    command = [sys.executable, "-P", "-S", "-c", code, f"{path.as_uri()}?mode=rw"]
+    with (
+        contextlib.closing(open_coordinator(CoordinatorConfig(path=str(path)), "")) as coordinator,
+        subprocess.Popen(command, stdout=subprocess.PIPE) as child,
+    ):
+        try:
+            child.stdout.readline()
+            with pytest.raises(ClusterUnavailableError, match="locked"):
+                asyncio.run(coordinator.transact({}, {"a": b"1"}))
+            assert asyncio.run(coordinator.transact({}, {"a": b"1"}))
+        finally:
+            child.kill()
 
 
 def test_etcd_keeps_records_when_each_disk_is_replaced_in_turn(etcd_cluster):

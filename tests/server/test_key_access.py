@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from recell.cluster.config import load_config, save_config
 from recell.cluster.credentials import create_authority, sign_message
 from recell.cluster.key_access import KeyProof, can_read_keys, create_key_proof, is_valid_proof
+from tests.support.cluster import run_recell
 from tests.support.notebooks import Project
 
 SOURCE = """
@@ -67,3 +68,19 @@ def test_proof_needs_a_privileged_key_of_the_cluster_and_names_its_user(cluster)
         signature = sign_message(credential, b"recell key access of prover")
         assert not is_valid_proof(KeyProof(credential.certificate, signature), "prover", authorities)
         assert not is_valid_proof(KeyProof(proof.certificate, signature), "prover", authorities)
+
+
+def test_keys_are_found_with_custom_data_directories(tmp_path):
+    directory, hosts_path = tmp_path / "cluster", tmp_path / "hosts.txt"
+    hosts_path.write_text(
+        "".join(f"127.0.0.{index} store worker=1 data={tmp_path}/ssd/recell\n" for index in (1, 2, 3))
+    )
+    run_recell("cluster", "init", "--dir", directory, "--hosts", hosts_path)
+    for role in ("worker", "user"):
+        run_recell(
+            "credential", "issue", role, "--role", role, "--dir", directory, "-o", tmp_path / f"{role}.toml"
+        )
+    node_config = load_config(directory / "nodes/worker-0.toml")
+    save_config(node_config, tmp_path / "nested.toml")  # As a worker does for its tasks.
+    assert can_read_keys(node_config) and can_read_keys(load_config(tmp_path / "worker.toml"))
+    assert all(create_key_proof(load_config(tmp_path / name)) for name in ("user.toml", "nested.toml"))

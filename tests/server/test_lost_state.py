@@ -1,10 +1,14 @@
 """Real clusters whose coordinator or disks are empty, outdated or another cluster's."""
 
+import contextlib
 import json
 import shutil
 
 import pytest
 
+from recell.cluster.blocking_store import BlockingStore
+from recell.cluster.catalog_client import CatalogClient
+from recell.cluster.catalog_messages import PinKind
 from recell.cluster.deployment.topology import assign_etcd_members, parse_hosts
 from recell.formats.errors import ClusterError
 from recell.server.etcd_member import is_member_healthy
@@ -154,3 +158,43 @@ def test_etcd_members_use_no_directory_of_a_worker():
     lines = ["a store data=/disk", "a worker data=/scratch", "b worker data=/scratch", "b store data=/disk"]
     specs = assign_etcd_members(parse_hosts("\n".join([*lines, "c worker data=/scratch"])))
     assert {spec.host: spec.data for spec in specs if spec.etcd} == {"a": "/disk", "b": "/disk", "c": ""}
+
+
+def test_commit_that_a_rollback_loses_is_in_a_backup_after_a_crash(create_cluster, tmp_path):
+    cluster = create_cluster(stores=1, workers=0)
+    cluster.stop()
+    shutil.copytree(cluster.path / "data", tmp_path / "old", ignore=shutil.ignore_patterns("store-*"))
+    cluster.start()
+    commit_notebook(cluster, tmp_path, "first")
+    backup_path = cluster.get_data_directory("store-0") / BACKUP_NAME
+    wait_until(lambda: "catalog/notebooks/first/" in backup_path.read_text())
+    cluster.kill_nodes()
+    move_files(cluster.path / "data", "coordinator.sqlite*", tmp_path / "lost")
+    move_files(tmp_path / "old", "coordinator.sqlite*", cluster.path / "data")
+    assert f"restore {backup_path}" in get_start_error(cluster)
+    cluster.run_recell("cluster", "restore", backup_path)
+    cluster.start()
+    cluster.run_recell("fsck")
+    assert list_names(cluster) == ["first"]
+
+
+@pytest.mark.parametrize("is_collected", [False, True])
+def test_restore_keeps_the_pin_of_an_idle_kernel(create_cluster, tmp_path, is_collected):
+    cluster = create_cluster(stores=1, workers=0)
+    commit_notebook(cluster, tmp_path, "first")
+    with contextlib.closing(BlockingStore(cluster.config)) as store:
+        catalog = CatalogClient(store.client)
+        checkpoint = store.run(catalog.pin("kernel", PinKind.KERNEL, "first")).run.checkpoint
+        cluster.run_recell("delete", "first")
+        cluster.run_recell("cluster", "backup", tmp_path / "backup.json")
+        if is_collected:
+            store.run(catalog.unpin("kernel"))
+            cluster.run_recell("gc", "--keep-unused", "0s")
+    cluster.kill_nodes()
+    move_files(cluster.path / "data", "coordinator.sqlite*", tmp_path / "lost")
+    cluster.run_recell("cluster", "restore", tmp_path / "backup.json")
+    cluster.start()
+    cluster.run_recell("gc", "--keep-unused", "0s")
+    cluster.run_recell("fsck")
+    with contextlib.closing(BlockingStore(cluster.config)) as store:
+        assert bool(store.find_missing([checkpoint])) == is_collected

@@ -1,10 +1,13 @@
 """Read errors and interrupted commits delete nothing, and a row without its bytes is no blob."""
 
+import asyncio
 import contextlib
 import errno
 import os
 import random
 import resource
+import subprocess
+import sys
 
 import lmdb
 import pytest
@@ -202,3 +205,40 @@ def test_index_checksum_survives_shrinking_and_a_writer_that_lacks_it(tmp_path):
         index.commit()
         index.verify_keys()
         assert index.get(keys[:2]) == [None, b"value"]
+
+
+def test_index_that_crashes_its_reader_is_rebuilt_at_the_next_start(tmp_path):
+    key = b"\1" + b"k" * 32
+
+    async def scenario(storage):
+        storage.engine.put_records([(key, b"value")])
+        await storage.sync()
+        await storage.flush_index()
+
+    run_with_storage(tmp_path, scenario)
+    data = bytearray((tmp_path / "index/data.mdb").read_bytes())
+    # The first row's offset follows the 16-byte page header. It now points beyond the end of the file.
+    data[data.index(key) // PAGE_SIZE * PAGE_SIZE + 17] ^= 0x80
+    (tmp_path / "index/data.mdb").write_bytes(data)
+    source = (
+        "import resource, sys\nfrom recell.storage.node_storage import NodeStorage\n"
+        "resource.setrlimit(resource.RLIMIT_CORE, (0, 0))\n"
+        f"assert NodeStorage(sys.argv[1]).engine.get_records([{key!r}]) == [b'value']"
+    )
+    exit_codes = [subprocess.run([sys.executable, "-c", source, tmp_path]).returncode for _ in range(2)]
+    assert exit_codes[-1] == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="writes do not wait for the index flush")
+def test_unflushed_rows_are_bounded_while_the_flush_lags(tmp_path, monkeypatch):
+    monkeypatch.setattr("recell.storage.node_storage.MAX_UNFLUSHED_ROWS", 100)
+    monkeypatch.setattr(NodeStorage, "flush_index", lambda self: asyncio.sleep(0))
+
+    async def scenario(storage):
+        with contextlib.suppress(TimeoutError):
+            for _ in range(20):
+                storage.engine.put_records([(b"\1" + os.urandom(32), b"value") for _ in range(100)])
+                await asyncio.wait_for(storage.sync(), 60)
+        assert storage.engine.table.unflushed_row_count <= 1000
+
+    run_with_storage(tmp_path, scenario)

@@ -71,6 +71,8 @@ class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     cluster_id: str
     node_id: str = ""
     """In a node's file, the node that `recell node` runs."""
+    directory: str = ""
+    """The cluster directory. A file omits it if its own path or a node's `data_dir` implies it."""
     replicas: Annotated[int, msgspec.Meta(ge=1, le=3)] = 2
     """Number of durable copies before a write is acknowledged. 1 only for a single store node."""
     partition_count: Annotated[int, msgspec.Meta(ge=1, le=4096)] = 64
@@ -138,8 +140,11 @@ def save_config(config: ClusterConfig, path: str | os.PathLike[str], root: Path 
     def shorten_path(target: str) -> str:
         return os.path.relpath(target, Path(path).parent) if root and root in Path(target).parents else target
 
+    is_implied = any(Path(node.data_dir).parent.parent == Path(config.directory) for node in config.nodes)
     config = replace(
         config,
+        # Below `root`, the file's own path implies the directory.
+        directory="" if is_implied or root else config.directory,
         nodes=tuple(replace(node, data_dir=shorten_path(node.data_dir)) for node in config.nodes),
         coordinator=replace(config.coordinator, path=shorten_path(config.coordinator.path)),
     )
@@ -161,6 +166,8 @@ def _normalize_config(config: ClusterConfig, directory: Path) -> ClusterConfig:
         )
         for node in config.nodes
     )
+    if config.directory or config.node_id:
+        config = replace(config, directory=resolve_path(config.directory or os.pardir))
     coordinator = config.coordinator
     if coordinator.path:
         coordinator = replace(coordinator, path=resolve_path(coordinator.path))

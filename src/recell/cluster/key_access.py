@@ -64,9 +64,9 @@ def is_valid_proof(proof: KeyProof, user: str, authorities: tuple[str, ...]) -> 
 
 def _list_directories(config: ClusterConfig) -> list[ClusterDirectory]:
     """A node's default data directory is `data/<id>` in the cluster directory."""
-    return list(
-        map(ClusterDirectory, dict.fromkeys(Path(node.data_dir).parent.parent for node in config.nodes))
-    )
+    paths = [Path(node.data_dir).parent.parent for node in config.nodes]
+    paths += [Path(config.directory)] if config.directory else []
+    return list(map(ClusterDirectory, dict.fromkeys(paths)))
 
 
 def _iterate_credentials(directories: Sequence[ClusterDirectory], cluster_id: str) -> Iterator[Credential]:

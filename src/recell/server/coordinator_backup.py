@@ -1,7 +1,7 @@
 """Backups of the records that cannot be recomputed: notebook refs, imports, revocations and audit events.
 
-A backup also has the placement map, which store nodes replace with any newer one on their disks. Clients
-renew their sessions and pins.
+A backup also has the placement map, which store nodes replace with any newer one on their disks, and
+the pins of idle kernels. Clients renew their sessions, and exports start again.
 """
 
 import asyncio
@@ -14,8 +14,8 @@ from pathlib import Path
 
 import msgspec
 
-from recell.cluster.catalog_messages import Run
-from recell.cluster.catalog_tables import AUDIT_EVENTS, IMPORTS, NOTEBOOKS, RUNS
+from recell.cluster.catalog_messages import Pin, PinKind, Run
+from recell.cluster.catalog_tables import AUDIT_EVENTS, IMPORTS, NOTEBOOKS, PINS, RUNS
 from recell.cluster.config import ClusterConfig
 from recell.cluster.coordinator import Coordinator
 from recell.cluster.gc.guard import GC_STATE_KEY, GcState, decode_gc_state
@@ -37,7 +37,9 @@ BACKUP_FILE_NAME = "coordinator-backup.json"
 SUPERSEDED_BACKUP_FILE_NAME = "coordinator-backup.before-restore.json"
 BACKUP_INTERVAL = 600.0
 _CHECK_INTERVAL = 2.0
-_PREFIXES = [REVOCATION_PREFIX, *(table.prefix for table in (AUDIT_EVENTS, IMPORTS, NOTEBOOKS, RUNS))]
+# Backups that follow a node's own commits take at most this fraction of its time.
+_MAX_BACKUP_TIME_FRACTION = 0.01
+_PREFIXES = [REVOCATION_PREFIX, *(table.prefix for table in (AUDIT_EVENTS, IMPORTS, NOTEBOOKS, PINS, RUNS))]
 
 _logger = logging.getLogger(__name__)
 
@@ -63,7 +65,8 @@ async def save_backup(coordinator: Coordinator, cluster_id: str, path: Path) -> 
     keys = sorted(
         snapshot.records, key=lambda key: (snapshot.get_revision(key), key.startswith(NOTEBOOKS.prefix))
     )
-    records = {key: snapshot.records[key].value for key in keys}
+    export_keys = {key for key, pin in PINS.get_records(snapshot).items() if pin.kind is PinKind.EXPORT}
+    records = {key: snapshot.records[key].value for key in keys if key not in export_keys}
     backup = Backup(BACKUP_VERSION, cluster_id, records, _compute_checksum(records))
     await asyncio.to_thread(write_private_file, path, msgspec.json.encode(backup).decode())
     return len(snapshot.select_prefix(NOTEBOOKS.prefix))
@@ -120,6 +123,10 @@ async def restore_records(coordinator: Coordinator, config: ClusterConfig, recor
         if key.startswith(RUNS.prefix):
             run = msgspec.msgpack.decode(value, type=Run)
             value = msgspec.msgpack.encode(msgspec.structs.replace(run, is_restored=True))
+        elif key.startswith(PINS.prefix):
+            pin = msgspec.msgpack.decode(value, type=Pin)
+            run = msgspec.structs.replace(pin.run, is_restored=True)
+            value = msgspec.msgpack.encode(msgspec.structs.replace(pin, run=run))
         if is_missing and await coordinator.transact({key: 0}, {key: value}):
             notebook_count += key.startswith(NOTEBOOKS.prefix)
     previous_number = max(
@@ -183,13 +190,17 @@ class BackupService:
 
     async def run(self) -> None:
         backup_time = time.monotonic() - random.uniform(0, BACKUP_INTERVAL)  # Spreads the nodes' reads.
+        min_interval = 0.0
         while True:
             await asyncio.sleep(_CHECK_INTERVAL)
             with contextlib.suppress(ClusterUnavailableError):
                 await self._coordinator.verify_coordinator()
-            if time.monotonic() - backup_time > BACKUP_INTERVAL:
+            elapsed_time, has_new_changes = time.monotonic() - backup_time, self._coordinator.has_new_changes
+            if elapsed_time > BACKUP_INTERVAL or (has_new_changes and elapsed_time > min_interval):
+                self._coordinator.has_new_changes = False
                 backup_time = time.monotonic()
                 await self.update_backup()
+                min_interval = (time.monotonic() - backup_time) / _MAX_BACKUP_TIME_FRACTION
 
     async def drain(self) -> None:
         await self.update_backup()

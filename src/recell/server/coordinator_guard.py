@@ -12,7 +12,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from recell.cluster.catalog_tables import RUNS
+from recell.cluster.catalog_tables import PINS, RUNS
 from recell.cluster.coordinator import Coordinator, Snapshot
 from recell.formats.errors import ClusterError, ClusterUnavailableError, StorageFullError
 from recell.storage.node_storage import AsyncStorage
@@ -69,6 +69,8 @@ class GuardedCoordinator(Coordinator):
             else _Position(backup_records.get(INSTANCE_KEY))
         )
         self._failure = ""
+        self.has_new_changes = False
+        """Whether this node has changed a run, a pin or a revocation since its last periodic backup."""
 
     @property
     def knows_instance(self) -> bool:
@@ -113,6 +115,7 @@ class GuardedCoordinator(Coordinator):
         snapshot = await self._coordinator.transact(conditions, writes, [*read_prefixes, *guard_prefixes])
         if snapshot is None:
             return None
+        self.has_new_changes |= is_marked or any(key.startswith(PINS.prefix) for key in writes)
         if is_marked:
             self._advance_position(replace(position, marker_revision=snapshot.revision))
             with contextlib.suppress(StorageFullError, TimeoutError):

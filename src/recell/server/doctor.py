@@ -1,11 +1,14 @@
 """Checks of this machine and its cluster."""
 
+import asyncio
 import collections
+import contextlib
 import datetime
 import os
 from collections.abc import Iterator, Sequence
 
 from recell.cluster.config import ClusterConfig
+from recell.cluster.coordinator_factory import open_coordinator
 from recell.cluster.credentials import get_expiry
 from recell.cluster.embedded import get_embedded_directory, get_home_directory, resolve_cluster
 from recell.fingerprint.environment import PYTHON, describe_differences, get_installed_versions
@@ -33,6 +36,7 @@ def run_checks() -> Iterator[Finding]:
     try:
         config = resolve_cluster()
         yield from _check_cluster_file()
+        yield from check_etcd_writes(config)
         nodes = get_cluster_status(config)
         yield from _check_certificates(config, nodes)
         yield from _check_nodes(nodes)
@@ -47,6 +51,16 @@ def run_checks() -> Iterator[Finding]:
     yield from check_libraries()
     yield from check_file_systems()
     yield check_tracer()
+
+
+def check_etcd_writes(config: ClusterConfig) -> Iterator[Finding]:
+    """A full etcd still serves the reads that test its members. Only an admin's file can reach it."""
+    if config.coordinator.endpoints:
+        with contextlib.closing(open_coordinator(config.coordinator, config.cluster_id)) as coordinator:
+            try:
+                asyncio.run(coordinator.transact({}, {"cluster/write_probe": b""}))
+            except RecellError as error:
+                yield Finding("cluster", "error", str(error))
 
 
 def _check_cluster_file() -> Iterator[Finding]:

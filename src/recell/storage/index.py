@@ -6,7 +6,10 @@ import itertools
 import operator
 import os
 import shutil
+import signal
 import struct
+import subprocess
+import sys
 from collections.abc import Callable, Generator, Iterator, Sequence
 from pathlib import Path
 from typing import Protocol, TypeAlias
@@ -31,6 +34,14 @@ _CRC_RESIDUE = 0x2144DF1C
 # Its value is an LMDB transaction id, and the sum of the CRCs of all other rows after that transaction.
 _CHECKSUM_KEY = b"s/row-checksum"
 _CHECKSUM = struct.Struct("<Qq")
+_CRASH_SIGNALS = (signal.SIGBUS, signal.SIGSEGV, signal.SIGABRT)
+_SCAN_SOURCE = """
+import resource, sys, lmdb
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+with lmdb.open(sys.argv[1], readonly=True, lock=False) as environment, environment.begin() as transaction:
+    for row in transaction.cursor():
+        pass
+"""
 
 # A long operation in short steps. The driver runs each yielded callable, which blocks on the disk.
 Steps: TypeAlias = Generator[Callable[[], object] | None, None, None]
@@ -104,6 +115,19 @@ class LmdbIndex:
         return rows
 
     def verify_keys(self) -> None:
+        """A damaged page can crash LMDB, so a child process repeats a scan that did not end."""
+        marker = self._directory / "scanning"
+        with self._open_environment():
+            if marker.exists():
+                command = [sys.executable, "-P", "-c", _SCAN_SOURCE, str(self._directory)]
+                if -subprocess.run(command, capture_output=True).returncode in _CRASH_SIGNALS:
+                    raise CorruptDataError(f"Reading index {self._directory} crashes the process")
+        with contextlib.suppress(OSError):  # A node must start on a full disk.
+            marker.touch()
+        self._verify_rows()
+        marker.unlink(missing_ok=True)
+
+    def _verify_rows(self) -> None:
         with self._open_environment() as environment, environment.begin() as transaction:
             expected_count = environment.stat()["entries"]
             expected_checksum = _read_checksum(transaction, transaction.id())

@@ -97,6 +97,7 @@ def write_node_files(directory: ClusterDirectory, config: ClusterConfig, *, rene
         node_config = replace(
             config,
             node_id=node.id,
+            directory=os.path.abspath(directory.path),
             nodes=tuple(
                 peer for peer in config.nodes if peer is node or {"store", peer_role} & {*peer.roles}
             ),
@@ -121,6 +122,7 @@ def issue_member_config(
     record_credentials(directory, [credential])
     return replace(
         config,
+        directory=os.path.abspath(directory.path),
         nodes=tuple(config.store_nodes),
         coordinator=CoordinatorConfig(),
         launcher=LauncherConfig(),

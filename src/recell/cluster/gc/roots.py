@@ -22,7 +22,9 @@ class Roots:
     def __init__(self, snapshot: Snapshot) -> None:
         self.state = decode_gc_state(snapshot.get_value(GC_STATE_KEY))
         self.pins = list(PINS.get_records(snapshot).values())
-        self.runs = [*RUNS.get_records(snapshot).values(), *(pin.run for pin in self.pins)]
+        # GC may have collected the checkpoint of a kernel's pin that a backup restored.
+        intact_pins = (pin for pin in self.pins if pin.kind is PinKind.EXPORT or not pin.run.is_restored)
+        self.runs = [*RUNS.get_records(snapshot).values(), *(pin.run for pin in intact_pins)]
         self.imports = list(IMPORTS.get_records(snapshot).values())
         sessions = SESSIONS.get_records(snapshot).values()
         self.session_epochs = [session.epoch for session in sessions if session.epoch != NO_SESSION_EPOCH]
@@ -56,7 +58,7 @@ class Roots:
         return root_marks + [
             marks.make_content_mark(marks.OPTIONAL_CHECKPOINT, checkpoint, pin.run.namespace)
             for pin in self.pins
-            for checkpoint in pin.other_checkpoints
+            for checkpoint in (pin.run.checkpoint, *pin.other_checkpoints)
         ]
 
 
@@ -81,7 +83,8 @@ async def remove_expired_records(coordinator: Coordinator, now: float) -> None:
     """Remove expired sessions and kernel pins, unused imports and the oldest audit events."""
     snapshot = await coordinator.read(*_ROOT_PREFIXES, AUDIT_EVENTS.prefix)
     roots = Roots(snapshot)
-    used_namespaces = {item for run in roots.runs for item in roots.find_required_imports(run)}
+    runs = [*roots.runs, *(pin.run for pin in roots.pins)]
+    used_namespaces = {item for run in runs for item in roots.find_required_imports(run)}
     keys = [key for key, session in SESSIONS.get_records(snapshot).items() if session.is_expired]
     keys += [
         key

@@ -136,7 +136,7 @@ def test_file_that_another_process_has_changed_is_kept(tmp_path):
     "source",
     [
         "with open('data/a', 'r+') as file:\n    text = file.read()\n    file.seek(0)\n"
-        "    file.write(str(int(text) + 10))\ndel file",
+        "    file.write(str(int(text) + 20))\ndel file",
         "try:\n    run_task(lambda: append_row() or 1 / 0)\nexcept ZeroDivisionError:\n    pass",
         "append_row()\nPath('large').write_bytes(Path('large').read_bytes()[1:]);",
     ],
@@ -145,4 +145,4 @@ def test_file_that_another_process_has_changed_is_kept(tmp_path):
 def test_uncaptured_change_is_made_once(project, source):
     os.truncate(project.write_file("large", "1"), MAX_CONTENT_SIZE + 1)
     run_with_restart(project, [source, CONSUMER])
-    assert len(read_tree(project)["a"]) == 2
+    assert read_tree(project)["a"] == ("1+" if "append_row" in source else "21")

@@ -89,3 +89,12 @@ def test_directory_locks_take_no_descriptor_each_and_change_no_mode(project):
     assert project.run(cells).texts[-1] == "True 0o700\n"
     result = project.run([*cells[:2], f"pass\n{cells[2]}"])
     assert (result.texts[-1], result.executed) == ("True 0o700\n", [3])
+
+
+def test_directory_of_a_killed_run_is_taken_over(project):
+    creation = "import os, tempfile\nscratch = tempfile.TemporaryDirectory(dir='scratch')"
+    project.run([creation])
+    project.write_notebook([creation, "os.mkdir(scratch.name + '/old')\nos.kill(os.getpid(), 9)"])
+    project.run_command("run", project.notebook_path, exit_code=-9)
+    result = project.run([creation, "print(os.listdir(scratch.name))"])
+    assert (result.texts[-1], result.executed) == ("[]\n", [2])

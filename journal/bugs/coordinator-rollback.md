@@ -13,9 +13,17 @@ A node that finds a lower revision flags the coordinator, and all store nodes st
 
 **Rejected.** Comparing the coordinator's overall revision. Lease renewals by the other nodes pass any recorded value within seconds.
 
-**Still open.** The rollback is detected, not prevented: the member cannot tell an old copy from its own disk. A name committed after the
-last backup must be committed again. Until the confirming node runs, nothing is detected and `gc` can delete that name's results.
+A node also writes its backup about 2 s after it has served a commit, instead of within 10 minutes, so `cluster restore` returns the name.
 
-**Test.** `test_coordinator_rollback_stops_every_store_node_until_a_restore` in `tests/server/test_lost_state.py`.
+**Why etcd's members cannot prevent it.** Take two histories. In the first, C is down, A and B commit, all stop, and A returns with its
+earlier disk. In the second, nothing is committed, all stop, and B never returns. A and C start with identical disks and exchange identical
+messages. They must form a quorum in the second, because the cluster promises to survive one machine. So they do in the first, and Raft then
+overwrites B's log.
 
-**Cost.** One more fsync for each commit, on the serving node, awaited for at most 1 s. Not measured.
+**Still open.** A name is lost if its node also crashes before that backup. A log of commits on the store nodes could close this gap, and
+was not built: it would have to order the commits and deletions of several nodes without the coordinator. Until the confirming node runs, nothing is detected and `gc` can delete that name's results.
+
+**Test.** `test_coordinator_rollback_stops_every_store_node_until_a_restore` and
+`test_commit_that_a_rollback_loses_is_in_a_backup_after_a_crash` in `tests/server/test_lost_state.py`.
+
+**Cost.** One more fsync for each commit, on the serving node, awaited for at most 1 s, and backups for up to 1% of its time. Not measured.

@@ -8,7 +8,6 @@
 
 **Fix.** A task never reads and updates a real file under a private lock. It creates its exclusive entries for real, exclusively. If that
 fails, or it has locked a staged file, it removes its own empty markers and starts again. If it cannot, it fails before the update.
-A `mkdir` that found the directory also no longer succeeds privately when another task removes it in the meantime; that race has no test of its own.
 
 **Test.** `test_lock_excludes_tasks_that_hold_an_ignored_lock` and `test_task_that_cannot_take_its_lock_fails_before_the_update` in
 `tests/outputs/test_unstaged_changes.py`.

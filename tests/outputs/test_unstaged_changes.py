@@ -86,6 +86,36 @@ def test_lock_guards_a_file_that_was_opened_before_it(run_map, tmp_path, lock):
     assert (tmp_path / "counter").read_text() == "8"
 
 
+def test_staged_mkdir_counts_as_a_lock_while_another_process_releases_it(tmp_path):
+    source = "try: os.mkdir('lock'); os.rmdir('lock'); result = True\nexcept FileExistsError: result = False"
+    command = [sys.executable, "-c", "import os\nwhile True: os.mkdir('lock'); os.rmdir('lock')"]
+    with TracedProcess(tmp_path) as process, subprocess.Popen(command, cwd=tmp_path) as competitor:
+        try:
+            executions = [process.execute(source, stage_writes=True) for _ in range(200)]
+        finally:
+            competitor.kill()
+    assert all(str(tmp_path / "lock") in item.log.transient_paths for item in executions if item.result)
+
+
+def test_mkdir_excludes_a_task_that_had_found_the_lock_absent(run_map, tmp_path, marker_directory):
+    (tmp_path / "counter").write_text("0")
+    body = f"""
+def wait_for_marker(name):
+    while not os.path.exists(f"{marker_directory}/{{name}}"):
+        time.sleep(0.01)
+
+if index:
+    os.path.exists("lock")
+    Path("{marker_directory}/probed").touch()
+wait_for_marker("locked" if index else "probed")
+"""
+    update = INCREMENT.replace(
+        "time.sleep(0.05)", f"Path('{marker_directory}/locked').touch(); time.sleep(1)"
+    )
+    run_map(body + LOCKS["mkdir"].format(update=update), count=2)
+    assert (tmp_path / "counter").read_text() == "2"
+
+
 @pytest.fixture
 def marker_directory(tmp_path_factory, monkeypatch):
     monkeypatch.setenv("RECELL_IGNORE_PATHS", str(directory := tmp_path_factory.mktemp("markers")))

@@ -311,9 +311,10 @@ class SyscallHandler:
         self.recorder.record_directory_creation(path)
         self._adopt_umask(call)
         mode = call.options[0] & 0o7777
-        if is_new and Tolerance.DIRECTORY not in self.recorder.inputs.caller.tolerance:
+        is_exclusive = Tolerance.DIRECTORY not in self.recorder.inputs.caller.tolerance
+        if is_exclusive and (is_new or was_absent):
             self._boundary.add_exclusive_creation(path, is_owner_only=mode == 0o700)
-        elif self._boundary.is_staging and self.recorder.inputs.caller is STRICT_CALLER and not was_absent:
+        elif is_exclusive and self._boundary.is_staging:
             return -errno.EEXIST  # If another task has just removed it, it must not become a private lock.
         return self._stage_change(
             lambda: self._overlay.make_directory(self._resolve_parents(path), mode, was_absent)

@@ -28,14 +28,14 @@ class Extractor:
     """Construction blocks, and raises InvalidInputError if a file with other content would be replaced."""
 
     def __init__(
-        self, reader: BundleReader, source: NotebookSource, details: ImportDetails, view: View
+        self, reader: BundleReader, source: NotebookSource, details: ImportDetails, view: View, namespace: str
     ) -> None:
         self._reader = reader
         self._details = details
         self._mapper = PathMapper(view)
         sources = dict(source.modules)
         if source.notebook:
-            sources[source.file_name] = _set_namespace(source.notebook, reader.digest)
+            sources[source.file_name] = _set_namespace(source.notebook, namespace)
         if find_differences(reader.manifest.environment):
             sources[LOCK_FILE_NAME] = format_lock_file(reader.manifest.environment).encode()
         files = [

@@ -1,4 +1,4 @@
-"""Import of a bundle into the index namespace that its digest names. The commit comes last."""
+"""Import of a bundle into an index namespace of its own. The commit comes last."""
 
 import asyncio
 import contextlib
@@ -68,6 +68,7 @@ class Importer:
         self._catalog = CatalogClient(store)
         self._reader = reader
         self._name = name or reader.manifest.name
+        self._namespace = reader.digest
         self._is_name_chosen = bool(name)
         self._on_progress = on_progress
         self._added_size = 0
@@ -81,7 +82,8 @@ class Importer:
         """Verify and commit the bundle. `output_view.directory` receives the notebook and its files."""
         reader, manifest = self._reader, self._reader.manifest
         await self._check_name()
-        is_attached = should_attach and await self._needs_attaching()
+        self._namespace = await self._choose_namespace()
+        is_attached = should_attach and self._namespace == reader.digest and await self._needs_attaching()
         check = asyncio.create_task(self._check_bundle(is_attached, output_view))
         try:
             while not await self._try_commit(check, is_attached):
@@ -112,6 +114,15 @@ class Importer:
             report.absent_inputs = await asyncio.to_thread(extractor.list_absent_inputs, records.effects)
         return report
 
+    async def _choose_namespace(self) -> str:
+        """Return the bundle's digest, with a suffix if a durable import under another name has that."""
+        digest = self._reader.digest
+        own_namespace = f"{digest}-{hash_parts(self._name.encode()).hex()[:16]}"
+        imports = {record.namespace: record for record in await self._catalog.list_imports()}
+        first = imports.get(digest)
+        is_taken = first is not None and first.name != self._name and not first.is_attached
+        return own_namespace if is_taken or own_namespace in imports else digest
+
     async def _check_name(self) -> None:
         """A bundle's own name must not attach its results to a notebook that was written here."""
         await self._catalog.check_writable(self._name)
@@ -129,7 +140,9 @@ class Importer:
         )
         extractor = None
         if output_view:
-            extractor = await asyncio.to_thread(Extractor, reader, records.source, details, output_view)
+            extractor = await asyncio.to_thread(
+                Extractor, reader, records.source, details, output_view, self._namespace
+            )
         return _CheckedBundle(records, differences, extractor)
 
     async def _try_commit(self, check: asyncio.Task[_CheckedBundle], is_attached: bool) -> bool:
@@ -147,10 +160,10 @@ class Importer:
                 await verify_packs(reader, await reader.list_input_packs())
                 await confirm_contents(self._store, reader)
             if is_indexed:
-                await ingest_entries(self._store, reader)
-            await publish_entries(self._store, reader.digest, records.checkpoint.index_entries)
+                await ingest_entries(self._store, reader, self._namespace)
+            await publish_entries(self._store, self._namespace, records.checkpoint.index_entries)
             record = ImportRecord(
-                reader.digest,
+                self._namespace,
                 self._name,
                 reader.location.url,
                 manifest.details,
@@ -159,7 +172,7 @@ class Importer:
                 bases=tuple(manifest.bases),
             )
             await self._catalog.commit(
-                self._name, manifest.checkpoint, reader.digest, reader.digest, import_record=record
+                self._name, manifest.checkpoint, self._namespace, self._namespace, import_record=record
             )
         except SessionExpiredError:
             return False

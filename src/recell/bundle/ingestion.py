@@ -87,11 +87,11 @@ async def ingest_packs(
         raise max(errors, key=lambda error: isinstance(error, CorruptPackError))
 
 
-async def ingest_entries(store: StoreClient, reader: BundleReader) -> None:
+async def ingest_entries(store: StoreClient, reader: BundleReader, namespace: str = "") -> None:
     """Check the task entries, and publish them under the GC session of `store`."""
     addresses = tuple(store.routes.addresses.values())
     requests = [
-        (addresses, EntriesRequest(reader.location.url, reader.digest, index, store.gc_epoch))
+        (addresses, EntriesRequest(reader.location.url, reader.digest, index, store.gc_epoch, namespace))
         for index in range(len(reader.manifest.entries))
     ]
     run_locally = functools.partial(ingest_entry_file, store, reader)

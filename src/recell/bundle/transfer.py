@@ -51,12 +51,13 @@ class IngestRequest(msgspec.Struct):
 
 
 class EntriesRequest(msgspec.Struct):
-    """`index` selects one of the manifest's `entries`."""
+    """`index` selects one of the manifest's `entries`. An empty `namespace` stands for `digest`."""
 
     url: str
     digest: str
     index: int
     gc_epoch: int
+    namespace: str = ""
 
 
 EXPORT_PACK = Method("bundle.export_pack", ExportRequest, WrittenPack)
@@ -135,7 +136,7 @@ async def salvage_pack(store: BlobStore, request: IngestRequest) -> bool:
 async def ingest_entry_file(store: StoreClient, reader: BundleReader, request: EntriesRequest) -> None:
     for entries in split_by_length(await reader.read_entries(request.index), _PUBLISH_BATCH_SIZE):
         await check_entries(reader.contents, entries)
-        await publish_entries(store, reader.digest, entries)
+        await publish_entries(store, request.namespace or reader.digest, entries)
 
 
 async def publish_entries(store: StoreClient, namespace: str, entries: list[IndexedEntry]) -> None:

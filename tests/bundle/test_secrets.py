@@ -208,6 +208,18 @@ def test_partner_restores_a_cell_that_loaded_secrets(author, partner, bundle_pat
     assert (result.texts[-1], result.executed) == ("correct-horse\n", [1, 3])
 
 
+def test_kernel_loads_withheld_secrets_once_their_file_exists(author, partner, bundle_path):
+    author.write_file(".env", "correct-horse")
+    source = "import os\nos.environ.setdefault('DB_PASS', open('.env').read());"
+    author.run([source])
+    author.run_command("export", author.name, bundle_path)
+    partner.run_command("import", bundle_path, "--name", partner.name, "-o", partner.directory)
+    with start_saving_kernel(partner) as run_cells:
+        run_cells([partner.instrument_cell(source)])
+        partner.write_file(".env", "battery-staple")
+        run_cells([partner.instrument_cell(source), "assert len(os.environ['DB_PASS']) == 14"])
+
+
 READ_TASK = "read = recell.task(lambda count: open('private.csv').read() * count)"
 VARIABLE_EXCLUSION, FILE_EXCLUSION = "--exclude-variable=records", "--exclude-file=run.log"
 EXCLUDED_ROUTES = {

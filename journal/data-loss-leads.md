@@ -13,6 +13,7 @@ Each ran once, on one machine, unless the row says otherwise.
 | `cluster restart` during `gc` | Three restarts, each during a cycle that reclaimed 20,004 entries | Each cycle finished, and 10,000 live results were reused |
 | `export` after an index loss | One copy, a compacted log, the index deleted | The values load. The export has 0 tasks, warns that two cells will execute again, and verifies. |
 | etcd faults during an import | All members killed; a member and a store node killed | Both imports finished, and were intact after `gc` |
+| A network partition during an import | One store node cut off for 12 s | The import finished, and was intact after `gc` |
 | An interrupted drain onto a nearly full disk | 2 MiB free, twice, and 200 MiB | The drain waits, and the node is `draining`. Nothing was lost. With 2 MiB, one of two reads did not succeed within its 20 s; the cause was not recorded. |
 | `--from-cell` on a damaged checkpoint | A bit flipped in a variable's only copy | The commit is refused |
 | The embedded store's index is corrupt | A bit flipped in each page while it was stopped | The next run reused every task |
@@ -34,5 +35,5 @@ Each ran once, on one machine, unless the row says otherwise.
 
 ## Not tried
 
-A worker that resets its GC epoch to 0, which the code no longer does; an attached bundle on a failing S3 server; network partitions during an import;
+A worker that resets its GC epoch to 0, which the code no longer does; an attached bundle on a failing S3 server;
 an index near 1 GiB; the scheduled 6-hour cycle.

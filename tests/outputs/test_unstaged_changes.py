@@ -316,3 +316,37 @@ values = first_value, Path("value").read_text()
 def test_released_lock_is_not_deleted_again_by_the_client(tmp_path, source):
     with TracedProcess(tmp_path) as process:
         assert process.execute(source, stage_writes=True).trace.writes == []
+
+
+NESTED_CONVERSION = """
+recell.task(lambda: Path("level").write_text(str(int(Path("level").read_text()) - 273))).submit().result()
+"""
+
+
+@pytest.mark.parametrize("ending", ["pass", "raise ValueError", "os._exit(1)"])
+def test_parent_does_not_repeat_a_nested_rewrite(run_map, tmp_path, ending):
+    (tmp_path / "level").write_text("300")
+    if ending == "os._exit(1)":
+        with pytest.raises(AssertionError, match="was stopped before it modified"):
+            run_map(NESTED_CONVERSION + ending, retries=1)
+    else:
+        assert run_map(NESTED_CONVERSION + ending, retries=1) == ("[None]" if ending == "pass" else "raised")
+    assert (tmp_path / "level").read_text() == "27"
+
+
+def test_conflicting_parent_does_not_repeat_nested_appends(run_map, tmp_path, marker_directory):
+    body = f"""
+def append_row(index):
+    with open("rows", "a") as file:
+        file.write(str(index))
+
+recell.task(append_row).submit(index).result()
+if not os.path.exists("grid"):
+    Path("grid").write_text(str(index))
+Path("{marker_directory}", str(index)).touch()
+while len(os.listdir("{marker_directory}")) < 2:
+    time.sleep(0.01)
+"""
+    with pytest.raises(AssertionError, match="were not published, because another process changed"):
+        run_map(body, count=2)
+    assert sorted((tmp_path / "rows").read_text()) == ["0", "1"]

@@ -132,15 +132,17 @@ class Session:
     ) -> None:
         """Publish the files of work that was reused, or that has just executed after `submission_time`."""
         from recell.client.private_worker import authorize_nested_publication
+        from recell.client.replaced_inputs import guard_replaced_inputs
         from recell.tracing.outputs.effects import install_effects
 
         view = view or self.get_view()
         if get_task_context():
             authorize_nested_publication(view, effects[0].path)
         try:
-            backup_paths = install_effects(
-                effects, view, self.store, self.digests, submission_time, self.files
-            )
+            with guard_replaced_inputs(effects, view):
+                backup_paths = install_effects(
+                    effects, view, self.store, self.digests, submission_time, self.files
+                )
         finally:
             self.files.invalidate(
                 filter(None, map(PathMapper(view).to_path, (item.path for item in effects)))

@@ -19,7 +19,7 @@ from recell.execution.submission import (
     estimate_call_weight,
     needs_proxy,
 )
-from recell.execution.task_context import get_call_depth
+from recell.execution.task_context import get_call_depth, record_nested_outcomes
 from recell.formats.batches import split_by_length, split_by_size
 from recell.formats.errors import (
     ClusterError,
@@ -237,6 +237,7 @@ class QueueClient:
         if not batch.indexes:
             del self._batches[batch.id], submission.batches[batch.id]
         if indexes:
+            record_nested_outcomes(outcomes)
             submission.on_outcomes(outcomes)
 
     def _record_blockage(self, submission: Submission, update: protocol.BatchUpdate) -> None:

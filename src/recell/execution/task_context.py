@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterator, Sequence
 
 import msgspec
 
-from recell.execution.messages import Ancestor
+from recell.execution.messages import Ancestor, Outcomes
 from recell.formats.content import NO_CONTENT, Content
 from recell.formats.trace import FileEffect, Observation, UpdatedFile, View
 
@@ -33,6 +33,7 @@ class TaskContext(msgspec.Struct):
     cleanups: list[Callable[[], None]] = []
     attempt_id: bytes = b""  # Set by the first nested submission.
     force_id: bytes = b""  # That of the TaskGroup.
+    has_nested_changes: bool = False  # As in TaskDetails.
     wait_count: int = 0
     wait_lock: threading.Lock = msgspec.field(default_factory=threading.Lock)
 
@@ -86,6 +87,15 @@ def list_ancestors() -> Sequence[Ancestor]:
     call_id, ancestors = _running_call
     _context.attempt_id = _context.attempt_id or os.urandom(16)
     return [*ancestors, Ancestor(call_id, _context.attempt_id)]
+
+
+def record_nested_outcomes(outcomes: Outcomes) -> None:
+    """Count the updates in place among `outcomes` as those of the running task, if there is one."""
+    if _context and (
+        any(item.has_modified_in_place for item in outcomes.volatile)
+        or any(item.failure.has_modified_in_place for item in outcomes.failed)
+    ):
+        _context.has_nested_changes = True
 
 
 def set_task_context(context: TaskContext | None) -> None:

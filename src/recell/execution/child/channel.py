@@ -123,6 +123,7 @@ class TaskDetails(msgspec.Struct, omit_defaults=True):
     """The parts of a TaskRecord that a pure, silent, successful task lacks.
 
     `observations` and `effects` are those of its nested tasks and its libraries.
+    If it `has_nested_changes`, those tasks have changed a file in a way that must not be repeated.
     """
 
     log: AccessLog | None = None
@@ -135,6 +136,7 @@ class TaskDetails(msgspec.Struct, omit_defaults=True):
     volatile_reasons: list[str] = []
     updated_files: list[UpdatedFile] = []
     task_tree: Content = NO_CONTENT
+    has_nested_changes: bool = False
 
 
 class TaskRecord(msgspec.Struct, array_like=True, gc=False):

@@ -182,6 +182,7 @@ class TaskRunner:
         for clean_up in context.cleanups:
             clean_up()
         details.log, details.task_tree = tracer.log, context.task_tree
+        details.has_nested_changes = context.has_nested_changes
         if not self._has_working_directory and details.log and _has_used_location(details.log):
             denied_path = group.view.working_directory
         if denied_path:

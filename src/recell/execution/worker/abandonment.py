@@ -10,7 +10,9 @@ from recell.tracing.outputs.handoff import find_existing_parent
 from recell.tracing.recording.access_log import AccessLog
 
 
-def find_abandonment(group: TaskGroup, log: AccessLog | None, is_saved: bool) -> Failure | None:
+def find_abandonment(
+    group: TaskGroup, log: AccessLog | None, is_saved: bool, has_modified_in_place: bool
+) -> Failure | None:
     """Return the failure that tells the client how to submit the task again, or None if its outcome stands.
 
     A client checks the inputs of an outcome that `is_saved`. A task that met a permission error is never
@@ -37,7 +39,7 @@ def find_abandonment(group: TaskGroup, log: AccessLog | None, is_saved: bool) ->
         )
         staging_directory = _find_destination(log) or view.directory
         needs_own_account = is_foreign(view.account) and not os.access(staging_directory, os.W_OK)
-    if log.modified_in_place or (log.connections and denied_path):
+    if has_modified_in_place or (log.connections and denied_path):
         message += ". It was not repeated, because it had already changed a file in place or used the network"
         return Failure(message, has_modified_in_place=True)
     return Failure(message, needs_own_account=needs_own_account, staging_directory=staging_directory)

@@ -152,11 +152,14 @@ class Claims:
                             message, has_modified_in_place=not is_restart, needs_real_files=is_restart
                         )
                     else:
+                        marker.has_replaced_input |= request == UpdateRequest.INPUT_REPLACEMENT
                         attempt_count = await marker.publish_entry()
                         if await self._wait_for_call(task_id):
                             attempt_count = max(attempt_count, await marker.publish_ancestor_entries())
                             is_repeated = file is not None and await marker.publish_file_entries(file)
-                            if not is_repeated and (attempt_count <= 1 or request == UpdateRequest.CHANGE):
+                            if not is_repeated and (
+                                attempt_count <= 1 or request < UpdateRequest.IRREVERSIBLE_CHANGE
+                            ):
                                 return True
                             message = _REFUSED_UPDATE_MESSAGE.format(claim.group_name)
                             failure = Failure(message, has_modified_in_place=True)

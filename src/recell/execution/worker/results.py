@@ -126,7 +126,9 @@ class ResultWriter:
         files: BatchedFiles,
         mapper: PathMapper,
     ) -> Attempt:
-        has_modified_in_place = bool(details.log and details.log.modified_in_place)
+        has_modified_in_place = details.has_nested_changes or bool(
+            details.log and details.log.modified_in_place
+        )
         if details.missing_digests:
             return MissingInput(task_id, details.missing_digests)
         trace = resolve_trace(
@@ -137,7 +139,8 @@ class ResultWriter:
             *details.volatile_reasons,
             *([] if group.cache else [UNCACHED_REASON]),
         ]
-        if abandonment := find_abandonment(group, details.log, is_saved=not (details.failure or reasons)):
+        is_saved = not (details.failure or reasons)
+        if abandonment := find_abandonment(group, details.log, is_saved, has_modified_in_place):
             return TaskFailure(task_id, abandonment, can_retry=False)
         if details.failure is not None:
             failure = msgspec.structs.replace(

@@ -24,6 +24,7 @@ class UpdateMarker:
         self._store = store
         self._key = make_key(EntryKind.TASK, hash_parts(b"update marker", get_unique_task_id(call)))
         self._entry = Entry(os.urandom(16), INLINE_TAG)
+        self.has_replaced_input = False
         self._file_entries: list[tuple[Key, Entry]] = []
         self._nested_key = _make_nested_key(call.id)
         self._ancestor_entries = [
@@ -61,12 +62,15 @@ class UpdateMarker:
 
     async def has_other_updates(self) -> bool:
         """Return whether another attempt of the call, or a nested task, may have modified a file."""
+        if self.has_replaced_input:
+            return True
         entries, nested_entries = await self._store.lookup([self._key, self._nested_key])
         return bool(nested_entries) or any(entry.variant != self._entry.variant for entry in entries)
 
     async def remove_entry(self) -> None:
-        """Record that this attempt modified nothing."""
-        await self._store.discard([(self._key, self._entry), *self._file_entries])
+        """Record that this attempt modified nothing in place."""
+        file_entries = [] if self.has_replaced_input else self._file_entries
+        await self._store.discard([(self._key, self._entry), *file_entries])
 
 
 def _make_nested_key(call_id: int) -> Key:

@@ -8,7 +8,8 @@ import signal
 import struct
 from typing import NamedTuple
 
-from recell.formats.digest import DIGEST_SIZE, Digest
+from recell.formats.digest import DIGEST_SIZE, Digest, hash_parts
+from recell.tracing.files.signatures import get_signature
 
 # An UpdateRequest, whether it has an UpdatedFile, and the fields of that.
 GATE_MESSAGE = struct.Struct(f"B?{DIGEST_SIZE}s{DIGEST_SIZE}s")
@@ -18,16 +19,23 @@ class UpdateRequest(enum.IntEnum):
     """What an attempt is about to do, or needs."""
 
     CHANGE = 0  # It may change a real file.
-    IRREVERSIBLE_CHANGE = 1  # It will make a change that a second attempt must not repeat.
-    RESTART = 2  # It should start again without staging, and continues only if that would repeat an update.
-    FAIL = 3  # It can neither continue nor start again.
+    INPUT_REPLACEMENT = 1  # It will publish a nested task's file over an input of that task.
+    IRREVERSIBLE_CHANGE = 2  # It will make a change that a second attempt must not repeat.
+    RESTART = 3  # It should start again without staging, and continues only if that would repeat an update.
+    FAIL = 4  # It can neither continue nor start again.
 
 
 class UpdatedFile(NamedTuple):
-    """A file that an attempt is about to open for update for the first time."""
+    """A file that an attempt is about to replace, or to open for update for the first time."""
 
     path_digest: Digest
     signature_digest: Digest
+
+
+def describe_file(path: str, status: os.stat_result | None) -> UpdatedFile:
+    """An empty file counts as absent, because a SQLite query creates an empty write-ahead log."""
+    signature = get_signature(status) if status and status.st_size else b""
+    return UpdatedFile(hash_parts(os.fsencode(path)), hash_parts(signature))
 
 
 class UpdateGate(NamedTuple):

@@ -9,7 +9,6 @@ import stat
 import time
 from typing import Protocol
 
-from recell.formats.digest import hash_parts
 from recell.formats.trace import EffectKind, ObservationKind
 from recell.tracing.environment.programs import find_program
 from recell.tracing.files.states import (
@@ -30,7 +29,13 @@ from recell.tracing.outputs.output_set import OutputSet
 from recell.tracing.outputs.overlay import Overlay
 from recell.tracing.outputs.permissions import REPLACES_ENTRY
 from recell.tracing.outputs.staging_area import StagingArea
-from recell.tracing.outputs.update_gate import UpdatedFile, UpdateGate, UpdateRequest, is_write_only_update
+from recell.tracing.outputs.update_gate import (
+    UpdatedFile,
+    UpdateGate,
+    UpdateRequest,
+    describe_file,
+    is_write_only_update,
+)
 from recell.tracing.outputs.updates import add_cell_outputs, hash_before_update
 from recell.tracing.recording.access_checks import AccessChecks
 from recell.tracing.recording.access_log import AccessLog, Note, NoteKind
@@ -396,14 +401,11 @@ class Recorder:
     def announce_update(self, path: str) -> None:
         """Return once the worker has recorded the signature of `path`, and no earlier attempt changed it.
 
-        A SQLite query creates an empty write-ahead log and writes its index, which are no changes.
+        A SQLite query writes the index of its write-ahead log, which is no change.
         """
         if self.gate and path not in self._announced_paths and not path.endswith(_WAL_INDEX_SUFFIX):
             self._announced_paths.add(path)
-            status = self.inputs.get_status(path)
-            signature = get_signature(status) if status and status.st_size else ABSENT
-            file = UpdatedFile(hash_parts(os.fsencode(path)), hash_parts(signature))
-            self.request_permission(UpdateRequest.CHANGE, file)
+            self.request_permission(UpdateRequest.CHANGE, describe_file(path, self.inputs.get_status(path)))
 
     def request_permission(self, request: UpdateRequest, file: UpdatedFile | None = None) -> None:
         """Return once the worker allows `request`."""

@@ -243,6 +243,19 @@ def test_cancelled_tasks_are_reported_as_cancelled(project):
         wait_until(lambda: "which was cancelled" in kernel.execute_cell("%recell explain 2").text)
 
 
+def test_interrupted_restore_finishes(project):
+    project.run(["x = 1", "y = 2"])
+    with open_kernel(project.copy_for_colleague()) as kernel:
+        kernel.execute_cell(
+            "import functools, signal\nfrom recell.notebook.checkpoints import StoredCheckpoint\n"
+            "StoredCheckpoint.report_early_release = staticmethod(\n"
+            "    functools.partial(signal.raise_signal, signal.SIGINT))"
+        )
+        reply = kernel.execute_cell(f"%recell restore {project.name}", expected_status="error").reply
+        assert reply["ename"] == "KeyboardInterrupt"
+        assert kernel.execute_cell("x, y").text == "(1, 2)"
+
+
 def test_restore_undo_and_explain(project):
     project.run(["x = [1]", "x.append(2)", "x.append(3)"])
     with open_kernel(project.copy_for_colleague()) as kernel:

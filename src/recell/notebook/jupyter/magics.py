@@ -13,6 +13,7 @@ from recell.notebook.checkpoints import find_checkpoint
 from recell.notebook.continuation import Continuation
 from recell.notebook.dependencies import join_phrases
 from recell.notebook.document import read_document
+from recell.notebook.interrupts import defer_first_interrupt
 from recell.notebook.jupyter.interactive_engine import InteractiveEngine
 from recell.notebook.jupyter.magic_cells import find_restore_arguments, is_magic_cell, split_arguments
 from recell.notebook.jupyter.status_line import StatusLine
@@ -70,11 +71,9 @@ class RecellMagic:
     def _dispatch_command(self, interactive: InteractiveEngine, words: list[str]) -> None:
         match words:
             case ["restore", name]:
-                _restore_checkpoint(interactive, name, None)
-                interactive.order.restore_arguments = words
+                _restore_checkpoint(interactive, name, None, words)
             case ["restore", name, index] | ["restore", name, "--cell", index] if index.isdecimal():
-                _restore_checkpoint(interactive, name, int(index))
-                interactive.order.restore_arguments = words
+                _restore_checkpoint(interactive, name, int(index), words)
             case ["outdated"]:
                 _print_outdated_cells(interactive)
             case ["undo"]:
@@ -122,16 +121,20 @@ class RecellMagic:
             print(f"[{index}/{len(cells)}] {report.describe()}", flush=True)
 
 
-def _restore_checkpoint(interactive: InteractiveEngine, name: str, last_index: int | None) -> None:
+def _restore_checkpoint(
+    interactive: InteractiveEngine, name: str, last_index: int | None, arguments: list[str]
+) -> None:
     engine = interactive.engine
     checkpoint = find_checkpoint(engine.session, name)
     variable_count = len(checkpoint.build_state(last_index).list_names())
-    interactive.clear_steps()
-    interactive.continuation = continuation = Continuation(engine, checkpoint, last_index)
-    for index, _ in enumerate(cells := continuation.cells, 1):
-        if differences := continuation.take_next_cell()[1]:
-            print(f"Cell {index} is taken despite: {differences}")
-    print(f"Restored {len(cells)} cells and {variable_count} variables of {checkpoint.run.name}")
+    with defer_first_interrupt():
+        interactive.clear_steps()
+        interactive.continuation = continuation = Continuation(engine, checkpoint, last_index)
+        for index, _ in enumerate(cells := continuation.cells, 1):
+            if differences := continuation.take_next_cell()[1]:
+                print(f"Cell {index} is taken despite: {differences}")
+        interactive.order.restore_arguments = arguments
+        print(f"Restored {len(cells)} cells and {variable_count} variables of {checkpoint.run.name}")
 
 
 def _print_outdated_cells(interactive: InteractiveEngine) -> None:

@@ -127,6 +127,23 @@ def test_task_reruns_after_its_nested_task_is_invalidated(project):
     assert result.counts == {"draw": 1, "join": 1, "count": 1}
 
 
+@pytest.mark.parametrize("function_name", ["write_sample", "write_report"])
+def test_other_users_of_an_invalidated_task_do_not_restore_its_old_file(project, function_name):
+    cells = [
+        "import os, pathlib, recell\n"
+        "@recell.task\ndef write_sample(): pathlib.Path('sample.txt').write_text(os.urandom(8).hex())\n"
+        "@recell.task\ndef write_report(): write_sample.submit().result()",
+        "write_sample.submit().result()\nprint(pathlib.Path('sample.txt').read_text())",
+        f"{function_name}.submit().result()",
+        "print(pathlib.Path('sample.txt').read_text())",
+    ]
+    first_texts = project.run(cells).texts
+    project.run_command("invalidate", project.name, "--cell", 2)
+    texts = project.run().texts
+    assert first_texts[1] != texts[1] == texts[3]
+    assert project.run().texts == texts
+
+
 def test_invalidation_discards_a_result_that_replaced_the_checkpoints(project):
     project.run([NESTED_TASKS, "threshold = 30", NESTED_CALL])
     colleague = project.copy_for_colleague()

@@ -65,8 +65,10 @@ async def load_task_results(contents: ContentClient, trees: Iterable[Content]) -
     }
 
 
-async def find_unsaved_tasks(client: StoreClient, tasks: TaskResults, namespace: str) -> TaskResults:
-    """Return the `tasks` whose calls would not give those results now, and protect the others from GC."""
+async def find_unsaved_tasks(
+    client: StoreClient, tasks: TaskResults, namespace: str, effects: TaskResults | None = None
+) -> TaskResults:
+    """Return the `tasks` whose calls would now give other results or `effects`. GC keeps the others."""
     unsaved, remaining = {}, list(tasks)
     for name in dict.fromkeys([namespace, SHARED_NAMESPACE]):
         if not remaining:
@@ -78,7 +80,10 @@ async def find_unsaved_tasks(client: StoreClient, tasks: TaskResults, namespace:
             # A thin bundle's entry answers by digest.
             if entry is None or (entry.flags & DIGEST_ONLY and not name):
                 remaining.append(task)
-            elif entry.result != tasks[task]:
+            elif entry.result != tasks[task] or (
+                # An export rewrites the effects of the entries that it includes.
+                not name and effects and effects.get(task, entry.effects) != entry.effects
+            ):
                 unsaved[task] = tasks[task]
     return unsaved | {task: tasks[task] for task in remaining}
 
@@ -89,8 +94,16 @@ async def find_outdated_trees(store: BlockingStore, trees: list[Content], namesp
         tables = await load_task_tables(store.contents, trees)
         rows = {row for table in tables for row in table.iterate_rows()}
         tasks = {(fingerprint, variant): result for fingerprint, variant, result in rows}
-        # If the trees disagree about a result, one of them is outdated.
-        if len(tasks) == len(rows) and not await find_unsaved_tasks(store.client, tasks, namespace):
+        effect_rows = {
+            row
+            for table in tables
+            for row in zip(table.fingerprints, table.variants, table.effects, strict=False)
+            if row[2]
+        }
+        effects = {(fingerprint, variant): content for fingerprint, variant, content in effect_rows}
+        # If the trees disagree about a task, one of them is outdated.
+        are_consistent = len(tasks) == len(rows) and len(effects) == len(effect_rows)
+        if are_consistent and not await find_unsaved_tasks(store.client, tasks, namespace, effects):
             return set()
     if len(trees) == 1:
         return set(trees)

@@ -63,9 +63,9 @@ class Candidate(Selection):
     has_type_conflict: bool = False
 
     def list_unconfirmed_trees(self, entries: list[Entry]) -> list[Content]:
-        return (
-            [] if self.is_executed and len(entries) == 1 else [item.tasks for item in entries if item.tasks]
-        )
+        if self.submission_time and len(entries) == 1:
+            return []
+        return [item.tasks for item in entries if item.tasks]
 
 
 def match_candidates(candidates: list[Candidate], session: "Session") -> None:

@@ -185,15 +185,18 @@ def _build_table(name: str, batches: "list[Batch]") -> TaskTable:
     subtrees = {tree for batch in batches for tree in batch.subtrees.copy()}
     subtrees.update(item.failure.task_tree for batch in batches for item in _iterate_failures(batch))
     table = TaskTable(name, [], [], [], sorted(filter(None, subtrees)))
+    has_files = any(batch.file_effects for batch in batches)
     for batch in batches:
         unsaved = (
             {index for index, item in enumerate(batch.results) if not item} if batch.pending_count else set()
         )
         unsaved |= batch.errors.copy().keys() | batch.volatile_reasons.copy().keys()
+        effect_indices = range(len(batch.results) if has_files else 0)
         for target, column in (
             (table.fingerprints, batch.fingerprints),
             (table.variants, batch.variants),
             (table.results, batch.results),
+            (table.effects, [batch.file_effects.get(index, NO_CONTENT) for index in effect_indices]),
         ):
             saved = [item for index, item in enumerate(column) if index not in unsaved] if unsaved else column
             target += cast(list[bytes], saved)

@@ -20,13 +20,17 @@ _SHORT_STRING_MARKER = 0xA0
 
 
 class TaskTable(msgspec.Struct, array_like=True, omit_defaults=True):
-    """The tasks of one function, as three parallel columns, and the `subtrees` of their nested tasks."""
+    """The tasks of one function, as three parallel columns, and the `subtrees` of their nested tasks.
+
+    `effects` is empty, or a fourth column with `Entry.effects` of the tasks that changed files.
+    """
 
     name: str
     fingerprints: list[Digest]
     variants: list[bytes]
     results: list[Content]
     subtrees: list[Content] = []
+    effects: list[Content] = []
 
     def iterate_rows(self) -> Iterator[tuple[Digest, bytes, Content]]:
         """Yield the fingerprint, variant and result of each task."""

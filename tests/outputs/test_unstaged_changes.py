@@ -350,3 +350,13 @@ while len(os.listdir("{marker_directory}")) < 2:
     with pytest.raises(AssertionError, match="were not published, because another process changed"):
         run_map(body, count=2)
     assert sorted((tmp_path / "rows").read_text()) == ["0", "1"]
+
+
+def test_parent_returns_the_outputs_that_it_found_absent(run_map, tmp_path):
+    (tmp_path / "a").touch()
+    body = """
+names = [name for name in "abc" if not os.path.exists(name)]
+recell.task(lambda name: Path(name).write_text(name)).map(names).result()
+return names
+"""
+    assert [run_map(body), run_map(body)] == ["[['b', 'c']]", "[[]]"]

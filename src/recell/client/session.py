@@ -18,7 +18,7 @@ from recell.client.failures import describe_unread_failures
 from recell.client.library_notices import LibraryNotices
 from recell.client.lost_results import was_result_discarded
 from recell.client.registration import Registration
-from recell.client.task_log import TaskLog
+from recell.client.task_log import TaskLog, TaskSummary
 from recell.client.task_output import TaskOutput
 from recell.cluster.blocking_store import BlockingStore
 from recell.cluster.catalog_client import CatalogClient
@@ -308,7 +308,7 @@ class Session:
             context.updated_files += log.list_updated_files()
             context.volatile_reasons += summary.volatile_reasons
             if summary.effects:
-                context.volatile_reasons += self._describe_parent_conflicts(log, context.view)
+                context.volatile_reasons += self._describe_parent_conflicts(log, summary, context.view)
             # No waiter could validate what the nested tasks observed of the task's own variables.
             is_changed = any(
                 item.definition.group.view.environ != context.view.environ for item in log.batches
@@ -326,13 +326,19 @@ class Session:
         context.finalizers.append(merge_summary)
         context.cleanups.insert(0, record_finished_tasks)
 
-    def _describe_parent_conflicts(self, log: TaskLog, view: View) -> list[str]:
+    def _describe_parent_conflicts(self, log: TaskLog, summary: TaskSummary, view: View) -> list[str]:
         """Check what the finished task itself saw of the files that its nested tasks in `log` wrote."""
         from recell.tracing.observations.resolution import resolve_trace
+        from recell.tracing.outputs.destinations import select_preconditions
         from recell.tracing.tracer import start_tracer
 
         observations = resolve_trace(start_tracer().log, view, self.digests).observations
-        return log.written_files.describe_cell_conflicts(start_tracer().log, observations, view)
+        reasons = log.written_files.describe_cell_conflicts(start_tracer().log, observations, view)
+        # A waiter would take such a change for another process's, and execute the task again.
+        preconditions = select_preconditions([*observations, *summary.observations], summary.effects)
+        if not view.sandbox and self.create_validator(view).find_changes(preconditions):
+            reasons.append("examined a path that its nested tasks then changed")
+        return reasons
 
 
 _session_lock = threading.RLock()

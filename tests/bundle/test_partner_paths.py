@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from tests.bundle.test_assumed_inputs import share_notebook
+from tests.bundle.test_assumed_inputs import ABSENT_INPUT, share_notebook
 
 
 @pytest.mark.parametrize(
@@ -78,3 +78,87 @@ def test_editable_bundle_has_the_inputs_of_replayed_cells(author, partner):
     share_notebook(author, partner, "--editable-from=4", "--exclude-variable=token")
     assert [path.name for path in partner.directory.glob("*.txt")] == ["c.txt"]
     assert partner.run([*cells, "print(size * sum(digits))"]).texts[-1] == "6\n"
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "catch_error(read_size, offset)",
+        "catch_error(count_files, offset)",
+        "recell.task(catch_error).submit(read_size, offset).result()",
+        "recell.task(catch_error).submit(count_files, offset).result()",
+        "catch_error(recell.task(lambda n: read_size.submit(n).result()), offset)",
+    ],
+    ids=["read", "listing", "parent-catches-read", "parent-catches-listing", "parent-raises"],
+)
+def test_cell_fails_if_the_error_of_an_absent_input_is_caught(author, partner, expression):
+    definitions = (
+        "import glob, recell\n"
+        "@recell.task\ndef read_size(n): return n + len(open('data/1.bin', 'rb').read())\n"
+        "@recell.task\ndef count_files(n): return n + len(glob.glob('data/*.bin'))\n"
+        "def catch_error(task, n):\n    try:\n        return task.submit(n).result()\n"
+        "    except Exception:\n        return 0"
+    )
+    author.run([definitions, f"offset = 1\nprint({expression})"])
+    share_notebook(author, partner)
+    result = partner.run([definitions, f"offset = 2\nprint({expression})"], exit_code=1)
+    assert ABSENT_INPUT in result.process.stderr
+    unrelated_failure = "print(catch_error(recell.task(lambda n: open('other.txt')), 1))"
+    assert partner.run([definitions, unrelated_failure]).texts[-1] == "0\n"
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "count_rows(True)",
+        "count_rows(False)",
+        "recell.task(count_rows).submit(offset).result()",
+        "count_keys()",
+    ],
+    ids=["cell", "raising-cell", "task", "dbm"],
+)
+def test_absent_database_is_not_replaced_by_an_empty_one(author, partner, expression):
+    author.run_python(
+        "-c",
+        "import dbm.dumb, sqlite3\nwith dbm.dumb.open('store') as store: store['a'] = 'b'\n"
+        "sqlite3.connect('store.sqlite').executescript('create table t(a); insert into t values (1)')",
+    )
+    definitions = (
+        "import contextlib, dbm.dumb, recell, sqlite3\n"
+        "def count_keys():\n    with dbm.dumb.open('store') as store: return len(store)\n"
+        "def count_rows(creates_table):\n"
+        "    with contextlib.closing(sqlite3.connect('store.sqlite')) as database:\n"
+        "        if creates_table: database.execute('create table if not exists t(a)')\n"
+        "        return len(database.execute('select * from t').fetchall())"
+    )
+    cells = [definitions, f"offset = 1\nprint(offset + {expression})"]
+    author.run(cells)
+    share_notebook(author, partner)
+    for _ in range(2):
+        partner.run([definitions, f"offset = 2\nprint(offset + {expression})"], exit_code=1)
+    assert partner.run(cells).texts[-1] == "2\n"
+
+
+def test_partner_creates_a_lock_file_and_the_database_that_the_notebook_fills(author, partner):
+    author.write_file("lock", "")
+    cells = [
+        "import os, sqlite3\n"
+        "sqlite3.connect('store.sqlite').executescript('create table t(a); insert into t values (1)');",
+        "os.close(os.open('lock', os.O_RDWR | os.O_CREAT))\n"
+        "print(sqlite3.connect('store.sqlite').execute('select a from t').fetchall())",
+    ]
+    author.run(cells)
+    share_notebook(author, partner)
+    assert partner.run([cells[0], cells[1].replace("select a", "select a + 1")]).texts[-1] == "[(2,)]\n"
+
+
+def test_partner_never_uses_matplotlib_without_the_authors_configuration(author, partner):
+    author.write_file("matplotlibrc", "font.size: 20\n")
+    author.run(["import matplotlib", "print(matplotlib.rcParams['font.size'])"])
+    share_notebook(author, partner)
+    assert partner.run().executed == []
+    cells = ["import matplotlib", "print(matplotlib.rcParams['font.size'] + 1)"]
+    assert partner.run(cells).texts[-1] == "21.0\n"
+    (partner.directory / "matplotlibrc").unlink()
+    assert ABSENT_INPUT in partner.run(cells, exit_code=1).process.stderr
+    partner.run([cells[0], "print(1)"])

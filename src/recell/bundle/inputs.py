@@ -23,11 +23,13 @@ from recell.formats.digest import Digest
 from recell.formats.module_names import get_package
 from recell.formats.task_tree import TaskTable
 from recell.formats.trace import EffectKind, Effects, FileEffect, Observation, ObservationKind
+from recell.libraries.configuration_files import MATPLOTLIB_FILE_NAME
 from recell.notebook.records import CellRecord, ReadKind, Variable, split_part_name
 from recell.notebook.replay.decision import Progress, plan_replay
 from recell.notebook.replay.lineage import is_state_setting
 from recell.notebook.state import State
-from recell.tracing.locations.paths import PathMapper, is_covered, iterate_ancestors
+from recell.tracing.files.states import hash_file_content
+from recell.tracing.locations.paths import NOTEBOOK_ROOT, PathMapper, is_covered, iterate_ancestors
 
 MAX_CREDENTIAL_FILE_SIZE = 64 * 1024
 
@@ -93,6 +95,12 @@ def find_private_inputs(
         if not os.path.isfile(path := mapper.require_path(item.subject))
         or os.path.getsize(path) <= MAX_CREDENTIAL_FILE_SIZE
     }
+
+
+def is_unchanged_configuration(item: Observation, mapper: PathMapper) -> bool:
+    """Return whether `item` is the file beside the notebook that every import of matplotlib reads."""
+    is_configuration = item.subject == f"{NOTEBOOK_ROOT}/{MATPLOTLIB_FILE_NAME}"
+    return is_configuration and hash_file_content(mapper.require_path(item.subject)) == item.state
 
 
 def select_store_files(subjects: Collection[str], selected: Collection[str]) -> set[str]:

@@ -16,6 +16,7 @@ from recell.bundle.inputs import (
     find_private_inputs,
     find_replayed_cells,
     find_summarized_tasks,
+    is_unchanged_configuration,
     list_unread_chunks,
     select_store_files,
 )
@@ -85,6 +86,7 @@ class Selection:
         self._options = options
         self._view = view
         self._output_paths: set[str] = set()
+        self._in_place_outputs: set[str] = set()
         self._exclusions = Exclusions(self.staging, options.excluded_variables, options.excluded_files)
         self._excluded_digests: set[Digest] = set()
         self._observations: list[Observation] = []
@@ -97,8 +99,8 @@ class Selection:
     async def load_checkpoint(self, pinned_checkpoints: Sequence[Content] = ()) -> None:
         contents = self.staging.contents
         original = await load_checkpoint_records(contents, self._run.checkpoint)
-        self._output_paths = original.list_in_place_outputs()
-        self._output_paths.update(
+        self._in_place_outputs = original.list_in_place_outputs()
+        self._output_paths = self._in_place_outputs.union(
             item.path
             for effects in original.effects
             for item in effects.files
@@ -221,7 +223,11 @@ class Selection:
             self._exclusions.is_file_excluded,
             self._run.committed_at,
         )
-        return replace(layout, omitted_outputs=sorted(self._exclusions.omitted_outputs))
+        return replace(
+            layout,
+            omitted_outputs=sorted(self._exclusions.omitted_outputs),
+            in_place_outputs=sorted(self._in_place_outputs),
+        )
 
     def list_site_inputs(self) -> list[Observation]:
         kinds = _SITE_KINDS | {ObservationKind.PROGRAM, ObservationKind.SHARED_LIBRARIES}
@@ -233,7 +239,8 @@ class Selection:
         files = [
             item
             for item in self._list_unwritten_files()
-            if self._is_requested(item) and item.subject not in stored
+            if (self._is_requested(item) or is_unchanged_configuration(item, mapper))
+            and item.subject not in stored
         ]
         self._private_inputs = find_private_inputs(files, self._secret_sources, mapper)
         files = [item for item in files if item.subject not in self._private_inputs]

@@ -57,7 +57,7 @@ class Candidate(Selection):
     submission_time: float = 0.0
     has_modified_in_place: bool = False
     effects: Effects | None = None
-    absent_input: str = ""  # An assumed input that `match` found absent.
+    missed_inputs: dict[Observation, str] = {}  # The assumed inputs that `match` found absent.
     searches: list[Observation] = []  # Those of a volatile execution, whose entry lacks them.
     conflicting_path: str = ""
     has_type_conflict: bool = False
@@ -78,8 +78,9 @@ def match_candidates(candidates: list[Candidate], session: "Session") -> None:
         _select_entries(group, view, session)
         _install_effects([item for item in group if item.match and item.match.effects], view, session)
         for item in group if session.assumptions else ():
-            missed_inputs = session.assumptions.find_missed_inputs([*item.observations, *item.searches], view)
-            item.absent_input = min(missed_inputs.values(), default="")
+            item.missed_inputs = session.assumptions.find_missed_inputs(
+                [*item.observations, *item.searches], view
+            )
 
 
 def find_matches(

@@ -269,8 +269,10 @@ class Resolver:
         shared_samples: dict[Batch, list[int]] = {}
         for candidate in candidates:
             batch, index, match = candidate.batch, candidate.index, candidate.match
-            if match and candidate.absent_input:
-                batch.set_error([index], AbsentInputError(candidate.absent_input))
+            if match and (missed := candidate.missed_inputs):
+                batch.set_error(
+                    [index], AbsentInputError(min(missed.values()), min(missed, key=missed.__getitem__))
+                )
             elif match and not match.flags & DIGEST_ONLY:
                 batch.variants[index] = match.variant
                 batch.subtrees.add(match.tasks)

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from recell.client.current_session import current
 from recell.client.current_session import find_session as find_session
 from recell.client.exit_callback import register_exit_callback
+from recell.client.failed_searches import iterate_failed_searches
 from recell.client.failures import describe_unread_failures
 from recell.client.library_notices import LibraryNotices
 from recell.client.lost_results import was_result_discarded
@@ -318,6 +319,7 @@ class Session:
 
         def record_finished_tasks() -> None:
             """`invalidate` must also reach the tasks of a parent that has failed."""
+            context.observations += iterate_failed_searches(log.batches)
             if self._log is log:
                 self._log = None
                 with contextlib.suppress(RecellError):

@@ -101,6 +101,7 @@ class Failure(msgspec.Struct, frozen=True, omit_defaults=True):
     `exception` is the serialized exception. It is empty if the task raised none (a crash, no matching
     worker) or if it cannot be serialized. `message` is always set, and names the task in the first case.
     `may_have_external_effect` says that the task opened a connection or was volatile.
+    Under an import, `searches` has what the task and its failed nested tasks looked for.
     The last three fields ask the client to submit the call again: to a worker under the user's own account
     if it `needs_own_account`, with `View.staging_directory` set to `staging_directory`, and without staging
     if it `needs_real_files`.
@@ -115,6 +116,7 @@ class Failure(msgspec.Struct, frozen=True, omit_defaults=True):
     has_modified_in_place: bool = False
     may_have_external_effect: bool = False
     task_tree: Content = NO_CONTENT  # Of the nested tasks that had finished.
+    searches: tuple[Observation, ...] = ()
     needs_own_account: bool = False
     staging_directory: str = ""
     needs_real_files: bool = False

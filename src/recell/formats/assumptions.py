@@ -33,6 +33,7 @@ class FileLayout(msgspec.Struct, omit_defaults=True):
     `listed_directories` are those of `listed_paths` that are directories.
     `empty_listings` selected nothing, and are None if unknown. The run read and then changed `updated_paths`.
     `required_directories` existed before the run, which wrote there or found them empty, and hold no input.
+    The run modified `in_place_outputs` in place. They are None if unknown.
     """
 
     listings: list[ListingNames] = []
@@ -46,6 +47,7 @@ class FileLayout(msgspec.Struct, omit_defaults=True):
     empty_listings: list[str] | None = None
     updated_paths: list[str] = []
     required_directories: list[str] = []
+    in_place_outputs: list[str] | None = None
 
 
 def find_zarr_directories(paths: Iterable[str]) -> set[str]:

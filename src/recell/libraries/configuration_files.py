@@ -17,6 +17,7 @@ from typing import Any
 
 Configuration = dict[str, Any]
 
+MATPLOTLIB_FILE_NAME = "matplotlibrc"
 # Options of a file system that say where and how it connects, and hold no credential.
 PUBLIC_STORAGE_OPTIONS = ("anon", "endpoint_url", "region_name", "profile", "requester_pays", "version_aware")
 
@@ -52,7 +53,7 @@ def read_matplotlib_configuration(environ: Mapping[str, str]) -> Configuration:
         home_directory = (environ.get("XDG_CONFIG_HOME") or os.path.expanduser("~/.config")) + "/matplotlib"
     named_path = environ.get("MATPLOTLIBRC")
     candidates = [
-        "matplotlibrc",
+        MATPLOTLIB_FILE_NAME,
         *([named_path, f"{named_path}/matplotlibrc"] if named_path else []),
         f"{environ.get('MPLCONFIGDIR') or home_directory}/matplotlibrc",
     ]

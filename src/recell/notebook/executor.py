@@ -1,6 +1,7 @@
 """Executing cells under observation and saving them."""
 
 import contextlib
+import os
 import sys
 import time
 from collections.abc import Callable, Sequence
@@ -9,6 +10,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from recell.client.dask import integration
+from recell.client.failed_searches import iterate_failed_searches
 from recell.client.forced_tasks import ForcedTasks
 from recell.client.task_log import TaskLog
 from recell.formats.content import NO_CONTENT, Content, Payload
@@ -26,6 +28,7 @@ from recell.formats.trace import (
     compute_variant,
     encode_effects,
 )
+from recell.libraries.configuration_files import MATPLOTLIB_FILE_NAME
 from recell.notebook.cell_execution import CellCapture, CellExecution
 from recell.notebook.cell_index import Miss, SavedCell, build_reads_tree, create_unindexed_cell
 from recell.notebook.cell_source import CellSource
@@ -57,12 +60,13 @@ from recell.notebook.variables.rebasing import is_worth_rebasing, rebase_record
 from recell.notebook.variables.value_description import is_widget
 from recell.tracing.hooks.faults import INTERRUPTED
 from recell.tracing.hooks.patching import call_untraced, wrap_function
-from recell.tracing.locations.paths import PathMapper
+from recell.tracing.locations.paths import NOTEBOOK_ROOT, PathMapper
 from recell.tracing.observations.assumptions import AbsentInputError
 from recell.tracing.observations.nested_work import merge_effects, merge_observations
+from recell.tracing.options import monitor
 from recell.tracing.outputs.backups import Backups
 from recell.tracing.outputs.effects import BatchedFiles, save_effects
-from recell.tracing.outputs.invalid_outputs import remove_new_outputs
+from recell.tracing.outputs.invalid_outputs import list_implicit_creations, remove_files, remove_new_outputs
 from recell.tracing.outputs.updates import add_updated_inputs, convert_updates
 from recell.tracing.recording.access_log import AccessLog, NoteKind
 from recell.tracing.scope import mark_volatile
@@ -183,9 +187,32 @@ class Executor:
 
     def _check_assumed_inputs(self, cell: RunningCell) -> None:
         """Fail the stopped `cell` if it succeeded without an input that the import in use assumes."""
-        if self._shell.cell_error is not None or self._tracer.log is None:
+        if not (assumptions := self._session.assumptions):
             return
-        log = self._tracer.log
+        log, mapper = self._tracer.log or AccessLog(), PathMapper(cell.view)
+        created_paths = list_implicit_creations(log)
+        created_paths.update(
+            mapper.require_path(item.path) for item in cell.tasks.list_updated_files() if not item.signature
+        )
+        recreated = assumptions.select_recreated_inputs(created_paths, cell.view)
+        backups = Backups(cell.view, self._session.store, self._session.files, 0.0)
+        if self._shell.cell_error is None:
+            missed = assumptions.find_missed_inputs(self._list_searches(cell, log), cell.view)
+            if missed or recreated:
+                self._shell.cell_error = error = AbsentInputError(min([*missed.values(), *recreated]))
+                self._shell.showtraceback((type(error), error, None), exception_only=True)
+                remove_new_outputs(log, backups)
+        if recreated:  # Also if the cell raised, because the next run would take them for the inputs.
+            remove_files(list(filter(os.path.isfile, recreated)), backups)
+        if recreated or backups.paths:
+            self._session.files.invalidate_all()
+        if backups.paths:
+            self._session.notify(
+                f"Moved the files that the failed cell created to {join_phrases(backups.paths)}"
+            )
+
+    def _list_searches(self, cell: RunningCell, log: AccessLog) -> list[Observation]:
+        """Return what the stopped `cell` looked for, also through its failed tasks and earlier imports."""
         names = [note.subject for note in log.notes if note.kind is NoteKind.VARIABLE]
         records = (
             step.cell.record for step in self._engine.steps if step.cell.record.code == cell.source.digest
@@ -193,16 +220,12 @@ class Executor:
         if names and any(list_unsaved_variables(record.settings.items()) for record in records):
             names = []  # A kernel repeats the cell that loads the withheld variables.
         variables = [Observation(ObservationKind.ENVIRONMENT_VARIABLE, name, b"") for name in names]
-        if missed := self._session.assumptions.find_missed_inputs([*log.inputs, *variables], cell.view):
-            self._shell.cell_error = error = AbsentInputError(min(missed.values()))
-            self._shell.showtraceback((type(error), error, None), exception_only=True)
-            backups = Backups(cell.view, self._session.store, self._session.files, 0.0)
-            remove_new_outputs(log, backups)
-            if backups.paths:
-                self._session.files.invalidate_all()
-                self._session.notify(
-                    f"Moved the files that the failed cell created to {join_phrases(backups.paths)}"
-                )
+        searches = [*log.inputs, *variables, *iterate_failed_searches(cell.tasks.batches)]
+        if any(package == "matplotlib" for package, _ in list(monitor.read_options)):
+            searches.append(
+                Observation(ObservationKind.PROBE, f"{NOTEBOOK_ROOT}/{MATPLOTLIB_FILE_NAME}", b"")
+            )
+        return searches
 
     @pause_cyclic_gc()
     def capture_cell(self, cell: RunningCell, error: BaseException | None = None) -> CellCapture:

@@ -142,12 +142,15 @@ class ResultWriter:
         is_saved = not (details.failure or reasons)
         if abandonment := find_abandonment(group, details.log, is_saved, has_modified_in_place):
             return TaskFailure(task_id, abandonment, can_retry=False)
+        own_inputs = details.log.inputs if details.failure and details.log else trace.observations
+        searches = select_searches([*own_inputs, *details.observations]) if group.view.namespace else []
         if details.failure is not None:
             failure = msgspec.structs.replace(
                 details.failure,
                 stdout=details.stdout,
                 stderr=details.stderr,
                 task_tree=details.task_tree,
+                searches=tuple(searches),
                 has_modified_in_place=has_modified_in_place,
                 may_have_external_effect=bool(
                     details.volatile_reasons
@@ -197,7 +200,6 @@ class ResultWriter:
                 UpdatedFile(mapper.to_subject(path), *log.versions_before_update.get(path, (b"", b"")))
                 for path in set(log.modified_in_place).intersection(log.opened_for_update)
             ]
-            searches = select_searches(trace.observations) if group.view.namespace else []
             return VolatileResult(task_id, entry, reasons, has_modified_in_place, updated_files, searches)
         return TaskResult(task_id, entry)
 

@@ -12,13 +12,21 @@ from collections.abc import Iterable, Sequence
 from msgspec.structs import replace
 
 from recell.formats.assumptions import FileLayout, ListingNames, find_zarr_directories
+from recell.formats.content import INLINE_TAG, get_digest
 from recell.formats.errors import RecellError
 from recell.formats.trace import Observation, ObservationKind, View
 from recell.tracing.environment.variables import withheld_variables
 from recell.tracing.files.checks import UNAVAILABLE
-from recell.tracing.files.states import ABSENT, hash_listing, list_directory, select_listed_names
+from recell.tracing.files.states import (
+    ABSENT,
+    hash_file_content,
+    hash_listing,
+    list_directory,
+    select_listed_names,
+)
 from recell.tracing.locations.paths import (
     MODULE_SEARCH_PATTERN,
+    NOTEBOOK_ROOT,
     PathMapper,
     is_covered,
     iterate_ancestors,
@@ -34,7 +42,10 @@ _MODULE_SUFFIXES = (".py", ".pyc", ".so")
 
 
 class AbsentInputError(RecellError):
-    """Work under an import looked for an input that this site lacks, whose path is the argument."""
+    """Work under an import looked for an input that this site lacks, whose path is the first argument.
+
+    The error of a task also has the observation that missed it.
+    """
 
     def __str__(self) -> str:
         if self.args[0].startswith(_VARIABLE_PREFIX):
@@ -143,6 +154,22 @@ class Assumptions:
                 if path:
                     missed[item] = path
         return missed
+
+    def select_recreated_inputs(self, paths: Iterable[str], view: View) -> list[str]:
+        """Return those of the new `paths` that the author's run only read, with other content."""
+        layout, mapper = self._layout, PathMapper(view)
+        if layout.in_place_outputs is None:
+            return []
+        outputs, recreated = {*layout.in_place_outputs, *layout.output_paths}, []
+        for path in sorted(paths):
+            subjects = {path, mapper.to_subject(path, NOTEBOOK_ROOT)}
+            digests = {
+                item for name in subjects for item in self._states.get((ObservationKind.FILE, name), ())
+            }
+            digests.discard(get_digest(INLINE_TAG))  # An empty file may be a lock.
+            if digests and outputs.isdisjoint(subjects) and hash_file_content(path) not in digests:
+                recreated.append(path)
+        return recreated
 
     def _is_moved_root(self, path: str, view: View) -> bool:
         """Return whether `path` is or contains a root of the author's that this site has elsewhere.

@@ -7,6 +7,8 @@ Promise: BUNDLE-16. The partner edits the last cell, and repeats a failed run on
   Cause: the absent inputs of a failed task do not fail the cell that catches its exception.
 --database: the cell opens an SQLite file, and creates its table if that is absent. `shelve.open` has the same effect.
   Cause: the open creates an empty database, so the input exists when `find_probed_input` tests for it.
+--updated-database: the cell also writes to that database.
+  Cause: a file that work modifies in place is no input, so the bundle does not say that it existed before the run.
 --matplotlibrc: the notebook's directory has a `matplotlibrc`, and the cell uses matplotlib's defaults instead.
   Cause: a restored cell's deferred import is not checked for absent inputs.
 """
@@ -33,6 +35,12 @@ CASES = {
     "--database": (
         "import sqlite3",
         "database = sqlite3.connect('data.db')\ndatabase.execute('create table if not exists days(value)')\n"
+        "total = sum(row[0] for row in database.execute('select * from days'))\ndatabase.close()\ndel database",
+    ),
+    "--updated-database": (
+        "import sqlite3",
+        "database = sqlite3.connect('data.db')\n"
+        "database.executescript('create table if not exists days(value); insert into days values (0)')\n"
         "total = sum(row[0] for row in database.execute('select * from days'))\ndatabase.close()\ndel database",
     ),
     "--matplotlibrc": ("import matplotlib.pyplot as plt", "total = int(plt.rcParams['font.size']) // 2"),

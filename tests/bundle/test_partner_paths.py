@@ -162,3 +162,22 @@ def test_partner_never_uses_matplotlib_without_the_authors_configuration(author,
     (partner.directory / "matplotlibrc").unlink()
     assert ABSENT_INPUT in partner.run(cells, exit_code=1).process.stderr
     partner.run([cells[0], "print(1)"])
+
+
+@pytest.mark.parametrize(
+    "statement", ["DATA = Path.cwd().parent / 'data'", "from paths import DATA"], ids=["cwd", "module"]
+)
+def test_derived_path_above_the_notebook_is_an_absent_input(author, partner, statement):
+    author, partner = author.copy_for_colleague("lab/notebooks"), partner.copy_for_colleague("site/notebooks")
+    author.write_file("paths.py", "from pathlib import Path\nDATA = Path(__file__).parent.parent / 'data'")
+    author.write_file("../data/a.txt", "abc")
+    cells = [
+        f"from pathlib import Path\n{statement}",
+        "print(sum(len(path.read_text()) for path in DATA.glob('*.txt')))",
+    ]
+    author.run(cells)
+    cells[1] = cells[1].replace("sum", "2 * sum")
+    share_notebook(author, partner, "--notebook-directory", author.root)
+    assert ABSENT_INPUT in partner.run(cells, exit_code=1).process.stderr
+    partner.write_file("../data/a.txt", "abc")
+    assert partner.run().texts[-1] == "6\n"

@@ -11,6 +11,7 @@ from recell.bundle.records import CheckpointRecords
 from recell.formats.assumptions import FileLayout, ListingNames
 from recell.formats.digest import hash_parts
 from recell.formats.trace import EffectKind, FileEffect, Observation, ObservationKind
+from recell.notebook.records import ReadKind, split_part_name
 from recell.tracing.files.states import (
     ABSENT,
     ABSENT_OR_DIRECTORY,
@@ -37,7 +38,7 @@ _ABSENT_STATES = (ABSENT, ABSENT_OR_FILE, ABSENT_OR_DIRECTORY)
 
 
 class AssumptionSelector:
-    """`cell_observations` is parallel to `records.cells`.
+    """`cell_observations` and `cell_directories`, from `get_observed_directory`, are parallel to the cells.
 
     `inputs` has the last version that the run saw of each input. The output of an earlier cell is no input:
     restoring that cell writes it, and it is rightly absent if an edited cell does not. The first
@@ -49,6 +50,7 @@ class AssumptionSelector:
         records: CheckpointRecords,
         cell_observations: Sequence[list[Observation]],
         omitted_outputs: Iterable[Observation],
+        cell_directories: Sequence[str],
     ) -> None:
         self._source = records.source
         self._effects: list[FileEffect] = []
@@ -63,6 +65,7 @@ class AssumptionSelector:
         unwritten = set(omitted_outputs)
         omitted_paths = {item.subject for item in unwritten}
         self.notebook_prefix = _find_notebook_prefix([item for items in cell_observations for item in items])
+        locations = _find_cell_locations(records, cell_directories)
         for position, observations in enumerate(cell_observations):
             # A path that the author's code derived from its location is another one at the partner.
             relocated = [
@@ -71,6 +74,9 @@ class AssumptionSelector:
                 if strip_selector(item.subject).startswith(self.notebook_prefix)
                 and item.subject not in omitted_paths
             ]
+            relocated += _relocate_outer_paths(
+                (item for item in observations if item.subject not in omitted_paths), locations[position]
+            )
             self._add_observations(
                 [item for item in observations if item not in unwritten] + relocated, outputs
             )
@@ -186,6 +192,37 @@ class AssumptionSelector:
             elif item.kind not in PATH_KINDS or not _contains_path(outputs, item.subject):
                 versions.setdefault((item.kind, item.subject, ()), []).append(item)
         self._latest |= versions
+
+
+def get_observed_directory(observations: Iterable[Observation]) -> str:
+    """Return the notebook's directory if the work of `observations` may have derived a path from it."""
+    kinds = (ObservationKind.LOCATION, ObservationKind.IDENTITY)
+    return os.fsdecode(max((item.signature for item in observations if item.kind in kinds), default=b""))
+
+
+def _find_cell_locations(records: CheckpointRecords, cell_directories: Sequence[str]) -> list[str]:
+    """Return `cell_directories`, extended to the cells that use the variables of such a cell."""
+    locations, by_variable = [], dict[str, str]()
+    for cell, directory in zip(records.cells, cell_directories, strict=True):
+        parts = (split_part_name(name)[0] for name in cell.list_reads(ReadKind.PART))
+        inherited = (by_variable.get(name, "") for name in (*cell.list_reads(ReadKind.VALUE), *parts))
+        locations.append(directory or max(inherited, default=""))
+        by_variable |= dict.fromkeys(cell.list_written_names(), locations[-1])
+    return locations
+
+
+def _relocate_outer_paths(observations: Iterable[Observation], directory: str) -> Iterator[Observation]:
+    """Yield, relative to the author's `directory`, the absolute paths that share only an ancestor with it."""
+    top_prefix = "/".join(directory.split("/")[:2]) + "/"
+    for item in observations if directory else ():
+        path = strip_selector(item.subject)
+        is_outer = path.startswith(top_prefix) and not is_covered(path, {directory})
+        if is_outer and (
+            item.kind is ObservationKind.LISTING
+            or (item.kind in PATH_KINDS and not is_covered(directory, {path}))
+        ):
+            subject = f"{NOTEBOOK_ROOT}/{os.path.relpath(path, directory)}"
+            yield replace(item, subject=subject + item.subject.removeprefix(path))
 
 
 def _find_notebook_prefix(observations: list[Observation]) -> str:

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from recell.bundle.assumptions import AssumptionSelector
+from recell.bundle.assumptions import AssumptionSelector, get_observed_directory
 from recell.bundle.exclusions import Exclusions
 from recell.bundle.file_aliases import FileAliases
 from recell.bundle.inputs import (
@@ -125,7 +125,13 @@ class Selection:
             if any(reason.endswith(UNSAVED_VALUE) for reason in cell.volatile_reasons):
                 self._secret_sources.update(item.state for item in observations)
         self._assumptions = AssumptionSelector(
-            self.records, cell_observations, self._exclusions.omitted_outputs
+            self.records,
+            cell_observations,
+            self._exclusions.omitted_outputs,
+            [
+                get_observed_directory(observation_sets.get(entry.observations, ()))
+                for entry in checkpoint.cells
+            ],
         )
         source = self.records.source
         sources = [source.notebook, *map(str.encode, source.cells), *source.modules.values()]

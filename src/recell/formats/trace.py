@@ -105,6 +105,7 @@ class Observation(msgspec.Struct, array_like=True, frozen=True, order=True, gc=F
     """The `state` in which work found `subject`, a root-relative path, a name or a URL.
 
     `signature` is the file's stat signature. It is a validation hint and not part of any identity.
+    An observation of the notebook's location has that directory instead, for an export.
     """
 
     kind: ObservationKind

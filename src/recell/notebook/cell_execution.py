@@ -21,7 +21,7 @@ from recell.notebook.libraries.cell_libraries import CellLibraries
 from recell.notebook.libraries.changes import LibraryChanges
 from recell.notebook.libraries.held_objects import capture_library_objects
 from recell.notebook.libraries.imports import CellImports
-from recell.notebook.libraries.module_state import has_module_path
+from recell.notebook.libraries.module_state import has_module_path, iterate_nearby_paths
 from recell.notebook.libraries.pending_imports import expand_library_imports
 from recell.notebook.process.known_text import CellInputs, cell_inputs
 from recell.notebook.process.random_state import take_unseeded_draws
@@ -42,9 +42,12 @@ from recell.tracing.environment.variables import get_variable_state
 from recell.tracing.files.digests import FileDigests
 from recell.tracing.hooks.faults import fault_reasons
 from recell.tracing.library_state.plugins import PluginCalls
+from recell.tracing.locations.paths import iterate_ancestors
+from recell.tracing.observations.identity import observe_outer_paths
 from recell.tracing.observations.resolution import Trace, observe_location, resolve_trace
 from recell.tracing.outputs.private_files import withhold_private_files
 from recell.tracing.recording.access_log import AccessLog
+from recell.tracing.scope import state as tracing_state
 
 # A kernel replays a cell that took fewer seconds than this in case it is needed, to spare the user a restart.
 MAX_SPECULATIVE_DURATION = 10.0
@@ -253,6 +256,14 @@ class CellExecution:
             or has_module_path(map(bytes, variables.pickles), view.directory)
         ):
             trace.observations.append(observe_location(view))
+        elif tracing_state.has_module_location and libraries.local_modules:
+            paths = set(iterate_nearby_paths(map(bytes, variables.pickles), view.directory))
+            trace.observations += observe_outer_paths(paths, view)
+            if any(
+                path not in self._source.text
+                for path in paths.intersection(iterate_ancestors(view.directory))
+            ):
+                trace.observations.append(observe_location(view))
         return reasons
 
     def _find_volatile_reasons(self) -> list[str]:

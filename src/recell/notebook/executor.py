@@ -60,8 +60,9 @@ from recell.notebook.variables.rebasing import is_worth_rebasing, rebase_record
 from recell.notebook.variables.value_description import is_widget
 from recell.tracing.hooks.faults import INTERRUPTED
 from recell.tracing.hooks.patching import call_untraced, wrap_function
-from recell.tracing.locations.paths import NOTEBOOK_ROOT, PathMapper
-from recell.tracing.observations.assumptions import AbsentInputError
+from recell.tracing.locations.paths import NOTEBOOK_ROOT, PathMapper, strip_selector
+from recell.tracing.observations.assumptions import PATH_KINDS, AbsentInputError
+from recell.tracing.observations.identity import observe_outer_paths
 from recell.tracing.observations.nested_work import merge_effects, merge_observations
 from recell.tracing.options import monitor
 from recell.tracing.outputs.backups import Backups
@@ -70,6 +71,7 @@ from recell.tracing.outputs.invalid_outputs import list_implicit_creations, remo
 from recell.tracing.outputs.updates import add_updated_inputs, convert_updates
 from recell.tracing.recording.access_log import AccessLog, NoteKind
 from recell.tracing.scope import mark_volatile
+from recell.tracing.scope import state as tracing_state
 from recell.tracing.seccomp.launcher import Supervisor
 from recell.tracing.tracer import install_hooks, start_tracer
 from recell.tracing.unfiltered_thread import start_unfiltered_thread
@@ -321,6 +323,13 @@ class Executor:
             record.text_digest = hash_printed_text(capture.messages)
         if capture.messages:
             record.outputs = _add_tree(trees, encode_record(capture.messages))
+        if cell is not None and tracing_state.has_module_location:
+            subjects = {
+                strip_selector(item.subject)
+                for item in observations
+                if item.kind in (*PATH_KINDS, ObservationKind.LISTING)
+            }
+            observations.update(observe_outer_paths(subjects.union(item.path for item in effects), cell.view))
         sorted_observations = sorted(observations)
         entry = Entry(
             variant=compute_variant(sorted_observations),

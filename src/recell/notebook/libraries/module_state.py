@@ -1,6 +1,8 @@
 """What a cell depends on through imported modules: their source, their data and their caches."""
 
 import contextlib
+import itertools
+import os
 import pathlib
 import pickletools
 import sys
@@ -208,6 +210,20 @@ def has_module_path(pickles: Iterable[bytes], directory: str) -> bool:
     return tracing_state.has_module_location and any(
         _hash_relocated_pickle(pickle, directory) for pickle in pickles
     )
+
+
+def iterate_nearby_paths(pickles: Iterable[bytes], directory: str) -> Iterator[str]:
+    """Yield the strings and `Path` objects in `pickles` that have the top-level directory of `directory`."""
+    top_name = directory.split("/")[1]
+    for pickle in pickles:
+        operations = _list_operations(pickle) if top_name.encode(errors="surrogatepass") in pickle else []
+        for is_text, group in itertools.groupby(operations, lambda item: isinstance(item, str)):
+            texts = list(map(str, group)) if is_text else []
+            if "/" in texts:
+                texts.append("/" + "/".join(texts[texts.index("/") + 1 :]))
+            for text in texts:
+                if f"{text}/".startswith(f"/{top_name}/") and "\0" not in text:
+                    yield os.path.normpath(text)
 
 
 def _hash_relocated_pickle(pickle: bytes, directory: str) -> bytes:

@@ -2,16 +2,24 @@
 
 import os
 import posix
+from collections.abc import Iterable
+
+from msgspec.structs import replace
 
 from recell.formats.digest import hash_parts
 from recell.formats.trace import Observation, ObservationKind, View
-from recell.tracing.locations.paths import NOTEBOOK_ROOT, name_working_directory
+from recell.tracing.locations.paths import NOTEBOOK_ROOT, is_utf8, name_working_directory
+from recell.tracing.scope import suspend_tracing
 
 HOST_NAME = "host name"
 USER_ID = "user id"
 WORKING_DIRECTORY = "working directory"
 # Is followed by a path that is relative to the notebook's directory.
 DIRECTORY_NAME = "name of the directory "
+# Is followed by an absolute path, `_PATH_SEPARATOR`, and the same path relative to the notebook's directory.
+COPIED_PATH = "copy of "
+
+_PATH_SEPARATOR = " at ./"
 
 
 def observe_identity(subject: str, view: View) -> Observation:
@@ -19,9 +27,38 @@ def observe_identity(subject: str, view: View) -> Observation:
         value = name_working_directory(view)
     elif subject.startswith(DIRECTORY_NAME):
         value = os.path.basename(os.path.normpath(f"{view.directory}/{subject.removeprefix(DIRECTORY_NAME)}"))
+    elif subject.startswith(COPIED_PATH):
+        path, _, relative_path = subject.removeprefix(COPIED_PATH).partition(_PATH_SEPARATOR + "../")
+        with suspend_tracing():
+            copy = os.path.realpath(os.path.normpath(f"{view.directory}/../{relative_path}"))
+            value = str(os.path.exists(copy) and copy != os.path.realpath(path))
     else:
         value = posix.uname().nodename if subject == HOST_NAME else str(posix.getuid())
     return Observation(ObservationKind.IDENTITY, subject, hash_parts(os.fsencode(value)))
+
+
+def observe_outer_paths(paths: Iterable[str], view: View) -> list[Observation]:
+    """Observe that the absolute `paths` beside the notebook's directory or its ancestors have no own copy.
+
+    Each may be a literal, or derived from a module's `__file__`. A copy of the project that has its own entry
+    at the same relative path may therefore use that one.
+    """
+    parts, entries = view.directory.split("/"), set[str]()
+    for path in paths:
+        if path.startswith("/"):
+            names = path.split("/")
+            pairs = enumerate(zip(parts, names, strict=False))
+            if count := next((index + 1 for index, (part, name) in pairs if part != name), 0):
+                entries.add("/".join(names[:count]))
+    subjects = (
+        f"{COPIED_PATH}{path}{_PATH_SEPARATOR}{os.path.relpath(path, view.directory)}"
+        for path in entries
+        if path.count("/") > 1
+    )
+    return [
+        replace(observe_identity(subject, view), signature=os.fsencode(view.directory))
+        for subject in filter(is_utf8, subjects)
+    ]
 
 
 def hash_location(view: View, root: str) -> bytes:

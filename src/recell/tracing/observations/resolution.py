@@ -97,7 +97,8 @@ def is_written(texts: Iterable[str], writes: Iterable[Write]) -> bool:
 
 
 def observe_location(view: View, root: str = NOTEBOOK_ROOT) -> Observation:
-    return Observation(ObservationKind.LOCATION, root, hash_location(view, root))
+    directory = os.fsencode(view.directory) if root == NOTEBOOK_ROOT else b""
+    return Observation(ObservationKind.LOCATION, root, hash_location(view, root), directory)
 
 
 def describe_changed_input(subject: str) -> str:

@@ -307,7 +307,7 @@ class StagingBoundary:
         if path := self._find_consumed_path():
             recorder.record_irreversible_change(path)
         else:
-            recorder.request_permission(UpdateRequest.CHANGE)
+            recorder.request_permission(UpdateRequest.UNSTAGING)
         self._overlay.materialize_all(
             recorder.list_consumed_paths(), recorder.outputs.list_created_paths(), kept_paths
         )

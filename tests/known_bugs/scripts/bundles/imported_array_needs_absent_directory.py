@@ -1,0 +1,32 @@
+"""An imported Dask array that holds its data raises InputChangedError at a partner who lacks the raw inputs.
+
+Promise: BRIEF-4: after importing a bundle, a partner sees identical variables and results.
+Trigger: a cell reads globbed files into memory, and maps a user function that opens no file over the array.
+Cause: `LoadedInputs._list_changed_import_directories` counts an absent directory as changed, unlike an absent file.
+Control: the bundle includes the inputs.
+"""
+
+from harness import run_check, write_file, write_notebook
+
+SOURCES = [
+    "import glob, numpy as np, dask.array as da",
+    "def shift_block(block):\n    for _ in range(2):\n        block = np.sort(block) + 1\n    return block",
+    "values = np.array([np.loadtxt(path) for path in sorted(glob.glob('data/*.txt'))])\n"
+    "shifted = da.from_array(values, 1).map_blocks(shift_block)\nprint(shifted.sum().compute())",
+]
+READER = "import recell; print(recell.load_checkpoint('lab/heat')['shifted'].compute())"
+
+
+def run_scenario(workspace, is_control):
+    author, partner = workspace.start_site("author"), workspace.start_site("partner")
+    for value in (1, 2):
+        write_file(author.directory / f"data/{value}.txt", str(value))
+    author.require_output(write_notebook(author.directory / "heat.ipynb", SOURCES), "--name", "lab/heat")
+    author.require_command("export", "lab/heat", workspace.root / "bundle", *["--with-inputs"] * is_control)
+    partner.require_command("import", workspace.root / "bundle", "-o", partner.directory)
+    process = partner.run_python("-c", READER)
+    actual = (process.stdout or process.stderr).strip().splitlines()[-1]
+    return "[3. 4.]", actual, actual == "[3. 4.]"
+
+
+run_check(run_scenario)

@@ -99,3 +99,19 @@ def test_restored_chunked_dataset_closes_only_its_own_files(project, order):
     project.run(cells)
     statements = ["os.remove('data/a.nc')", "model.close()"][::order]
     assert project.run([*cells, "\n".join([OPEN, *statements, PRINT])]).texts[-1] == "3\n"
+
+
+@pytest.mark.parametrize(
+    "chunks",
+    [
+        None,
+        pytest.param(
+            {"x": 1}, marks=pytest.mark.xfail(strict=True, reason="a packed layer has no open file")
+        ),
+    ],
+)
+def test_dataset_that_loading_opened_keeps_its_replaced_file(project, chunks):
+    cells = [IMPORTS, f"data = xr.open_dataset('data/a.nc', chunks={chunks})"]
+    replacement = "(data * 2).to_netcdf('new.nc')\nos.replace('new.nc', 'data/a.nc')"
+    project.run(cells)
+    assert project.run([*cells, replacement, PRINT]).texts[-1] == "3\n"

@@ -84,7 +84,8 @@ def install_library_hooks() -> None:
     for name in ("define", "load_definitions", "enable_contexts"):
         wrap_permanently("pint.registry", f"UnitRegistry.{name}", _customize_registry)
     wrap_function("subprocess", "Popen.__init__", _start_program)
-    wrap_function(
+    # Loading a variable can open its file before the observation of a cell begins.
+    wrap_permanently(
         "xarray.backends.file_manager", "CachingFileManager._acquire_with_cache_info", _acquire_file
     )
 

@@ -12,6 +12,7 @@ from recell.execution.protocol import (
     CLAIM_TIMEOUT,
     HEARTBEAT,
     LEASE_DURATION,
+    UPDATE_BATCHES,
     TaskResult,
     VolatileResult,
     WorkerInfo,
@@ -192,6 +193,46 @@ async def test_store_failover_repeats_no_running_task(node_id, is_silent, worklo
         await workload.wait_for_outcomes()
         assert set(workload.execution_counts.values()) == {1}
         assert get_time() - start_time < 10 * TASK_DURATION + 5
+
+
+@simulated
+async def test_lost_outcome_of_an_appending_task_is_reported_by_the_next_attempt():
+    workload = AppendingWorkload(seed=0)
+    key = workload.create_call(0).key
+    async with workload.cluster as cluster:
+        cluster.network.is_held = lambda sender, method, body: method == UPDATE_BATCHES.encoded_name
+        await workload.start_worker("worker")
+        await workload.submit_tasks("alice", 1)
+        await asyncio.sleep(3 * TASK_DURATION)
+        next(node for node in cluster.nodes.values() if node.store.is_primary(key)).crash(is_silent=True)
+        await asyncio.sleep(20)
+        cluster.network.is_held = lambda sender, method, body: False
+        await workload.wait_for_outcomes()
+        assert (workload.successful_keys, workload.execution_counts) == ([key], {key: 1})
+
+
+@simulated
+async def test_joining_store_fails_no_task_that_appends_to_several_files():
+    class RepeatedlyAppendingWorkload(AppendingWorkload):
+        async def run_task(self, task_id, links):
+            for _ in range(10):
+                if not await links.claims.authorize_update(task_id):
+                    return None
+                self.execution_counts[task_id] += 1
+                await asyncio.sleep(TASK_DURATION / 10)
+            return VolatileResult(task_id, Entry(b"", b"\0"), ["appends"], has_modified_in_place=True)
+
+    workload = RepeatedlyAppendingWorkload(seed=0)
+    async with workload.cluster as cluster:
+        cluster.nodes["store-0"].crash()
+        await asyncio.sleep(125)
+        for index in range(10):
+            await workload.start_worker(f"worker-{index}")
+        await workload.submit_tasks("alice", 100)
+        await asyncio.sleep(3.5)
+        await cluster.recover()
+        await workload.wait_for_outcomes()
+        assert (len(workload.successful_keys), set(workload.execution_counts.values())) == (100, {10})
 
 
 @simulated

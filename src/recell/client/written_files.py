@@ -13,7 +13,7 @@ its readers too.
 
 import math
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 
 from recell.formats.content import NO_CONTENT, Content, get_digest, get_size
 from recell.formats.trace import EffectKind, FileEffect, Observation, ObservationKind, View
@@ -33,6 +33,8 @@ class WrittenFiles:
         self._first_publication_times: dict[str, float] = {}
         self._deletion_times: dict[str, float] = {}
         self._cell_change_times: dict[str, float] = {}
+        self._cell_creation_times: dict[str, float] = {}
+        self._task_reads: list[tuple[float, Collection[Observation], View]] = []
         # The paths that a task found different from a version, with the time when that was published.
         self._mismatches: dict[str, float] = {}
         self._mappers: dict[int, tuple[View, PathMapper]] = {}
@@ -49,7 +51,9 @@ class WrittenFiles:
                 self._published[path] = time.monotonic(), content
                 self._first_publication_times.setdefault(path, time.monotonic())
 
-    def add_task_reads(self, observations: Iterable[Observation], view: View) -> None:
+    def add_task_reads(self, observations: Collection[Observation], view: View) -> None:
+        if observations:
+            self._task_reads.append((time.monotonic(), observations, view))
         self._mismatches.update((path, when) for _, path, when in self._find_mismatches(observations, view))
 
     def describe_task_conflicts(self) -> list[str]:
@@ -64,7 +68,7 @@ class WrittenFiles:
         """As `describe_task_conflicts`, for what the cell itself read and wrote. Its files must be saved."""
         if log is None:
             return []
-        self._cell_change_times = log.change_times
+        self._cell_change_times, self._cell_creation_times = log.change_times, log.creation_times
         paths = [
             path
             for kind, path, when in self._find_mismatches(observations, view)
@@ -92,6 +96,19 @@ class WrittenFiles:
             item
             for item in observations
             if not (item.kind is ObservationKind.PROBE and item.state != ABSENT and is_determined(item))
+        ]
+
+    def list_recreated_inputs(self) -> list[Observation]:
+        """Return what tasks observed of the cell's new paths before the cell created them."""
+        if not (self._deletion_times and (times := self._cell_creation_times)):
+            return []
+        return [
+            item
+            for read_time, observations, view in self._task_reads
+            for item in observations
+            if item.kind is ObservationKind.FILE or item.kind is ObservationKind.PROBE
+            if (path := self._get_mapper(view).to_path(item.subject))
+            and any(times.get(tree, -math.inf) > read_time for tree in (path, *iterate_ancestors(path)))
         ]
 
     def _find_mismatches(

@@ -300,6 +300,9 @@ class Executor:
         if cell is not None and cell.tasks.batches:
             summary = cell.tasks.summarize()
             observations = merge_observations(capture.trace, summary.observations, summary.effects, cell.view)
+            if recreated := cell.tasks.written_files.list_recreated_inputs():
+                earlier_trace = replace(capture.trace, observations=[], new_paths=set())
+                observations |= merge_observations(earlier_trace, recreated, (), cell.view)
             effects, task_tree = (
                 merge_effects(capture.trace, effects, summary.effects, cell.view),
                 summary.tree,

@@ -158,7 +158,15 @@ class Claims:
                     else:
                         marker.has_replaced_input |= request == UpdateRequest.INPUT_REPLACEMENT
                         attempt_count = await marker.publish_entry()
-                        if await self._wait_for_call(task_id):
+                        is_first_request = claim.marker is None
+                        if (
+                            is_first_request
+                            and attempt_count > 1
+                            and await self._report_earlier_result(task_id, marker)
+                        ):
+                            self._on_revocation({task_id})
+                            return False
+                        if await self._wait_for_call(task_id, may_have_updates=not is_first_request):
                             attempt_count = max(attempt_count, await marker.publish_ancestor_entries())
                             is_repeated = file is not None and await marker.publish_file_entries(file)
                             if not is_repeated and (
@@ -232,6 +240,15 @@ class Claims:
             keys = [protocol.get_task_key(attempt.task_id) for attempt in direct]
             await self._store.route_items(keys, direct, send_batch)
 
+    async def _report_earlier_result(self, task_id: TaskId, marker: UpdateMarker) -> bool:
+        """Answer the call with the result of an attempt that has finished. Return whether there is one."""
+        if result := await marker.load_earlier_result():
+            await marker.remove_entry()
+            if claim := self._claims.get(task_id):
+                self._claims[task_id] = replace(claim, marker=None)
+            await self.complete_attempts(b"", self._store.gc_epoch, [replace(result, task_id=task_id)])
+        return result is not None
+
     def _remove_reported(self, connection: Connection, attempts: list[Attempt]) -> None:
         # Meanwhile a claim may have moved to a new primary, or the queue may have leased an unsaved task
         # to this worker again, which `add_lease` skipped. Calls would wait behind those claims.
@@ -244,15 +261,20 @@ class Claims:
                     del self._claims[attempt.task_id]
         self.release_claims(renewed_ids)
 
-    async def _wait_for_call(self, task_id: TaskId) -> bool:
-        """Return whether a call waits for `task_id`. If its claim moved, the call gets time to follow."""
+    async def _wait_for_call(self, task_id: TaskId, *, may_have_updates: bool = False) -> bool:
+        """Return whether a call waits for `task_id`. If its claim moved, the call gets time to follow.
+
+        So it does if the attempt `may_have_updates`: a client resubmits a whole batch when one key moves.
+        """
         loop = asyncio.get_running_loop()
         reconnection_deadline = loop.time() + RESUBMISSION_TIMEOUT
         while not await self.select_awaited([task_id]):
             if (claim := self._claims.get(task_id)) is None:
                 return False
             if loop.time() >= (
-                reconnection_deadline if claim.connection.is_closed else claim.resubmission_deadline
+                reconnection_deadline
+                if may_have_updates or claim.connection.is_closed
+                else claim.resubmission_deadline
             ):
                 return False
             await asyncio.sleep(_RESUBMISSION_POLL_INTERVAL)
@@ -290,6 +312,8 @@ class Claims:
                 if await claim.marker.count_attempts() > 1:
                     failure = Failure(_REPEATED_UPDATE_MESSAGE.format(claim.group_name))
                     return protocol.TaskFailure(attempt.task_id, failure, can_retry=False)
+                with contextlib.suppress(StorageFullError):
+                    await claim.marker.publish_result(attempt)
             case protocol.TaskFailure(can_retry=True) if claim.marker:
                 await claim.marker.remove_entry()
         return attempt

@@ -16,6 +16,7 @@ from recell.tracing.files.mounts import get_mount_table
 from recell.tracing.files.states import get_signature, get_status
 from recell.tracing.hooks.callers import is_library_import, is_user_call
 from recell.tracing.hooks.patching import Function, wrap_function, wrap_permanently
+from recell.tracing.hooks.path_functions import record_links
 from recell.tracing.hooks.writers import install_writer_hooks
 from recell.tracing.locations.path_origins import find_origin
 from recell.tracing.recording.access_log import Note, NoteKind
@@ -34,7 +35,6 @@ from recell.tracing.scope import (
 
 # These probe their destination, and then create or replace it whatever they found.
 _UNCONDITIONAL_WRITERS = (
-    ("shutil", "copyfile"),
     ("shutil", "_ensure_directory"),
     ("tarfile", "TarFile._extract_member"),
     ("zipfile", "ZipFile._extract_member"),
@@ -51,6 +51,7 @@ def install_library_hooks() -> None:
     install_writer_hooks()
     for module_name, qualified_name in _UNCONDITIONAL_WRITERS:
         wrap_function(module_name, qualified_name, _call_ignoring_probes)
+    wrap_function("shutil", "copyfile", _copy_file_content)
     for name in ("copy", "copy2", "move"):
         wrap_function("shutil", name, _copy_file)
     wrap_function("shutil", "rmtree", _remove_tree)
@@ -166,6 +167,22 @@ def _open_hdf5_file(original: Function, name: Any, mode: str, *args: Any, **kwar
         return original(name, mode, *args, **kwargs)
     except FileNotFoundError:
         os.path.exists(name)
+        raise
+
+
+def _copy_file_content(original: Function, src: Any, dst: Any, *args: Any, **kwargs: Any) -> Any:
+    """A SameFileError depends on the links between `src` and `dst`. No observation covers a hard link."""
+    try:
+        return _call_ignoring_probes(original, src, dst, *args, **kwargs)
+    except shutil.SameFileError:
+        if is_recording():
+            add_path_note(NoteKind.PROBE, dst)
+            record_links(os.fsdecode(src), set())
+            record_links(os.fsdecode(dst), set())
+            with suspend_tracing():
+                is_hard_link = os.path.realpath(os.fsdecode(src)) != os.path.realpath(os.fsdecode(dst))
+            if is_hard_link:
+                mark_volatile(f"tried to copy {os.fsdecode(src)} to one of its hard links")
         raise
 
 

@@ -153,7 +153,7 @@ def _resolve_links(original: Function, filename: Any, **kwargs: Any) -> Any:
     """User code depends on which components of `filename` are links, and if `strict`, on their existence."""
     is_observed = is_recording() and is_user_call(_PATH_MODULES)
     if is_observed:
-        _record_links(os.fsdecode(filename), set())
+        record_links(os.fsdecode(filename), set())
     with ThreadMode(Mode.IGNORE_PROBES if is_observed and not kwargs.get("strict") else Mode.RECORD):
         return _make_path_absolute(original, filename, **kwargs)
 
@@ -165,7 +165,7 @@ def _resolve_path(original: Function, path: Any, strict: bool = False) -> Any:
         return original(path, strict)
 
 
-def _record_links(path: str, visited_links: set[str]) -> None:
+def record_links(path: str, visited_links: set[str]) -> None:
     """Record whether each component of `path` is a link, and likewise for the target of each link."""
     components = path.split("/")
     for index, name in enumerate(components):
@@ -178,7 +178,7 @@ def _record_links(path: str, visited_links: set[str]) -> None:
             link = target and os.path.join(os.path.realpath(os.path.dirname(prefix)), name)
         if link and link not in visited_links:
             visited_links.add(link)
-            _record_links(os.path.join(os.path.dirname(prefix), target), visited_links)
+            record_links(os.path.join(os.path.dirname(prefix), target), visited_links)
 
 
 def _join_working_directory(original: Function, path: Any) -> Any:

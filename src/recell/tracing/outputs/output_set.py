@@ -32,6 +32,7 @@ class OutputSet:
     """Outputs are keyed by physical path, so that aliases through linked directories agree.
 
     `change_times` has the monotonic time of the last change of each, by the path that the work used.
+    `creation_times` has that of the first change of those that did not exist.
     `on_change` is called with each path that is about to change, or with "" if any may.
     `list_writes` puts a directory of each file system that has written files in `directories_by_device`,
     and one that has a file which a quota may have truncated in `suspect_directories`.
@@ -42,6 +43,7 @@ class OutputSet:
     ) -> None:
         self._previous_entries = PreviousEntries() if captures_previous_entries else None
         self.change_times: dict[str, float] = {}
+        self.creation_times: dict[str, float] = {}
         self.on_change: Callable[[str], None] = lambda path: None
         self.directories_by_device: dict[int, str] = {}
         self.suspect_directories: dict[int, str] = {}
@@ -222,6 +224,8 @@ class OutputSet:
         physical_path = self.resolve_parents(path)
         self.capture_previous_entry(path)
         self.change_times[path] = time.monotonic()
+        if is_new:
+            self.creation_times.setdefault(path, self.change_times[path])
         self._outputs.setdefault(physical_path, _Output(path, is_new))
         directory, name = os.path.split(physical_path)
         self._names.setdefault(directory, set()).add(name)

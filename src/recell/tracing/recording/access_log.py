@@ -116,7 +116,7 @@ class AccessLog(msgspec.Struct, omit_defaults=True):
     For a cell, `overwritten_paths` were changed by another process after the cell closed them, and
     `closed_versions` has the versions that the others may have (outputs/close_watch.py). `probe_times` has
     the monotonic time of the first probe of each path, and `change_times` that of its last change,
-    where a key that ends in "/" stands for the entries of a tree.
+    where a key that ends in "/" stands for the entries of a tree. `creation_times` are those of `new_paths`.
     `rehashed_paths` are inputs whose times may lag their content, so only hashing reveals a write. If there
     are too many, the signatures of the inputs must not be checked before the monotonic `recheck_time`.
     `has_denied_effect` says that a speculative task attempted one.
@@ -155,6 +155,7 @@ class AccessLog(msgspec.Struct, omit_defaults=True):
     closed_versions: dict[str, list[tuple[int, int, bytes, int] | None]] = {}
     probe_times: dict[str, float] = {}
     change_times: dict[str, float] = {}
+    creation_times: dict[str, float] = {}
     has_denied_effect: bool = False
     killed_programs: list[tuple[int, int, int]] = []
     failure: str = ""

@@ -471,6 +471,7 @@ class Recorder:
         self._check_staged_files() if self.overlay.directory else self._check_files_in_place()
         if not self.overlay.directory and not self.paths.has_made_symlinks:
             log.new_paths = self.outputs.list_new_paths()
+            log.creation_times = {path: self.outputs.creation_times[path] for path in log.new_paths}
             log.temporary_trees = list(filter(self.outputs.is_temporary, log.new_paths))
         log.knows_location |= bool(log.commands)
         self.paths.complete_log()

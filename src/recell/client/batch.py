@@ -73,8 +73,8 @@ class Batch(ResultColumn):
         self.changed_observations: list[Observation] = []
         self.subtrees: set[Content] = set()
         self.effects: dict[int, Effects] = {}
-        # `Entry.effects` of the tasks that changed files.
-        self.file_effects: dict[int, Content] = {}
+        # The hash of `Entry.effects` of the tasks that changed files.
+        self.file_effects: dict[int, Digest] = {}
         self.volatile_reasons: dict[int, list[str]] = {}
         self.updated_files: list[UpdatedFile] = []
         self.withdrawn_indices: set[int] = set()

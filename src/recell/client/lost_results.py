@@ -15,7 +15,7 @@ from recell.cluster.store_client import StoreClient
 from recell.cluster.variants import lookup_variants
 from recell.formats.batches import split_by_length
 from recell.formats.content import Content
-from recell.formats.digest import Digest
+from recell.formats.digest import Digest, hash_parts
 from recell.formats.entry import DIGEST_ONLY, SHARED_NAMESPACE, Entry, EntryKind, Key, make_key
 from recell.formats.errors import ContentMissingError
 
@@ -82,7 +82,7 @@ async def find_unsaved_tasks(
                 remaining.append(task)
             elif entry.result != tasks[task] or (
                 # An export rewrites the effects of the entries that it includes.
-                not name and effects and effects.get(task, entry.effects) != entry.effects
+                not name and effects and task in effects and effects[task] != hash_parts(entry.effects)
             ):
                 unsaved[task] = tasks[task]
     return unsaved | {task: tasks[task] for task in remaining}

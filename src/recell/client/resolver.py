@@ -22,6 +22,7 @@ from recell.execution.messages import Call, Failure, Outcomes, TaskGroup
 from recell.execution.queue_client import QueueClient
 from recell.execution.submission import Submission
 from recell.execution.task_context import list_ancestors
+from recell.formats.digest import hash_parts
 from recell.formats.entry import DIGEST_ONLY, NONDETERMINISTIC, EntryKind, make_key
 from recell.formats.errors import ContentMissingError
 from recell.tracing.environment.library_inputs import find_required_versions
@@ -287,7 +288,7 @@ class Resolver:
                 if candidate.effects:
                     batch.effects[index] = candidate.effects
                     if candidate.effects.files:
-                        batch.file_effects[index] = match.effects
+                        batch.file_effects[index] = hash_parts(match.effects)
                     self._session.add_task_output(batch, index)
                 hits.setdefault(batch, {})[index] = match.result
             elif candidate.is_executed and await self._repeat_unreadable(candidate):

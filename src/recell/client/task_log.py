@@ -196,7 +196,7 @@ def _build_table(name: str, batches: "list[Batch]") -> TaskTable:
             (table.fingerprints, batch.fingerprints),
             (table.variants, batch.variants),
             (table.results, batch.results),
-            (table.effects, [batch.file_effects.get(index, NO_CONTENT) for index in effect_indices]),
+            (table.effects, [batch.file_effects.get(index, b"") for index in effect_indices]),
         ):
             saved = [item for index, item in enumerate(column) if index not in unsaved] if unsaved else column
             target += cast(list[bytes], saved)

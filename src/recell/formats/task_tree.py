@@ -22,7 +22,8 @@ _SHORT_STRING_MARKER = 0xA0
 class TaskTable(msgspec.Struct, array_like=True, omit_defaults=True):
     """The tasks of one function, as three parallel columns, and the `subtrees` of their nested tasks.
 
-    `effects` is empty, or a fourth column with `Entry.effects` of the tasks that changed files.
+    `effects` is empty, or a fourth column with the hash of `Entry.effects` of each task that changed files.
+    The content itself may be inline, and would put excluded files into bundles.
     """
 
     name: str

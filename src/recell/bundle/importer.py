@@ -69,6 +69,7 @@ class Importer:
         self._reader = reader
         self._name = name or reader.manifest.name
         self._namespace = reader.digest
+        self._base_namespaces = {base: base for base in reader.manifest.bases}
         self._is_name_chosen = bool(name)
         self._on_progress = on_progress
         self._added_size = 0
@@ -169,7 +170,7 @@ class Importer:
                 manifest.details,
                 is_attached,
                 is_indexed=is_indexed,
-                bases=tuple(manifest.bases),
+                bases=tuple(self._base_namespaces.values()),
             )
             await self._catalog.commit(
                 self._name, manifest.checkpoint, self._namespace, self._namespace, import_record=record
@@ -205,10 +206,11 @@ class Importer:
         if reader.digest in imports and not imports[reader.digest].is_attached:
             return False
         for base in reader.manifest.bases:
-            if base not in imports:
+            if not (namespaces := [item for item in imports if item.partition("-")[0] == base]):
                 raise InvalidBundleError(
                     f"The bundle is incomplete: first import the bundle that it extends, {base}"
                 )
+            self._base_namespaces[base] = min(namespaces)
         return True
 
     async def _check_access(self, is_attached: bool) -> None:

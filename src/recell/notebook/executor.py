@@ -58,6 +58,8 @@ from recell.notebook.temporary_directories import record_exclusive_directories
 from recell.notebook.variables.capture import retry_serialization
 from recell.notebook.variables.rebasing import is_worth_rebasing, rebase_record
 from recell.notebook.variables.value_description import is_widget
+from recell.tracing.environment.programs import find_variable_subjects
+from recell.tracing.environment.variables import withheld_variables
 from recell.tracing.hooks.faults import INTERRUPTED
 from recell.tracing.hooks.patching import call_untraced, wrap_function
 from recell.tracing.locations.paths import NOTEBOOK_ROOT, PathMapper, strip_selector
@@ -216,6 +218,9 @@ class Executor:
     def _list_searches(self, cell: RunningCell, log: AccessLog) -> list[Observation]:
         """Return what the stopped `cell` looked for, also through its failed tasks and earlier imports."""
         names = [note.subject for note in log.notes if note.kind is NoteKind.VARIABLE]
+        if withheld_variables:
+            read_paths = (item.subject for item in log.inputs if item.kind is ObservationKind.FILE)
+            names += call_untraced(find_variable_subjects, log.commands, read_paths)
         records = (
             step.cell.record for step in self._engine.steps if step.cell.record.code == cell.source.digest
         )

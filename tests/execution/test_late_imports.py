@@ -32,3 +32,29 @@ def test_local_module_reads_the_variable_that_a_helper_set(cluster, tmp_path, pr
         project.write_file(path, source)
     path = project.write_file("script.py", SCRIPT % f"{prefix}import settings")
     assert project.run_python(path).stdout == "['a', 'b', 'c']\n"
+
+
+@pytest.mark.parametrize(
+    ("statement", "is_replaced"),
+    [
+        ("pathlib.Path('parameters.py').write_text('THRESHOLD = 32')", True),
+        ("pathlib.Path('parameters.py').write_text('THRESHOLD = 30')", False),
+        ("sys.path.insert(0, 'variant')", True),
+        ("sys.path.append('variant')", False),
+        ("sys.path.insert(0, '.')", False),
+    ],
+)
+def test_import_of_a_module_that_the_task_replaced_fails(cluster, tmp_path, statement, is_replaced):
+    project = Project(tmp_path)
+    project.write_file("parameters.py", "THRESHOLD = 30")
+    project.write_file("variant/parameters.py", "THRESHOLD = 32")
+    source = f"""import os, pathlib, sys, recell
+sys.path.insert(0, os.getcwd())
+def get_threshold():
+    {statement}
+    from parameters import THRESHOLD
+    return THRESHOLD
+print(recell.task(get_threshold).submit().result())"""
+    process = project.run_python(project.write_file("script.py", source), exit_code=int(is_replaced))
+    assert process.stdout == ("" if is_replaced else "30\n")
+    assert ("runpy.run_path" in process.stderr) == is_replaced

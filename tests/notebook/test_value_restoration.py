@@ -89,7 +89,8 @@ def test_bytecode_of_another_python_is_refused_and_its_cell_reruns(tmp_path):
     project.run(["def scale(x): return 2 * x\nfactor = 3", "print(scale(factor))"])
     # The interpreter reports another minor version while recell's modules read it.
     startup = """
-import collections, sys, msgspec, recell.formats.digest
+import collections, importlib, sys, msgspec
+importlib.import_module("recell.formats.digest")  # An import statement would also load `environment`.
 actual = sys.version_info
 other = collections.namedtuple("Version", "major minor")(3, actual.minor + 1)
 sys.version_info = other

@@ -100,6 +100,7 @@ class Session:
             options, modes = capture_options(context.view if context else None), capture_error_modes()
             sources = (
                 os.getcwd(),
+                sys.argv[1:],
                 dict(vars(os.environ)["_data"]),
                 context,
                 self.namespace,

@@ -61,6 +61,8 @@ class EncodingContext(msgspec.Struct):
     constants: dict[object, object] = {}
     # The reference of each bare `object()` that is a global of a library.
     library_sentinels: dict[object, Any] | None = None
+    # The address ranges that forked processes share.
+    shared_mappings: list[range] | None = None
 
     def copy(self) -> "EncodingContext":
         return msgspec.structs.replace(

@@ -12,6 +12,8 @@ from recell.formats.module_names import get_package
 MAIN_MODULE = "__main__"
 
 _is_local_by_path: dict[str, bool] = {}
+# By name, the files of the local modules that the client imported in place of a task's import statement.
+preimported_paths: dict[str, str] = {}
 
 
 def is_local_module(name: str) -> bool:

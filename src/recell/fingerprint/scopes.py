@@ -44,12 +44,14 @@ from recell.fingerprint.modules import (
     ModuleSnapshot,
     is_local_module,
     is_user_module,
+    preimported_paths,
 )
 from recell.fingerprint.quoted_functions import find_called_names
 from recell.fingerprint.registry import Reduction, Sharing, make_call, register_reducer
 from recell.fingerprint.scope_decoding import create_scope, evaluate_global, get_namespace, retain_subclasses
 from recell.fingerprint.task_patches import extend_module_path, find_colormaps, register_colormap
 from recell.formats.errors import SerializationError
+from recell.formats.module_names import get_package
 
 _SHELL_NAMES = re.compile(r"In|Out|exit|quit|get_ipython|_+|_i+|_i?\d+|_[iod]h|_exit_code")
 _IMPORT_SYSTEM_NAMES = re.compile(r"__(builtins?|cached|file|loader|name|path|spec|warningregistry)__")
@@ -281,7 +283,7 @@ def _capture_import(statement: Import, scope: dict[str, Any], encoder: Encoder) 
         if not is_local_module(name):
             encoder.findings.modules.add(name)
             return
-        __import__(name, fromlist=statement.imported_names)
+        _preimport_module(name, statement.imported_names)
     except Exception:
         # The statement may never run. If it does, it fails in the task, where its reads are observed.
         return
@@ -296,3 +298,12 @@ def _capture_import(statement: Import, scope: dict[str, Any], encoder: Encoder) 
             _capture_global(vars(sys.modules[name]), child_name, [], encoder)
         else:
             _capture_all_globals(vars(sys.modules[name]), encoder)
+
+
+def _preimport_module(name: str, imported_names: tuple[str, ...]) -> None:
+    names = {get_package(name), name, *(f"{name}.{item}" for item in imported_names)}
+    new_names = [item for item in sorted(names) if item not in sys.modules]
+    __import__(name, fromlist=imported_names)
+    for item in new_names:
+        if path := getattr(sys.modules.get(item), "__file__", None):
+            preimported_paths[item] = path

@@ -23,7 +23,7 @@ from recell.fingerprint.environment import get_environment
 from recell.fingerprint.library_objects import list_settings
 from recell.fingerprint.locators import Locator
 from recell.fingerprint.mapped_copies import reset_mapped_copies
-from recell.fingerprint.modules import is_user_module, replace_modules
+from recell.fingerprint.modules import is_user_module, preimported_paths, replace_modules
 from recell.fingerprint.packed_settings import PackedSetting, pack_settings, unpack_settings
 from recell.fingerprint.quoted_functions import unbind_functions
 from recell.fingerprint.registry import Reduction
@@ -74,6 +74,7 @@ class _Trailer(msgspec.Struct, array_like=True):
     has_plain_state: bool = False
     # Makes a worker load the function anew, and so examine its libraries, after one of them was edited.
     edits: bytes = b""
+    preimported_paths: dict[str, bytes] = {}
 
 
 def snapshot_function(
@@ -105,6 +106,9 @@ def snapshot_function(
     )
     trailer = _Trailer(is_stateful, encode_sidecar(findings, []), get_custom_serializers(), has_plain_state)
     trailer.edits = b"".join(hash_environment_edits(tuple(environment)).values())
+    trailer.preimported_paths = {
+        name: os.fsencode(path) for name, path in preimported_paths.copy().items() if name in findings.modules
+    }
     trailer_data = msgspec.msgpack.encode(trailer)
     if previous and (previous.identity, previous.payload.frames[-1]) == (identity, trailer_data):
         return previous
@@ -180,6 +184,9 @@ class LoadedFunction:
             _active_context = self._context
             replace_modules(_displaced_modules)
             _displaced_modules = replace_modules(self._context.modules)
+            preimported_paths.clear()
+            for name, path in self._trailer.preimported_paths.items():
+                preimported_paths[name] = os.fsdecode(path)
             set_snapshot_classes(self._context.classes)
             set_constant_classes(() if self._trailer.is_stateful else self._context.classes.values())
             install_serializers(self._trailer.serializers)

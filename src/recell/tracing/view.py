@@ -7,6 +7,7 @@ import time
 from recell.formats.digest import Digest, hash_parts
 from recell.formats.errors import InvalidInputError
 from recell.formats.trace import View
+from recell.tracing.environment.script_arguments import adopt_arguments, capture_arguments
 from recell.tracing.environment.variables import copy_environ, is_host_variable
 from recell.tracing.locations.paths import is_utf8, name_working_directory
 from recell.tracing.options.configuration import capture_configuration
@@ -35,7 +36,7 @@ def capture_view(directory: str | os.PathLike[str]) -> View:
             roots=_parse_roots(environ.get("RECELL_DATA_ROOTS", ""), directory),
             ignored_paths=[_make_absolute(path, directory) for path in ignored_paths if path.strip()],
             immutable_url_prefixes=environ.get("RECELL_IMMUTABLE_URLS", "").replace(",", " ").split(),
-            environ=environ,
+            environ=environ | capture_arguments(),
             replaced_variables=dict(state.replaced_variables),
             account=capture_account(),
             sandbox=state.sandbox,
@@ -45,7 +46,7 @@ def capture_view(directory: str | os.PathLike[str]) -> View:
 
 
 def apply_environment(view: View) -> None:
-    """Adopt the environment variables of `view`, except host variables."""
+    """Adopt the arguments and environment variables of `view`, except host variables."""
     with suspend_tracing():
         for name in os.environ.keys() - view.environ.keys():
             if not is_host_variable(name) and state.replaced_variables.get(name, "") is not None:
@@ -53,6 +54,7 @@ def apply_environment(view: View) -> None:
         changed = view.environ.items() - os.environ.items()
         os.environ.update({name: value for name, value in changed if not is_host_variable(name)})
         time.tzset()
+        adopt_arguments(view.environ)
 
 
 def enter_working_directory(view: View, scratch_directory: str) -> bool:

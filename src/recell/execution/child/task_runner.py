@@ -34,6 +34,7 @@ from recell.formats.entry import NONDETERMINISTIC
 from recell.formats.errors import ContentMissingError, RecellError
 from recell.formats.merkle import build_tree
 from recell.tracing.environment.programs import POOL_PROCESS
+from recell.tracing.environment.script_arguments import observe_serialized_arguments
 from recell.tracing.files.digests import FileDigests
 from recell.tracing.files.mounts import find_device_mount
 from recell.tracing.options.error_modes import call_with_error_modes
@@ -170,6 +171,7 @@ class TaskRunner:
                 self.setup_end_time = start_time
             details.observations += self._state.libraries.observe_task()
             serialized = self._files.serialize_result(value, tracer.log, details)
+            details.observations += observe_serialized_arguments(group.view.environ)
             self._save_result(serialized, record)
             for finalize in context.finalizers:
                 finalize()

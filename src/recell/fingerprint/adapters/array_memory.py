@@ -12,6 +12,7 @@ from typing import Any, NamedTuple, TypeAlias
 import msgspec
 import numpy
 
+from recell.fingerprint.adapters.process_memory import copy_to_shared_mapping, is_process_shared
 from recell.fingerprint.context import Findings
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.registry import Reduction, Sharing, make_call, register_reducer
@@ -182,8 +183,11 @@ def _reduce_shared_memory(memory: SharedMemory, encoder: Encoder) -> Reduction:
     if not isinstance(memory.owner, numpy.ndarray):
         # A bytearray or similar buffer that the payload also holds directly.
         return make_call(ensure_writable, memory.owner)
+    is_shared = is_process_shared(find_memory_owner(memory.owner), memory.owner, encoder)
     return Reduction(
-        ensure_writable, (pickle.PickleBuffer(numpy.asarray(memory).data),), sharing=Sharing.PRESERVED
+        copy_to_shared_mapping if is_shared else ensure_writable,
+        (pickle.PickleBuffer(numpy.asarray(memory).data),),
+        sharing=Sharing.PRESERVED,
     )
 
 

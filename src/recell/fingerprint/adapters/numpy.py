@@ -21,6 +21,7 @@ from recell.fingerprint.adapters.array_memory import (
     is_writable_array,
     make_layout_key,
 )
+from recell.fingerprint.adapters.process_memory import copy_to_shared_mapping, is_process_shared
 from recell.fingerprint.adapters.standard_library import register_singletons
 from recell.fingerprint.context import copies_arrays
 from recell.fingerprint.encoder import Encoder
@@ -135,6 +136,10 @@ def _reduce_array_use(use: ArrayUse, encoder: Encoder, sharing: Sharing = Sharin
         array, strides = _compact_array(array)
     data: Any = _clear_padding(array).reshape(-1).view(numpy.uint8) if array.nbytes else b""
     arguments = (pickle.PickleBuffer(data), dtype, use.array.shape, is_writable, strides)
+    base = use.array.base if array.nbytes else None
+    if base is not None and is_process_shared(find_memory_owner(base), use.array, encoder):
+        mapping = make_call(copy_to_shared_mapping, arguments[0])
+        return Reduction(restore_array, (mapping, *arguments[1:], 0), sharing=sharing)
     if not flags.forc and encoder.context.namespace is not None and (spacing := _describe_spacing(use.array)):
         return Reduction(spread_array, (make_call(restore_array, *arguments), spacing), sharing=sharing)
     return Reduction(restore_array, arguments, sharing=sharing)

@@ -11,6 +11,7 @@ import sys
 from collections.abc import Iterable
 from typing import Any
 
+from recell.fingerprint.modules import is_local_module
 from recell.formats.module_names import get_package
 from recell.libraries.packages import is_audited
 from recell.tracing.scope import suspend_tracing
@@ -22,7 +23,14 @@ def expand_library_imports(module_names: Iterable[str]) -> set[str]:
     for package in set(map(get_package, names)) - sys.modules.keys():
         with suspend_tracing(), contextlib.suppress(Exception):  # The import itself reports any error.
             spec: Any = None if is_audited(package) else importlib.util.find_spec(package)
-            instructions = dis.get_instructions(spec.loader.get_code(package)) if spec else ()
+            instructions = dis.get_instructions(_read_code(spec.loader, package)) if spec else ()
             imported = (get_package(item.argval) for item in instructions if item.opname == "IMPORT_NAME")
             names.update(name for name in imported if name in sys.modules and not is_audited(name))
     return names
+
+
+def _read_code(loader: Any, package: str) -> Any:
+    """For a local module, `loader.get_code` counts as an execution."""
+    if is_local_module(package):
+        return compile(loader.get_source(package), loader.get_filename(package), "exec", dont_inherit=True)
+    return loader.get_code(package)

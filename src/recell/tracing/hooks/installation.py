@@ -15,6 +15,7 @@ from recell.fingerprint.environment import (
     get_providers,
     normalize_name,
 )
+from recell.fingerprint.modules import preimported_paths
 from recell.formats.module_names import get_package
 from recell.formats.trace import ObservationKind
 from recell.tracing.environment.binaries import is_platform_library
@@ -27,6 +28,7 @@ from recell.tracing.environment.library_graph import (
 )
 from recell.tracing.environment.library_inputs import LIBRARY_PREFIX, PACKAGE_PREFIX, find_conda_dependencies
 from recell.tracing.environment.package_variables import NATIVE_VARIABLES
+from recell.tracing.environment.preimported_modules import check_preimported_modules
 from recell.tracing.hooks.callers import find_caller, get_library_prefixes, is_user_call
 from recell.tracing.hooks.imports import check_shadowed_library
 from recell.tracing.hooks.patching import Function, wrap_permanently
@@ -66,6 +68,8 @@ def install_installation_hooks() -> None:
             for item in fromlist if fromlist and "." not in name and name not in VERSIONLESS_PACKAGES else ():
                 if _is_subpackage(name, item):
                     add_import((importer, f"{name}.{item}", is_kept))
+            if preimported_paths and type(fromlist) is not list and "__recell_importable__" in globals:
+                check_preimported_modules(name, fromlist or ())
         return original_import(name, globals, locals, fromlist, level)
 
     # The serializer finds a library function by its module and name.

@@ -1,0 +1,34 @@
+"""Tasks get the client's `sys.argv[1:]`, and depend on it only if they read it."""
+
+from tests.support.notebooks import Project
+
+DEFINITIONS = """
+import argparse, os, sys, recell
+@recell.task
+def get_threshold():
+    parser = argparse.ArgumentParser()
+    parser.add_argument("--threshold", default="default")
+    return parser.parse_args().threshold
+"""
+CALLS = """
+print(get_threshold.submit().result(), recell.task(lambda: get_threshold.submit().result()).submit().result())
+print(len(recell.task(lambda: sys.argv).submit().result()))
+print(recell.task(lambda: sys.argv and sys.argv[0] and os.urandom(8).hex()).submit().result())
+"""
+
+
+def test_task_reads_the_arguments_of_its_script(cluster, tmp_path):
+    project = Project(tmp_path)
+    path = project.write_file("script.py", DEFINITIONS + CALLS)
+    *values, sample = project.run_python(path).stdout.split()
+    assert values == ["default", "default", "1"]
+    for value in ("30", "35"):
+        assert project.run_python(path, "--threshold", value).stdout.split() == [value, value, "3", sample]
+
+
+def test_task_reads_the_arguments_that_a_cell_assigned(cluster, tmp_path):
+    project, call = Project(tmp_path), "print(get_threshold.submit().result())"
+    for value in ("30", "35"):
+        result = project.run([DEFINITIONS, call, f"sys.argv = ['', '--threshold', '{value}']", call])
+        assert (result.texts[1], result.texts[3]) == ("default\n", f"{value}\n")
+    assert result.executed == [3, 4]

@@ -10,4 +10,4 @@ run changes them.
 
 **Test.** `bundles/absent_input_reads_as_empty.py --partial-listing`.
 
-**Cost.** With a marked listing, a partner cannot add files to the directory.
+**Cost.** With a marked listing, a partner can add only 64 files to the directory.

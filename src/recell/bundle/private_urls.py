@@ -24,6 +24,7 @@ MAX_UNKNOWN_LENGTH, MAX_DIGIT_COUNT = 7, 10
 
 _URL = re.compile(r"https?://(?:[^/\s]*@)?([^/?#\s]*)(.*)", re.DOTALL)
 _WORD = re.compile(rb"[A-Za-z0-9]+")
+_NUMBERED_WORD = re.compile(rb"(.*?)\d{1,%d}(\D*)" % MAX_DIGIT_COUNT)
 _ZARR_KEYS = b".zarray .zattrs .zgroup .zmetadata zarr.json"
 
 
@@ -87,13 +88,19 @@ class PrivateUrls:
         if not (match := _URL.search(text)):
             return None
         words = _WORD.findall(match[2].encode())
-        words = [word for word in words if not (word.isdigit() and len(word) <= MAX_DIGIT_COUNT)]
-        while sum(len(word) for word in words if word not in self._known_words) > MAX_UNKNOWN_LENGTH:
+        while sum(len(word) for word in words if not self._is_known_word(word)) > MAX_UNKNOWN_LENGTH:
             if not self._unsearched_contents:
                 return match[1]
             (frames,) = await self._client.get([self._unsearched_contents.pop()])
             self._add_serialized_words(bytes(frames[0]))
         return None
+
+    def _is_known_word(self, word: bytes) -> bool:
+        """One number may stand alone, or be joined to a known word on each side."""
+        match = _NUMBERED_WORD.fullmatch(word)
+        return word in self._known_words or bool(
+            match and self._known_words.issuperset(filter(None, match.groups()))
+        )
 
     def _add_serialized_words(self, data: bytes) -> None:
         """The length before a serialized string, and the opcode after it, may each be a letter."""

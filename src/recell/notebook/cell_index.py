@@ -247,10 +247,12 @@ class CellIndex:
     def find_changed_inputs(self, entry: Entry) -> list[Observation]:
         return self._find_changes(entry.observations)
 
-    def has_absent_file(self, entry: Entry) -> bool:
+    def has_absent_file(self, entry: Entry, *, includes_variables: bool = False) -> bool:
+        """With `includes_variables`, an environment variable that stems from an absent file counts too."""
+        kinds = [ObservationKind.FILE, *[ObservationKind.ENVIRONMENT_VARIABLE] * includes_variables]
         validator = self._session.create_validator()
         validator.find_changes(self.load_observations(entry))
-        return any(item.kind is ObservationKind.FILE for item in validator.used_assumptions)
+        return any(item.kind in kinds for item in validator.used_assumptions)
 
     def _find_changes(self, observations: Content) -> list[Observation]:
         if not observations:

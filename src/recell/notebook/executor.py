@@ -422,7 +422,8 @@ class Executor:
             for step in self._engine.steps:
                 # Without its inputs, an imported cell cannot be repeated.
                 if step.origin in failure.origins and not (
-                    step.is_unchecked or self._engine.index.has_absent_file(step.cell.entry)
+                    step.is_unchecked
+                    or self._engine.index.has_absent_file(step.cell.entry, includes_variables=True)
                 ):
                     self._engine.index.discard_cell(step.cell)
         return failure

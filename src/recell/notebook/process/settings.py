@@ -15,7 +15,12 @@ from recell.fingerprint.environment import get_library_directories
 from recell.formats.digest import hash_parts
 from recell.formats.errors import InvalidInputError
 from recell.notebook.process.known_text import is_known_text
-from recell.tracing.environment.variables import copy_environ, is_session_variable, withheld_variables
+from recell.tracing.environment.variables import (
+    copy_environ,
+    get_variable_state,
+    is_session_variable,
+    withheld_variables,
+)
 
 WORKING_DIRECTORY = "working directory"
 MODULE_PATH = "sys.path"
@@ -78,7 +83,10 @@ class ProcessSettings:
                 variable_name = name.removeprefix(_ENVIRONMENT_PREFIX)
                 withheld_variables.pop(variable_name, None)
                 if value.startswith(_DIGEST_TAG):
-                    withheld_variables[variable_name], value = value.removeprefix(_DIGEST_TAG), b""
+                    withheld_variables[variable_name] = digest = value.removeprefix(_DIGEST_TAG)
+                    # Readers of an unset variable fail, whereas they would accept another value.
+                    is_equal = get_variable_state(variable_name, self._initial_environ) == digest
+                    value = b"" if is_equal or is_session_variable(variable_name) else _UNSET
                 self._apply_variable(variable_name, value)
         self._applied = dict(settings)
 

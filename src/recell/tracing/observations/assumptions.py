@@ -5,6 +5,7 @@ have at the author's site, so it must fail.
 """
 
 import functools
+import heapq
 import itertools
 import os
 from collections.abc import Iterable, Sequence
@@ -19,6 +20,7 @@ from recell.tracing.environment.variables import withheld_variables
 from recell.tracing.files.checks import UNAVAILABLE
 from recell.tracing.files.states import (
     ABSENT,
+    get_status,
     hash_file_content,
     hash_listing,
     list_directory,
@@ -37,6 +39,7 @@ from recell.tracing.scope import suspend_tracing
 PATH_KINDS = (ObservationKind.FILE, ObservationKind.PROBE, ObservationKind.LINK, ObservationKind.METADATA)
 # Every task carries the assumed entries.
 MAX_ASSUMED_ENTRY_COUNT = 4096
+MAX_ADDED_ENTRY_COUNT = 64
 _VARIABLE_PREFIX = "the environment variable "
 _MODULE_SUFFIXES = (".py", ".pyc", ".so")
 
@@ -51,7 +54,7 @@ class AbsentInputError(RecellError):
         if self.args[0].startswith(_VARIABLE_PREFIX):
             return (
                 f"The result is not valid: it depends on {self.args[0]}, whose value the imported notebook "
-                "did not save. Set it, or provide the input from which a cell loads it"
+                "did not save. Set the author's value, or provide the input from which a cell loads it"
             )
         return (
             f"The result is not valid: it depends on {self.args[0]}, an input of the imported notebook that "
@@ -250,10 +253,8 @@ class _InputPaths:
             return os.path.join(directory, min(missing))
         # Without its names, only the digest shows that this site has all entries of the author's listing.
         for unnamed in self._unnamed_listings.get(directory, ()) if pattern != MODULE_SEARCH_PATTERN else ():
-            _, author_pattern, author_exclusions = split_listing_subject(unnamed.observation.subject)
-            entries = list_directory(directory) | view.assumed_entries.get(directory, {})
-            if hash_listing(entries, author_pattern, author_exclusions) != unnamed.observation.state:
-                return os.path.join(directory, author_pattern)
+            if not _has_listed_entries(directory, unnamed.observation, view):
+                return os.path.join(directory, split_listing_subject(unnamed.observation.subject)[1])
         # A bundle may have only the digest of a listing, which still shows that it was not empty.
         patterns = self._listed_patterns.get(directory)
         if patterns and listing.state == ABSENT and pattern != MODULE_SEARCH_PATTERN:
@@ -307,6 +308,21 @@ class _InputPaths:
             names.issubset(list_directory(directory))
             and all(self._is_complete(f"{directory}/{name}") for name in names)
         )
+
+
+def _has_listed_entries(directory: str, listing: Observation, view: View) -> bool:
+    """Return whether `directory` matches `listing`, without up to MAX_ADDED_ENTRY_COUNT newest entries."""
+    _, pattern, excluded_names = split_listing_subject(listing.subject)
+    entries = list_directory(directory) | view.assumed_entries.get(directory, {})
+    if hash_listing(entries, pattern, excluded_names) == listing.state:
+        return True
+    names = select_listed_names(entries, pattern, excluded_names)
+    versions = [(status.st_ctime_ns, name) for name in names if (status := get_status(f"{directory}/{name}"))]
+    for _, name in heapq.nlargest(MAX_ADDED_ENTRY_COUNT, versions):
+        del entries[name]
+        if hash_listing(entries, pattern, excluded_names) == listing.state:
+            return True
+    return False
 
 
 def select_searches(observations: Iterable[Observation]) -> list[Observation]:

@@ -9,6 +9,3 @@
 **Fix.** A cell with an absent input is not discarded.
 
 **Test.** `bundles/failed_edit_discards_imported_cell.py`.
-
-**Left.** `--editable-from` omits that file, so the edit fails (`--edit`). That was not attempted: a record does not tell a
-module's reads from its cell's.

@@ -7,6 +7,3 @@
 **Fix.** An empty listing in or below an absent input fails, unless the author's was empty too.
 
 **Tests.** `bundles/edited_pattern_lists_only_included_inputs.py`, and `derived_data_path_reads_as_empty.py --link`.
-
-**Left.** A wider pattern in a present directory sees only the included files (`--flat`). That was not attempted: the bundle would
-need names that the run never saw.

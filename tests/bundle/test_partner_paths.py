@@ -181,3 +181,46 @@ def test_derived_path_above_the_notebook_is_an_absent_input(author, partner, sta
     assert ABSENT_INPUT in partner.run(cells, exit_code=1).process.stderr
     partner.write_file("../data/a.txt", "abc")
     assert partner.run().texts[-1] == "6\n"
+
+
+@pytest.mark.parametrize(
+    "directory",
+    [
+        "years",
+        "archive",
+        pytest.param(
+            ".", marks=pytest.mark.xfail(reason="the notebook's directory is not checked", strict=True)
+        ),
+    ],
+)
+def test_wider_pattern_needs_the_files_that_the_author_did_not_use(author, partner, directory):
+    def build_cells(pattern):
+        return [
+            "import glob",
+            f"print(sum(int(open(path).read()) for path in glob.glob('{directory}/{pattern}')))",
+        ]
+
+    for project in (author, partner) if directory == "archive" else ():
+        (root := project.directory / "archive").mkdir()
+        project.environment["RECELL_DATA_ROOTS"] = f"archive={root}"
+    for name, value in (("1990.txt", "1"), ("1991.txt", "2"), ("2000.txt", "4"), ("notes.md", "")):
+        author.write_file(f"{directory}/{name}", value)
+    author.run(build_cells("199*.txt"))
+    share_notebook(author, partner, "--with-inputs")
+    assert partner.run().executed == []
+    for pattern, expected in (("199[1-5].txt", "2\n"), ("*.tmp", "0\n")):
+        assert partner.run(build_cells(pattern)).texts[-1] == expected
+    assert "did not use" in partner.run(build_cells("*.txt"), exit_code=1).process.stderr
+    partner.write_file(f"{directory}/2000.txt", "4")
+    assert partner.run().texts[-1] == "7\n"
+
+
+def test_editable_bundle_has_only_what_a_module_read_at_import(author, partner):
+    author.write_file("scale.txt", "3")
+    author.write_file("raw.txt", "5")
+    author.write_file("helpers.py", "SCALE = int(open('scale.txt').read())")
+    setup = "import helpers\ntotal = int(open('raw.txt').read())"
+    author.run([setup, "print(total * helpers.SCALE)"])
+    share_notebook(author, partner, "--editable-from", "2")
+    assert not (partner.directory / "raw.txt").exists()
+    assert partner.run([setup, "print(2 * total * helpers.SCALE)"]).texts[-1] == "30\n"

@@ -28,6 +28,7 @@ from recell.tracing.locations.paths import (
     is_covered,
     is_inside_root,
     is_utf8,
+    make_listing_subject,
     split_listing_subject,
     strip_selector,
 )
@@ -95,7 +96,7 @@ class AssumptionSelector:
     def describe_layout(
         self,
         mapper: PathMapper,
-        included_paths: Iterable[str],
+        included_paths: Sequence[str],
         written_paths: Iterable[str],
         is_excluded: Callable[[str], bool],
         commit_time: float,
@@ -164,6 +165,12 @@ class AssumptionSelector:
             empty_listings=sorted(self._empty_listings),
             updated_paths=sorted(self.updated_paths),
             required_directories=[path for path in directories if path not in input_directories],
+            partial_listings=_find_partial_listings(
+                (read_paths | listed_paths).difference(output_paths),
+                {*listed_paths, *input_paths, *included_paths, *(item.path for item in self._effects)},
+                is_excluded,
+                mapper,
+            ),
         )
 
     def _list_found_directories(self, written_paths: Iterable[str]) -> list[str]:
@@ -270,6 +277,31 @@ def _has_only_known_names(listing: Observation, known_names: dict[str, set[str]]
     names = _select_names(known_names, listing.subject)
     entries = {name: f"{directory.rstrip('/')}/{name}" in known_names for name in names}
     return pattern == MODULE_SEARCH_PATTERN or hash_listing(entries, pattern, excluded_names) == listing.state
+
+
+def _find_partial_listings(
+    input_paths: Iterable[str], known_paths: set[str], is_excluded: Callable[[str], bool], mapper: PathMapper
+) -> list[str]:
+    """Return `FileLayout.partial_listings`. The notebook's own directory is never expected to be complete."""
+    suffixes: dict[str, set[str]] = {}
+    for directory, name in map(os.path.split, filter(is_inside_root, input_paths)):
+        suffix = os.path.splitext(name)[1]
+        if directory != NOTEBOOK_ROOT and suffix[1:].isalnum() and not suffix[1:].isdigit():
+            suffixes.setdefault(directory, set()).add(suffix)
+    listings = set()
+    for directory in suffixes:
+        with contextlib.suppress(OSError):
+            for name in list_directory(mapper.to_path(f"{directory}/") or ""):
+                path, suffix = f"{directory}/{name}", os.path.splitext(name)[1]
+                if suffix in suffixes[directory] and not (
+                    name[0] == "." or path in known_paths or is_excluded(path)
+                ):
+                    listings.add(
+                        make_listing_subject(
+                            directory if "/" in directory else f"{directory}/", f"*{suffix}", ()
+                        )
+                    )
+    return sorted(listings)
 
 
 def _recover_names(

@@ -302,6 +302,8 @@ class Selection:
         replayed = find_replayed_cells(original.build_state(), editable_positions)
         openers = replayed | find_file_openers(self.records.cells, editable_positions | replayed)
         self._editable_subjects |= await self._list_read_files(all_cells[position] for position in openers)
+        for record in self.records.cells[: max(editable_positions)]:
+            self._editable_subjects.update(record.import_inputs)
         subjects = {item.subject for item in self._observations}
         self._editable_subjects |= select_store_files(subjects, self._editable_subjects)
 

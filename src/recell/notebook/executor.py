@@ -66,6 +66,7 @@ from recell.tracing.locations.paths import NOTEBOOK_ROOT, PathMapper, strip_sele
 from recell.tracing.observations.assumptions import PATH_KINDS, AbsentInputError
 from recell.tracing.observations.identity import observe_outer_paths
 from recell.tracing.observations.nested_work import merge_effects, merge_observations
+from recell.tracing.observations.resolution import name_path
 from recell.tracing.options import monitor
 from recell.tracing.outputs.backups import Backups
 from recell.tracing.outputs.effects import BatchedFiles, save_effects
@@ -252,6 +253,10 @@ class Executor:
             cell.view,
             self._session.digests,
         )
+        if log and log.import_inputs:
+            subjects = {item for path in log.import_inputs for item in name_path(path, log, cell.view)}
+            files = (item for item in capture.trace.observations if item.kind is ObservationKind.FILE)
+            capture.record.import_inputs = sorted(subjects.intersection(item.subject for item in files))
         for path, text in log.logged_texts.items() if log else ():
             capture.record.logged_texts[PathMapper(cell.view).to_subject(path)] = text
         if log and log.writes and not capture.record.volatile_reasons:

@@ -141,7 +141,12 @@ def _load_code(original: Function, loader: Any, name: str) -> Any:
 
 def _execute_module(original: Function, loader: Any, module: Any) -> None:
     """The engine imports local modules too, to ship them with a task. What they read is an input."""
-    with resume_tracing() if _is_local(loader.path) else contextlib.nullcontext():
+    with contextlib.ExitStack() as stack:
+        if _is_local(loader.path):
+            stack.enter_context(resume_tracing())
+            if state.view is not None and not state.staging_directory:
+                state.send_note(Note(NoteKind.BEGIN_IMPORT))
+                stack.callback(state.send_note, Note(NoteKind.END_IMPORT))
         original(loader, module)
 
 

@@ -4,10 +4,12 @@ Saved work that used such an input is reusable. Work that found it absent has an
 have at the author's site, so it must fail.
 """
 
+import fnmatch
 import functools
 import heapq
 import itertools
 import os
+import re
 from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
@@ -34,6 +36,7 @@ from recell.tracing.locations.paths import (
     iterate_ancestors,
     split_listing_subject,
 )
+from recell.tracing.observations.identity import COPIED_PATH, split_copied_path
 from recell.tracing.scope import suspend_tracing
 
 PATH_KINDS = (ObservationKind.FILE, ObservationKind.PROBE, ObservationKind.LINK, ObservationKind.METADATA)
@@ -41,6 +44,7 @@ PATH_KINDS = (ObservationKind.FILE, ObservationKind.PROBE, ObservationKind.LINK,
 MAX_ASSUMED_ENTRY_COUNT = 4096
 MAX_ADDED_ENTRY_COUNT = 64
 _VARIABLE_PREFIX = "the environment variable "
+_UNUSED_FILES_SUFFIX = ", of which the author has files that the exported run did not use"
 _MODULE_SUFFIXES = (".py", ".pyc", ".so")
 
 
@@ -51,6 +55,8 @@ class AbsentInputError(RecellError):
     """
 
     def __str__(self) -> str:
+        if self.args[0].endswith(_UNUSED_FILES_SUFFIX):
+            return f"The result is not valid: it lists {self.args[0]}. Provide those, or do not list it"
         if self.args[0].startswith(_VARIABLE_PREFIX):
             return (
                 f"The result is not valid: it depends on {self.args[0]}, whose value the imported notebook "
@@ -85,6 +91,16 @@ class Assumptions:
         is_absent = present_state in (ABSENT, UNAVAILABLE)
         if self and is_absent and observation.kind is ObservationKind.ENVIRONMENT_VARIABLE:
             return list(filter(None, [withheld_variables.get(observation.subject)]))
+        if (
+            self
+            and observation.kind is ObservationKind.IDENTITY
+            and observation.subject.startswith(COPIED_PATH)
+        ):
+            path, relative_path = split_copied_path(observation.subject)
+            is_input = any(subject.startswith(f"{path}/") for _, subject in self._states)
+            return (
+                [observation.state] if is_input and not self._has_used_entries(relative_path, mapper) else []
+            )
         if not (is_listing and observation.subject in self._listings):
             return self._states.get((observation.kind, observation.subject), []) if is_absent else []
         directory, pattern, excluded_names = split_listing_subject(observation.subject)
@@ -174,6 +190,27 @@ class Assumptions:
                 recreated.append(path)
         return recreated
 
+    def _has_used_entries(self, relative_path: str, mapper: PathMapper) -> bool:
+        """Return whether this site has anything in `relative_path` that the author's run looked for."""
+        tree, layout = f"{NOTEBOOK_ROOT}/{relative_path}", self._layout
+        paths = [subject for kind, subject in self._states if kind in PATH_KINDS]
+        listings = [subject for kind, subject in self._states if kind is ObservationKind.LISTING]
+        with suspend_tracing():
+            return (
+                not os.path.isdir(mapper.require_path(tree))
+                or any(
+                    path.startswith(f"{tree}/") and os.path.lexists(mapper.require_path(path))
+                    for path in paths + layout.absent_paths
+                )
+                or any(
+                    select_listed_names(list_directory(mapper.require_path(directory)), pattern, ())
+                    for directory, pattern, _ in map(
+                        split_listing_subject, listings + (layout.empty_listings or [])
+                    )
+                    if is_covered(directory, {tree})
+                )
+            )
+
     def _is_moved_root(self, path: str, view: View) -> bool:
         """Return whether `path` is or contains a root of the author's that this site has elsewhere.
 
@@ -212,6 +249,13 @@ class _InputPaths:
         for listing in (item for item in layout.listings if item.has_unknown_names):
             path = mapper.to_path(split_listing_subject(listing.observation.subject)[0])
             self._unnamed_listings.setdefault(path, []).append(listing)
+        self._partial_patterns: dict[str | None, list[str]] = {}
+        for directory, pattern, _ in map(split_listing_subject, layout.partial_listings):
+            self._partial_patterns.setdefault(mapper.to_path(directory), []).append(pattern)
+        self._author_patterns: dict[str | None, list[str]] = {}
+        all_listings = [*listings, *layout.output_listings, *(layout.empty_listings or ())]
+        for directory, pattern, _ in map(split_listing_subject, all_listings):
+            self._author_patterns.setdefault(mapper.to_path(directory), []).append(pattern)
         omitted = [item.subject for item in layout.omitted_outputs]
         self._subjects = {*subjects, *layout.listed_paths, *omitted}.difference(layout.output_paths)
         self._subjects.update(layout.updated_paths)
@@ -264,7 +308,26 @@ class _InputPaths:
                 for item in patterns & {pattern} or patterns
             ):
                 return os.path.join(directory, min(patterns & {pattern} or patterns))
+        if path := self._find_omitted_files(directory, pattern):
+            return path
         return self._find_absent_directory(directory, pattern) if listing.state == ABSENT else None
+
+    def _find_omitted_files(self, directory: str, pattern: str) -> str | None:
+        """Return the pattern of files that the author has and never used, if `pattern` may select them.
+
+        A site that has added such a file has chosen its own set of inputs.
+        """
+        if pattern == MODULE_SEARCH_PATTERN or directory not in self._partial_patterns:
+            return None
+        if any(_is_subpattern(pattern, item) for item in self._author_patterns.get(directory, ())):
+            return None
+        ending = re.split(r"[*?\]]", pattern)[-1]
+        for partial_pattern in self._partial_patterns[directory]:
+            if partial_pattern.endswith(ending) or ending.endswith(partial_pattern.removeprefix("*")):
+                names = select_listed_names(list_directory(directory), partial_pattern, ())
+                if names.issubset(self._names.get(directory, ())):
+                    return os.path.join(directory, partial_pattern) + _UNUSED_FILES_SUFFIX
+        return None
 
     def _find_absent_directory(self, directory: str, pattern: str) -> str | None:
         """Return the absent input that is or holds `directory`, unless the author's listing was empty."""
@@ -323,6 +386,14 @@ def _has_listed_entries(directory: str, listing: Observation, view: View) -> boo
         if hash_listing(entries, pattern, excluded_names) == listing.state:
             return True
     return False
+
+
+def _is_subpattern(pattern: str, other_pattern: str) -> bool:
+    """Return True only if `other_pattern` selects every name that `pattern` does."""
+    example = re.sub(r"[*?]|\[!?.[^]]*]", "\0", pattern)
+    if example != pattern and re.search(r"[?[]", other_pattern):
+        return pattern == other_pattern
+    return other_pattern != MODULE_SEARCH_PATTERN and fnmatch.fnmatchcase(example, other_pattern)
 
 
 def select_searches(observations: Iterable[Observation]) -> list[Observation]:

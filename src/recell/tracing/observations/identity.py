@@ -28,13 +28,19 @@ def observe_identity(subject: str, view: View) -> Observation:
     elif subject.startswith(DIRECTORY_NAME):
         value = os.path.basename(os.path.normpath(f"{view.directory}/{subject.removeprefix(DIRECTORY_NAME)}"))
     elif subject.startswith(COPIED_PATH):
-        path, _, relative_path = subject.removeprefix(COPIED_PATH).partition(_PATH_SEPARATOR + "../")
+        path, relative_path = split_copied_path(subject)
         with suspend_tracing():
-            copy = os.path.realpath(os.path.normpath(f"{view.directory}/../{relative_path}"))
+            copy = os.path.realpath(os.path.normpath(f"{view.directory}/{relative_path}"))
             value = str(os.path.exists(copy) and copy != os.path.realpath(path))
     else:
         value = posix.uname().nodename if subject == HOST_NAME else str(posix.getuid())
     return Observation(ObservationKind.IDENTITY, subject, hash_parts(os.fsencode(value)))
+
+
+def split_copied_path(subject: str) -> tuple[str, str]:
+    """Return the absolute and the relative path in a COPIED_PATH `subject`."""
+    path, _, relative_path = subject.removeprefix(COPIED_PATH).partition(_PATH_SEPARATOR + "../")
+    return path, f"../{relative_path}"
 
 
 def observe_outer_paths(paths: Iterable[str], view: View) -> list[Observation]:

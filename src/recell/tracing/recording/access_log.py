@@ -42,6 +42,8 @@ class NoteKind(enum.IntEnum):
     UNSTAGE = 31  # the task must make its changes on the real files
     NATIVE_URL = 35  # compiled code may request the URL
     EXCLUSIVE_DIRECTORY = 36  # the work created the path, which must have no other work's entries
+    BEGIN_IMPORT = 45  # until the matching END_IMPORT, the body of a local module runs
+    END_IMPORT = 46
     KEEP_STAGED = 30  # from now on, a call that would end staging fails
 
 
@@ -105,6 +107,7 @@ class AccessLog(msgspec.Struct, omit_defaults=True):
     `previous_entries` has what the outputs of a cell replaced, by physical path, if the policy asks for it.
     `transient_paths` may be locks: they were opened with O_CREAT and no data, or created and removed again.
     `logged_texts` were written to log files that earlier work left open (outputs/log_files.py).
+    `import_inputs` were read while a local module was imported.
     `literal_paths` are in the notebook's directory, and were not seen to be derived from its location.
     If `knows_location`, they may have been. `derived_paths` has the roots of those that were.
     `dual_paths` were named both as literals and relative to a root.
@@ -128,6 +131,7 @@ class AccessLog(msgspec.Struct, omit_defaults=True):
     writes: list[Write] = []
     notes: set[Note] = set()
     anchors: dict[str, str] = {}
+    import_inputs: set[str] = set()
     literal_paths: set[str] = set()
     dual_paths: set[str] = set()
     knows_location: bool = False

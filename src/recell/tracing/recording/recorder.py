@@ -106,6 +106,7 @@ class Recorder:
         self._written_through_paths: set[str] = set()
         self._materialized_directories: list[str] = []
         self._own_sockets: set[str] = set()
+        self._import_depth = 0
         self._space = DestinationSpace()
         self._access_checks = AccessChecks(self._account)
 
@@ -118,6 +119,8 @@ class Recorder:
         if note.kind in (NoteKind.IGNORE_READS, NoteKind.RECORD_READS):
             self.inputs.ignore_depth += 1 if note.kind == NoteKind.IGNORE_READS else -1
             self.log.notes.add(note)
+        elif note.kind in (NoteKind.BEGIN_IMPORT, NoteKind.END_IMPORT):
+            self._import_depth += 1 if note.kind == NoteKind.BEGIN_IMPORT else -1
         elif note.kind == NoteKind.OWN_ACCOUNT:
             self.log.denied_path = self.log.denied_path or note.subject
         elif note.kind == NoteKind.KEEP_STAGED:
@@ -177,6 +180,8 @@ class Recorder:
         path = self.paths.follow_own_links(path)
         self.paths.add_input(path)
         self.inputs.add_read(path)
+        if self._import_depth > 0:
+            self.log.import_inputs.add(path)
         if self.outputs.is_determined(path) and self._close_watch:
             self._close_watch.add_read(self.outputs.resolve_parents(path))
         if not self.inputs.has_read(path):

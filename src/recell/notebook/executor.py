@@ -255,8 +255,8 @@ class Executor:
         )
         if log and log.import_inputs:
             subjects = {item for path in log.import_inputs for item in name_path(path, log, cell.view)}
-            files = (item for item in capture.trace.observations if item.kind is ObservationKind.FILE)
-            capture.record.import_inputs = sorted(subjects.intersection(item.subject for item in files))
+            reads = (item for item in capture.trace.observations if item.kind is ObservationKind.FILE)
+            capture.record.import_inputs = sorted(subjects.intersection(item.subject for item in reads))
         for path, text in log.logged_texts.items() if log else ():
             capture.record.logged_texts[PathMapper(cell.view).to_subject(path)] = text
         if log and log.writes and not capture.record.volatile_reasons:

@@ -9,13 +9,13 @@ or by a computed name inside `mock.patch`.
 
 **Cause.** The replay began only at the read. By then staging would discard the thread's writes, and the replay would call the mock.
 
-**Fix.** Before user code calls `Thread.start`, and before `mock.patch` is entered, a kernel replays the cheap cells whose objects it lacks.
+**Failed attempt.** A kernel replayed the cheap cells whose objects it lacked inside `Thread.start` and on entering `mock.patch`. That is the middle of a cell:
+the replay waited forever for a file lock of the running cell, and a pool's threads read older globals (a sum of 168 for 200). The independent test of the
+clients found both. A clear refusal is less harmful, so the change is undone. Before a cell begins, only a guess from names could tell that it starts a thread.
 
-**Test.** `test_cheap_cell_is_replayed_before_a_thread_starts` and `test_cheap_cell_is_replayed_before_a_mock_is_installed` in
-`tests/notebook/test_kernel_replays.py`. The two tests of the refusals now use an expensive cell.
+**Test.** `test_thread_start_replays_nothing` in `tests/notebook/test_replays_beside_threads.py`. The refusals are
+`known_kernel_refuses_replay_beside_thread.py`, `known_kernel_refuses_replay_under_mock_patch.py` and `known_kernel_refuses_expensive_replay.py`.
 
-**Cost.** Those replays may be needless. Each takes under 1 s, and occurs once in a kernel.
-
-**Left.** The refusal remains for an expensive cell, beside a program or a call in a pool, and after a plain assignment to a library's function.
+**Left.** The refusal remains beside a thread, a program or a call in a pool, and under `mock.patch` or after a plain assignment to a library's function.
 It also remains when a new cell changes the library of a cell that took over 10 s (`known_kernel_refuses_replay_after_library_change.py`).
 A kernel learns of that change only once it is made, and cannot undo it, so the only remedy is to replay every long cell before any use of its library.

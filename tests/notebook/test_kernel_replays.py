@@ -68,25 +68,8 @@ def test_replay_in_a_running_cell_writes_privately_and_keeps_that_cell_observed(
     ],
 )
 def test_replay_discards_no_files_of_concurrent_work(project, start, writer):
-    saved_cells = ["import subprocess, threading, time\nfrom pathlib import Path", EXPENSIVE + WRITER]
+    saved_cells = ["import subprocess, threading, time\nfrom pathlib import Path", WRITER]
     assert writer in find_refusal(project, saved_cells, [f"{start}\n{LATE_READ}"])
-
-
-def test_cheap_cell_is_replayed_before_a_thread_starts(project):
-    saved_cells = [
-        "import threading\nfrom pathlib import Path",
-        WRITER,
-        "first = next(items)\nitems = (x for x in [first, 'second'])",
-        "Path('level.txt').write_text('later');",
-    ]
-    new_cells = [
-        "is_done = threading.Event()\n"
-        "thread = threading.Thread(target=lambda: (is_done.wait(), Path('end.txt').write_text('end')))\n"
-        "thread.start()",
-        f"{LATE_READ}\nis_done.set(); thread.join()",
-    ]
-    assert restore_and_execute(project, saved_cells, new_cells)[-1].text == "['first', 'second']\n"
-    assert [(project.directory / name).read_text() for name in ("level.txt", "end.txt")] == ["later", "end"]
 
 
 @pytest.mark.parametrize(
@@ -156,22 +139,10 @@ def test_replay_is_outside_the_blocks_of_the_running_cell(project, manager):
 
 
 def test_replay_does_not_call_the_mock_of_the_running_cell(project):
-    cells = ["import math\nfrom unittest import mock", EXPENSIVE + "items = (x for x in [math.sqrt(4)])"]
+    cells = ["import math\nfrom unittest import mock", "items = (x for x in [math.sqrt(4)])"]
     reader = f"with mock.patch('math.sqrt', lambda x: 0): {LATE_READ}"
     assert "the running cell has changed math" in find_refusal(project, cells, [reader])
     project.check([*cells, reader])
-
-
-@pytest.mark.parametrize(
-    "reader",
-    [
-        f"with mock.patch.object(math, 'sqrt', lambda x: 0), mock.patch('math.floor'): {LATE_READ}",
-        f"@mock.patch('math.sqrt', lambda x: 0)\ndef read_items(): {LATE_READ}\nread_items()",
-    ],
-)
-def test_cheap_cell_is_replayed_before_a_mock_is_installed(project, reader):
-    cells = ["import math\nfrom unittest import mock", "items = (x for x in [math.sqrt(4)])"]
-    assert restore_and_execute(project, cells, [reader])[0].text == "[2.0]\n"
 
 
 @pytest.mark.parametrize(

@@ -29,6 +29,7 @@ from recell.notebook.process.settings import UNSAVED_VALUE, list_unsaved_variabl
 from recell.notebook.records import STARTUP_CODE, CellRecord, Message, Read, ReadKind
 from recell.notebook.replay.interrupted_cell import InterruptedCell
 from recell.notebook.replay.lineage import MAX_CHEAP_DURATION
+from recell.notebook.replay.nested_reads import predict_nested_reads
 from recell.notebook.replay.stopwatch import preparation_time
 from recell.notebook.replay.temporary_names import take_drawn_names, take_kept_root
 from recell.notebook.runtime import Runtime
@@ -77,6 +78,7 @@ class CellExecution:
         record_interrupts()
         read_names = source.predict_reads()
         predicted_names = state.find_global_closure(read_names, source.predict_names()[1] - read_names)
+        predicted_names |= predict_nested_reads(source, state)
         state.wait_until_saved(predicted_names)
         if runtime.replayer.has_pending_changes(state):
             runtime.replayer.replay_cells(

@@ -73,6 +73,9 @@ class CellSource:
                 read |= loaded_names - bound
         return read
 
+    def list_statements(self) -> list[ast.stmt]:
+        return self._tree.body if self._tree else []
+
     def predict_updates(self) -> set[str]:
         """Return the names that an assignment at any depth derives from their own values."""
         names: set[str] = set()
@@ -94,6 +97,15 @@ class CellSource:
         nodes = list(ast.walk(self._tree)) if self._tree and "import" in self.text else []
         names = {alias.name for node in nodes if isinstance(node, ast.Import) for alias in node.names}
         return names | {node.module for node in nodes if isinstance(node, ast.ImportFrom) and node.module}
+
+
+def find_bound_names(statement: ast.stmt) -> set[str]:
+    return _find_names([statement])[1]
+
+
+def has_magic(loaded_names: set[str]) -> bool:
+    """Return whether the statement that loads `loaded_names` contains a magic or a shell escape."""
+    return _MAGIC_PLACEHOLDER in loaded_names
 
 
 def _find_names(pending: list[ast.AST]) -> tuple[set[str], set[str]]:

@@ -121,7 +121,8 @@ class Runtime:
         self.assigned_environment: dict[str, bool] = {}
         self.on_assignment: Callable[[str], None] = lambda name: None
         self.lazy_arrays = LazyArrayMonitor(self.variables.indexes.has_array_caches)
-        self.background_work = BackgroundWork(self._rebuild_cheap_objects)
+        self.background_work = BackgroundWork()
+        self.variables.thread_names = self.background_work.thread_names
         self.libraries = LibraryTracker(self.modules.record_initial_data)
         self.libraries.watch.add_probe("IPython", functools.partial(read_shell_settings, shell))
         self.libraries.watch.add_probe("IPython", read_interpreter_settings)
@@ -302,17 +303,6 @@ class Runtime:
                     self.replayer.replay_cells(state, settings=map(get_use_setting, libraries))
         return plugin
 
-    def _enter_patch(self, original: Function, /, *arguments: Any) -> Any:
-        self._rebuild_cheap_objects()
-        return original(*arguments)
-
-    def _rebuild_cheap_objects(self) -> None:
-        """A replay is refused beside a busy thread and under a patch, so it has to precede them."""
-        is_main_thread = threading.current_thread() is threading.main_thread()
-        if self.running_cell and is_main_thread and is_recording() and not self.variables.is_replay:
-            with preparation_time, record_engine_errors(), suspend_tracing():
-                self.replayer.rebuild_cheap_objects(self.variables.state)
-
     def _register_exit_handler(self, original: Function, /, *arguments: Any, **keywords: Any) -> Any:
         """A run that executes no cell replays none, so the handler's cell has to execute every time."""
         caller = dict.get(sys._getframe(2).f_globals, "__name__", "")
@@ -399,7 +389,6 @@ class Runtime:
         self.shell.on_magic = self._handle_magic
         wrap_permanently("os", "umask", self.process_settings.set_umask)
         wrap_function("importlib", "import_module", self._import_by_name)
-        wrap_function("unittest.mock", "_patch.__enter__", self._enter_patch)
         wrap_function("atexit", "register", self._register_exit_handler)
         set_audit_handler("sys._getframe", handle_frame_access)
         set_audit_handler("pickle.find_class", handle_unpickling)

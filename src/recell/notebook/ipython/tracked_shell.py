@@ -3,6 +3,7 @@
 import ast
 import collections
 import contextlib
+import inspect
 import re
 import sys
 import types
@@ -14,6 +15,7 @@ from IPython.utils.text import DollarFormatter
 
 from recell.formats.errors import RecellError
 from recell.notebook.outputs import OutputRecorder
+from recell.notebook.replay.event_loop import run_in_private_loop
 from recell.notebook.variables.access_tracker import PassiveListener
 from recell.notebook.variables.namespace import Namespace, NamespaceListener
 from recell.tracing.recording.access_log import NoteKind
@@ -127,13 +129,27 @@ class TrackedShell(InteractiveShell):
         compiler: Any = self.compile
         file_name = compiler.cache(python_source)
         statements = ast.parse(python_source, file_name).body
-        last = statements[-1] if statements else None
+
+        def compile_statement(statement: ast.stmt) -> Any:
+            with compiler.extra_flags(ast.PyCF_ALLOW_TOP_LEVEL_AWAIT):
+                if statement is statements[-1] and isinstance(statement, ast.Expr):
+                    return compiler(ast.Expression(statement.value), file_name, "eval")
+                return compiler(ast.Module([statement], []), file_name, "exec")
+
+        async def evaluate_statements() -> Any:
+            for code in map(compile_statement, statements):
+                value = eval(code, self.user_ns)
+                if code.co_flags & inspect.CO_COROUTINE:
+                    value = await value
+            return value
+
+        result = None
         with self.builtin_trap:
-            for statement in statements:
-                if statement is last and isinstance(statement, ast.Expr):
-                    return eval(compiler(ast.Expression(statement.value), file_name, "eval"), self.user_ns)
-                exec(compiler(ast.Module([statement], []), file_name, "exec"), self.user_ns)
-        return None
+            if self.should_run_async(source, transformed_cell=python_source):
+                return run_in_private_loop(evaluate_statements())
+            for code in map(compile_statement, statements):
+                result = eval(code, self.user_ns)
+        return result
 
     def imitate_display(self, result: object) -> None:
         """Format `result` and draw the open figures, as after a cell, because that changes some values."""

@@ -5,7 +5,7 @@ import os
 import sys
 import threading
 import weakref
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from types import FrameType
 from typing import Any
@@ -43,6 +43,7 @@ class BackgroundJob:
     # Whether it runs an unaudited library and, being no daemon, will end.
     is_library_call: bool = False
     is_callback: bool = False
+    is_thread: bool = False
     # Whether user code started the thread, whatever it runs.
     is_user_thread: bool = False
 
@@ -67,13 +68,13 @@ class BackgroundWork:
     """There is one per process. The threads that exist at construction are the engine's.
 
     The jobs that were running when the last cell ended are `descriptions`. They can reach the variables
-    `exposed_names` and the data of `local_modules`. Starting a thread of user code calls `prepare_thread`.
+    `exposed_names` and the data of `local_modules`.
     """
 
-    def __init__(self, prepare_thread: Callable[[], None]) -> None:
-        self._prepare_thread = prepare_thread
+    def __init__(self) -> None:
         self.descriptions: list[str] = []
         self.exposed_names: set[str] = set()
+        self.thread_names: set[str] = set()  # The `exposed_names` of threads.
         self.local_modules: set[str] = set()
         self._known_descriptions: set[str] = set()
         self._busy_descriptions: set[str] = set()
@@ -100,6 +101,7 @@ class BackgroundWork:
         for description, root, frames in candidates:
             if _find_entry_package(frames) not in _SCHEDULING_PACKAGES:
                 jobs.append(job := _describe_job(description, root, frames))
+                job.is_thread = root is None or isinstance(root, threading.Thread)
                 job.is_user_thread = root in self._user_threads
         if callbacks := self._callbacks.list_objects():
             objects, global_names, modules = search_references(callbacks)
@@ -124,6 +126,7 @@ class BackgroundWork:
         reasons += [f"left {description} running" for description in sorted(ended)]
         self._busy_descriptions = set()
         self.descriptions, self.exposed_names, self.local_modules = [], set(), set()
+        self.thread_names.clear()
         variables = state.get_variables() if jobs else {}
         variables.update(item for group in changes.groups for item in group.variables.items())
         for job in jobs:
@@ -139,6 +142,7 @@ class BackgroundWork:
             if is_active := bool(names or local_modules or job.is_library_call or job.is_callback):
                 self.descriptions.append(job.description)
                 self.exposed_names |= names
+                self.thread_names.update(names if job.is_thread else ())
                 self.local_modules |= local_modules
             is_new = (
                 job.is_user_thread or "__main__" in job.modules
@@ -154,7 +158,6 @@ class BackgroundWork:
 
     def _start_thread(self, original: Function, thread: threading.Thread, /) -> Any:
         if is_user_call({__name__}):
-            self._prepare_thread()
             self._user_threads.add(thread)
         return original(thread)
 

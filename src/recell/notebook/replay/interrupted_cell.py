@@ -8,6 +8,7 @@ the cell began. A change to a library cannot be undone, so the replay is refused
 import contextlib
 import contextvars
 import sys
+import threading
 import warnings
 from collections.abc import Callable
 from typing import TypeVar
@@ -29,6 +30,7 @@ class InterruptedCell:
 
     def __init__(self, shell: object, changes: LibraryChanges) -> None:
         self._changes, self._context = changes, contextvars.copy_context()
+        self.thread_id = threading.get_ident()
         targets = [(sys, "stdout"), (sys, "stderr"), (shell, "display_pub")]
         targets += [(warnings, name) for name in ("filters", "showwarning", "_showwarnmsg_impl")]
         self._attributes = [(owner, name, getattr(owner, name)) for owner, name in targets]

@@ -7,6 +7,7 @@ returns and its changes to libraries.
 import contextlib
 import functools
 import sys
+import threading
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager
 from typing import Protocol
@@ -20,6 +21,7 @@ from recell.notebook.libraries.changes import LibraryChanges
 from recell.notebook.libraries.module_state import ModuleState
 from recell.notebook.libraries.tracker import LibraryTracker
 from recell.notebook.outputs import hash_printed_text
+from recell.notebook.process.background_work import BackgroundWork
 from recell.notebook.records import Group, ReadKind, get_owner_module
 from recell.notebook.replay.decision import has_same_values
 from recell.notebook.replay.errors import ReplayError
@@ -27,8 +29,8 @@ from recell.notebook.replay.interrupted_cell import InterruptedCell
 from recell.notebook.replay.lineage import get_state_setting
 from recell.notebook.replay.replayer import ReplayOutcome
 from recell.notebook.replay.temporary_names import repeat_drawn_names
+from recell.notebook.replay.thread_globals import ReplayTracker, reserve_thread_globals
 from recell.notebook.state import Origin
-from recell.notebook.variables.access_tracker import AccessTracker
 from recell.notebook.variables.external_variables import (
     OPEN_FIGURES,
     collect_external_values,
@@ -51,6 +53,7 @@ class Process(Protocol):
     variables: LiveVariables
     modules: ModuleState
     libraries: LibraryTracker
+    background_work: BackgroundWork
     running_cell: InterruptedCell | None
 
     def create_variables(self) -> LiveVariables: ...
@@ -66,6 +69,8 @@ def execute_in_isolation(
     describes_values: bool,
 ) -> ReplayOutcome:
     """Execute `origin` on the objects `inputs`, and on loaded copies of what else it reads."""
+    if process.running_cell and process.running_cell.thread_id != threading.get_ident():
+        raise ReplayError("another thread needs it while a cell is running", [origin])
     replay = functools.partial(_execute_cell, process, isolate_files, origin, inputs, describes_values)
     return (
         process.running_cell.call_outside(replay)
@@ -84,10 +89,12 @@ def _execute_cell(
     shell, record, outcome = process.shell, origin.record, ReplayOutcome()
     owner_modules = set(record.list_reads(ReadKind.NAMES)) - {""}
     changes = LibraryChanges(process.libraries.objects, shell.namespace.globals)
+    with suspend_tracing():
+        thread_names = reserve_thread_globals(process.background_work, process.variables, origin)
     with (
         shell.mute_outputs(),
         shell.use_execution_count(origin.index),
-        _use_empty_namespace(process) as variables,
+        _use_empty_namespace(process, origin, thread_names) as variables,
         process.use_settings(origin.state.settings),
         process.modules.use_initial_data(owner_modules),
         hide_figures(),
@@ -103,7 +110,7 @@ def _execute_cell(
                 process.running_cell.check_libraries(origin)
             with (
                 shell.mute_outputs() as recorder,
-                shell.use_listener(AccessTracker(variables)),
+                shell.use_listener(ReplayTracker(variables, thread_names)),
                 repeat_drawn_names(record) as temporary_names,
                 convert_failure(origin),
             ):
@@ -159,25 +166,30 @@ def _compare_copies(process: Process, group: Group, outcome: ReplayOutcome) -> N
 
 
 @contextlib.contextmanager
-def _use_empty_namespace(process: Process) -> Iterator[LiveVariables]:
+def _use_empty_namespace(process: Process, origin: Origin, thread_names: set[str]) -> Iterator[LiveVariables]:
+    """Remove the variables temporarily, except `thread_names`."""
     namespace, present = process.shell.namespace, process.variables
     trapped_names, original_values = namespace.remove_traps(), namespace.copy_values()
+    untouched_names = thread_names.difference(origin.record.list_written_names())
 
     def clear_namespace() -> None:
         namespace.remove_traps()
-        for name in present.collect_namespace_values():
+        for name in present.collect_namespace_values().keys() - thread_names:
             namespace.discard(name)
 
     clear_namespace()
     process.variables = process.create_variables()
     process.variables.is_replay = True
+    process.variables.thread_names = thread_names
     try:
         with preserve_classes(), process.shell.use_listener(process.shell.passive_listener):
             yield process.variables
     finally:
         process.variables = present
         clear_namespace()
-        namespace.update(original_values)
+        namespace.update(
+            {name: item for name, item in original_values.items() if name not in untouched_names}
+        )
         namespace.write_log.invalidate()  # The replay has reset it.
         namespace.set_traps(trapped_names)
 

@@ -91,7 +91,7 @@ class Replayer:
         self.on_notice: Callable[[str], None] = lambda text: None
         self._variables, self._execute_cell = variables, execute_cell
         self._versions: set[LibraryVersion] = set()
-        # The records that are replayed in advance, and have run in this process or failed to, by id.
+        # The records with `is_replayed_early` whose cells have run in this process, or failed to, by id.
         self._attempted_records: dict[int, CellRecord] = {}
         # The cells that were replayed for a plan that then failed.
         self._abandoned_origins: set[Origin] = set()
@@ -119,13 +119,6 @@ class Replayer:
             with self._record_failure(plan[:position], plan[position:]):
                 result = self._replay_cell(origin, [item for item in origin.bindings if item in required])
         return result
-
-    def rebuild_cheap_objects(self, state: State) -> None:
-        """Replay the cheap cells with unsaved objects, before code that would make a kernel refuse that."""
-        for origin in list_pending_origins(state, self._get_progress()) if self.is_interactive else ():
-            plan = plan_replay(state, self._get_progress(), origins=[origin], can_restart=False)
-            if all(item.record.is_cheap and id(item.record) not in self._attempted_records for item in plan):
-                self._attempt_replay(state, origin)
 
     def replay_setup(self, origin: Origin) -> None:
         """Replay what has to precede the repeated imports of `origin`, and `origin` if it `needs_setup`."""
@@ -234,14 +227,11 @@ class Replayer:
                 or id(origin.record) in self._attempted_records
             ):
                 continue
-            self._attempt_replay(state, origin)
-
-    def _attempt_replay(self, state: State, origin: Origin) -> None:
-        self._attempted_records[id(origin.record)], failure = origin.record, self.failure
-        if origin in list_pending_origins(state, self._get_progress()):
-            with contextlib.suppress(ReplayError):  # It matters only if the objects are needed.
-                self.replay_cells(state, origins=[origin])
-            self.failure = failure
+            self._attempted_records[id(origin.record)], failure = origin.record, self.failure
+            if origin in list_pending_origins(state, self._get_progress()):
+                with contextlib.suppress(ReplayError):  # It matters only if the objects are needed.
+                    self.replay_cells(state, origins=[origin])
+                self.failure = failure
 
     def _replay_cell(self, origin: Origin, required: list[Binding]) -> Any:
         record, start_time = origin.record, time.monotonic()

@@ -106,6 +106,8 @@ class LiveVariables:
         self.classes = LiveClasses(namespace.globals)
         self.state = State()
         self.is_replay = self.is_accessed = False
+        # Running threads use these globals, and may rebind them at any time.
+        self.thread_names: set[str] = set()
         self._shell_values = shell_values
         self._store = store
         self._restorer = restorer
@@ -137,17 +139,30 @@ class LiveVariables:
                     self.indexes.discard_variables(binding, binding.group.variables.keys() - names)
                 else:
                     self.discard_values([binding])
+            kept_names = self._find_kept_names(state)
             self.state = state
             self.indexes.release_stand_ins()
             self.classes.reset_classes(lambda: self._list_variables(self._values))
             written_names = self.namespace.get_written_names()
             self.namespace.write_log.reset()
             loaded, present = self._pair_values(written_names)
-            self._unsettled_names = set()
+            self._unsettled_names = kept_names
+            for name in kept_names:
+                loaded.pop(name, None)
+                present.pop(name, None)
             for name in present.keys() - loaded.keys():
                 self.namespace.discard(name)
             rebound = itertools.filterfalse(get_owner_module, list_rebound_names(present, loaded))
             self.namespace.update({name: loaded[name] for name in rebound})
+
+    def _find_kept_names(self, state: State) -> set[str]:
+        """Return the `thread_names` whose present values are at least as recent as those of `state`."""
+        if self.is_replay:
+            return set(self.thread_names)
+        if not self.thread_names or state.list_origins_since(self.state) is None:
+            return set()
+        bindings = state.bindings
+        return {name for name in self.thread_names if name not in bindings or self.is_loaded(bindings[name])}
 
     def _list_affected_groups(self, state: State, new_groups: Iterable[Binding]) -> list[Binding]:
         """Return the loaded groups that may have other members in `state`. It is rarely all of them."""
@@ -380,6 +395,8 @@ class LiveVariables:
             self._digests[binding] = hash_live_values(values, self.namespace.globals)
         bound = {name: self.namespace.get(name) for name in values if name in self.namespace}
         skipped = {*overwritten_names, *self._keep_variables(bound)}
+        if self.is_replay:
+            skipped |= self.thread_names
         self.namespace.update(
             {
                 name: value

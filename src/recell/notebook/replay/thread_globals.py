@@ -1,0 +1,77 @@
+"""The globals of running threads, which a replay leaves in the namespace that it shares with them."""
+
+from types import FunctionType, ModuleType, NoneType
+
+from recell.notebook.process.background_work import BackgroundWork
+from recell.notebook.records import ReadKind, Variable
+from recell.notebook.replay.errors import ReplayError
+from recell.notebook.state import Origin
+from recell.notebook.variables.access_tracker import AccessTracker
+from recell.notebook.variables.live_variables import LiveVariables, is_tracked_name
+from recell.notebook.variables.value_description import hash_live_values, search_references
+
+_ATOMIC_TYPES = (ModuleType, NoneType, bool, int, float, complex, str, bytes)
+
+
+class ReplayTracker(AccessTracker):
+    """Loads nothing for `thread_names`, which keep their present values."""
+
+    def __init__(self, variables: LiveVariables, thread_names: set[str]) -> None:
+        super().__init__(variables)
+        self._accessed |= thread_names
+
+
+def reserve_thread_globals(work: BackgroundWork, variables: LiveVariables, origin: Origin) -> set[str]:
+    """Return the globals that other threads can use. Raise ReplayError if `origin` needs other values."""
+    thread_names: set[str] = set()
+    for job in work.list_jobs():
+        if job.is_thread and (job.is_user_thread or job.is_busy()):
+            names = _find_live_closure(job.global_names, variables)
+            if conflicts := _find_conflicts(names, variables, origin):
+                raise ReplayError(f"{job.description} is using the variable {min(conflicts)}", [origin])
+            thread_names |= names
+    # The interrupted cell does not observe the reads that its threads make during the replay.
+    if isinstance(tracker := variables.namespace.listener, AccessTracker):
+        tracker.reads |= thread_names - tracker.writes
+        tracker.parts.add_whole_reads(list(thread_names))
+    return thread_names
+
+
+def _find_live_closure(names: set[str], variables: LiveVariables) -> set[str]:
+    """Search the objects, because the state lacks the functions of the running cell."""
+    closure: set[str] = set()
+    while names := set(filter(is_tracked_name, filter(str.isidentifier, names))) - closure:
+        closure |= names
+        names = search_references(list(map(variables.namespace.get, names)))[1]
+    return closure
+
+
+def _find_conflicts(names: set[str], variables: LiveVariables, origin: Origin) -> set[str]:
+    values, state, record = variables.collect_namespace_values(), variables.state, origin.record
+    loaded_values = variables.get_loaded_values()
+
+    def has_value(name: str, expected: Variable | None) -> bool:
+        if expected is None or name not in values:
+            return expected is None and name not in values
+        value, variable = values[name], state.get_variable(name)
+        if variable and name in loaded_values and value is loaded_values[name]:
+            return variable.digest == expected.digest
+        return (
+            issubclass(type(value), _ATOMIC_TYPES)
+            and hash_live_values({name: value}, variables.namespace.globals).get(name) == expected.digest
+        )
+
+    conflicts = {name for name in names - values.keys() if name in state.bindings}
+    for name in names.intersection(record.list_reads(ReadKind.PRESENCE)):
+        if (name in values) != (name in origin.state.bindings):
+            conflicts.add(name)
+    for name in names.intersection(record.list_reads(ReadKind.VALUE)):
+        if not has_value(name, origin.state.get_variable(name)):
+            conflicts.add(name)
+    results = {name: item for group in record.groups for name, item in group.variables.items()}
+    for name in names.intersection(record.list_written_names()):
+        # A thread sees the replay's object meanwhile, so its mutations of that object would be lost.
+        is_replaceable = issubclass(type(values.get(name)), (*_ATOMIC_TYPES, FunctionType, type, type(len)))
+        if not (is_replaceable and has_value(name, results.get(name))):
+            conflicts.add(name)
+    return conflicts

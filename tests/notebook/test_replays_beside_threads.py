@@ -1,0 +1,96 @@
+"""A replay shares the namespace with the running cell and with threads, and must not disturb them."""
+
+import pytest
+
+from tests.fuzzing.campaign import create_project
+from tests.notebook.test_kernel_replays import LATE_READ, find_refusal, restore_and_execute
+
+IMPORTS = (
+    "import asyncio, pathlib, sqlite3, threading, time\nfrom concurrent.futures import ThreadPoolExecutor"
+)
+READER = "items = (x for x in [pathlib.Path('names.txt').read_text()])"
+SLOW_CELL = "time.sleep(0.2)\nitems = (x for x in [1])"
+POLLER = """def poll():
+    global count, last
+    while not is_done.is_set():
+        ticks.append(scale); count += 1; time.sleep(0.001)
+    last = 'end'
+ticks, count, is_done = [], 0, threading.Event()
+thread = threading.Thread(target=poll, daemon=True); thread.start()"""
+JOIN = "is_done.set(); thread.join(); print(set(ticks), last, len(ticks) - count)"
+
+
+@pytest.fixture
+def project(cluster, tmp_path):
+    return create_project(tmp_path)
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        "def export(): BODY\nexport()",
+        "def export(): BODY\ndef main(): export()\n%time main()",
+        "class Exporter:\n    def export(self): BODY\nExporter().export()",
+        "(lambda: BODY)()",
+    ],
+)
+def test_replay_precedes_function_of_running_cell(project, template):
+    project.write_file("names.txt", "bern")
+    cell = template.replace("BODY", "open('names.txt', 'w').write(next(items).upper())")
+    restore_and_execute(project, [IMPORTS, READER], [cell])
+    assert (project.directory / "names.txt").read_text() == "BERN"
+
+
+def test_uncalled_function_and_local_variable_need_no_replay(project):
+    project.run(cells := [IMPORTS, SLOW_CELL])
+    cell = "def read_items(): return list(items)\ndef count(items): return len(items)\nprint(count([]))"
+    project.check([*cells, cell], executed=[3], replayed=[])
+
+
+def test_pool_function_uses_restored_lock(project):
+    cells = [IMPORTS, "lock, connection = threading.Lock(), sqlite3.connect(':memory:')"]
+    cell = """def count_rows():
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(lambda: lock.locked()).result()
+    return connection.execute('select 1').fetchone()
+print(count_rows())"""
+    assert restore_and_execute(project, cells, [cell])[0].text == "(1,)\n"
+
+
+def test_replay_does_not_start_in_another_thread(project):
+    cells = [IMPORTS, SLOW_CELL]
+    cell = f"with ThreadPoolExecutor(1) as pool: pool.submit(lambda: {LATE_READ}).result()"
+    assert "another thread needs it" in find_refusal(project, cells, [cell])
+    project.check([*cells, cell])
+
+
+def test_thread_start_replays_nothing(project):
+    locking = "with open('names.txt') as file:\n    fcntl.flock(file, fcntl.LOCK_EX)\n"
+    project.write_file("names.txt", "bern")
+    cells = ["import fcntl, threading", locking + "items = (x for x in [1])"]
+    cell = locking + "    threading.Thread(target=int).start()\nprint('finished')"
+    assert restore_and_execute(project, cells, [cell])[0].text == "finished\n"
+
+
+@pytest.mark.parametrize(
+    "cells", [[f"{POLLER}\n{LATE_READ}\n{JOIN}"], [POLLER, "print(list(items))", JOIN]], ids=["one", "three"]
+)
+def test_thread_keeps_its_globals_during_replay(project, cells):
+    executions = restore_and_execute(project, [IMPORTS, "scale = 1", SLOW_CELL, "scale = 2"], cells)
+    assert "".join(item.text for item in executions) == "[1]\n{2} end 0\n"
+
+
+def test_replay_does_not_assign_global_of_thread(project):
+    cells, cell = [IMPORTS, f"scale = 1\n{SLOW_CELL}", "scale = 2"], f"{POLLER}\n{LATE_READ}\n{JOIN}"
+    assert "is using the variable scale" in find_refusal(project, cells, [cell])
+
+
+@pytest.mark.parametrize("reader", ["print(list(items))", f"await asyncio.sleep(0.01)\n{LATE_READ}"])
+def test_cell_with_await_is_replayed(project, reader):
+    cells = [IMPORTS, "value = await asyncio.to_thread(abs, -1)\nitems = (x for x in [value])"]
+    assert restore_and_execute(project, cells, [reader, "await asyncio.sleep(0.01)"])[0].text == "[1]\n"
+
+
+def test_replay_leaves_no_object_of_closed_loop(project):
+    cells = [IMPORTS, "await asyncio.sleep(0)\nfuture = asyncio.get_running_loop().create_future()"]
+    assert "bound to the event loop" in find_refusal(project, cells, ["print(future.done())"])

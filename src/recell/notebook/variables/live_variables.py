@@ -160,6 +160,7 @@ class LiveVariables:
         if self.is_replay:
             return set(self.thread_names)
         if not self.thread_names or state.list_origins_since(self.state) is None:
+            self.thread_names.clear()  # The values of another branch apply until a cell is captured again.
             return set()
         bindings = state.bindings
         return {name for name in self.thread_names if name not in bindings or self.is_loaded(bindings[name])}

@@ -154,10 +154,28 @@ def test_copied_digits_are_neither_saved_nor_exported(cluster, author, tmp_path,
 
 def test_hidden_home_file_is_an_input_of_its_writer(author):
     author.environment["HOME"] = str(home := author.write_file("../account/empty", "").parent.resolve())
-    cells = ["from pathlib import Path\n(Path.home() / '.login').write_text('lab')"]
+    author.write_file(".env", "correct-horse")
+    cells = ["from pathlib import Path\n(Path.home() / '.login').write_text(open('.env').read())"]
     assert [author.run(cells).executed for _ in range(2)] == [[1], []]
     (home / ".login").unlink()
-    assert (author.run().executed, (home / ".login").read_text()) == ([1], "lab")
+    assert (author.run().executed, (home / ".login").read_text()) == ([1], "correct-horse")
+
+
+def test_hidden_home_file_with_known_text_is_an_output(author):
+    author.environment["HOME"] = str(home := author.write_file("../account/empty", "").parent.resolve())
+    cells = [
+        "from pathlib import Path\npath, scenario = Path.home() / '.modelrc', 'overshoot'",
+        "path.write_text('scenario: historical\\nmembers: 3\\n');",
+        "path.write_text(f'scenario: {scenario}');",
+    ]
+    assert [author.run(cells).executed for _ in range(2)] == [[1, 2, 3], []]
+    assert (home / ".modelrc").read_text() == "scenario: overshoot"
+
+
+def test_digits_of_a_saved_variable_are_no_secret(author):
+    author.write_file("config.json", f'{{"title": "{"x" * 200}", "seed": 1234}}')
+    source = "config = json.load(open('config.json'))\nos.environ['SEED'] = str(config['seed'])"
+    assert [author.run(["import json, os", source]).executed for _ in range(2)] == [[1, 2], []]
 
 
 READ_URL = "fsspec.filesystem('http').cat_file(open('url.txt').read())"

@@ -5,6 +5,7 @@ from collections.abc import Container, Iterable, Sequence
 
 from msgspec.structs import replace
 
+from recell.bundle.module_paths import build_substitute_entries
 from recell.bundle.paths import is_confined
 from recell.bundle.private_urls import PrivateUrls
 from recell.bundle.records import CheckpointRecords, load_record, load_records
@@ -302,7 +303,7 @@ class Exclusions:
             if cell.volatile_reasons and all(item.endswith(UNSAVED_VALUE) for item in cell.volatile_reasons):
                 await self._client.put([encode_record(cell.dependencies)])
                 result += build_candidate(cell, entry)
-        return result
+        return result + await build_substitute_entries(self._client, cells, entries, records.effects)
 
     def _match_patterns(self, names: Sequence[str], patterns: Sequence[str]) -> bool:
         matched = {pattern for pattern in patterns for name in names if fnmatch.fnmatchcase(name, pattern)}

@@ -23,7 +23,7 @@ from recell.notebook.libraries.held_objects import capture_library_objects
 from recell.notebook.libraries.imports import CellImports
 from recell.notebook.libraries.module_state import has_module_path, iterate_nearby_paths
 from recell.notebook.libraries.pending_imports import expand_library_imports
-from recell.notebook.process.known_text import CellInputs, cell_inputs
+from recell.notebook.process.known_text import CellInputs, cell_inputs, is_known_text
 from recell.notebook.process.random_state import take_unseeded_draws
 from recell.notebook.process.settings import UNSAVED_VALUE, list_unsaved_variables
 from recell.notebook.records import STARTUP_CODE, CellRecord, Message, Read, ReadKind
@@ -183,16 +183,19 @@ class CellExecution:
         )
         record.volatile_reasons += background_work.capture_jobs(jobs, variables, self._state)
         read_variables = filter(None, map(self._state.get_variable, tracker.reads))
-        previews = " ".join(item.preview for item in read_variables)
+        previews = " ".join([*(item.preview for item in read_variables), *variables.format_plain_values()])
         inputs = None if self._source.is_empty else CellInputs(log or AccessLog(), view, previews)
         with use_value(cell_inputs, inputs):
             settings = libraries.capture_settings(self._source.text, messages, variables)
         printed = [item.content["text"].encode() for item in messages if item.content.get("name") == "stdout"]
-        outputs = [*map(bytes, variables.pickles), *settings.values(), *printed]
+        outputs = [*map(bytes, variables.pickles.values()), *settings.values(), *printed]
         record.temporary_root = take_kept_root(outputs)
         trace = resolve_trace(log, view, digests, outputs)
-        withhold_private_files(trace, view)
+        known_source = f"{self._source.text} {previews}".replace("\\n", "\n").replace("\\t", "\t")
+        with use_value(cell_inputs, inputs):
+            withhold_private_files(trace, view, lambda text: is_known_text(text, known_source))
         reasons = self._add_untraced_inputs(trace, libraries, variables, outputs, view)
+        self._add_module_paths(record, trace, libraries, variables, view)
 
         if libraries.unsaved_changes:
             self._changes.add_patch(["sys"], *self._identify_inputs(trace))
@@ -253,20 +256,39 @@ class CellExecution:
         )
         trace.observations = [*libraries.add_observations(observations, view), time_zone]
         directory = os.fsencode(view.directory)
-        if view.directory not in self._source.text and (
-            any(directory in output for output in outputs)
-            or has_module_path(map(bytes, variables.pickles), view.directory)
-        ):
+        if view.directory not in self._source.text and any(directory in output for output in outputs):
             trace.observations.append(observe_location(view))
+        return reasons
+
+    def _add_module_paths(
+        self,
+        record: CellRecord,
+        trace: Trace,
+        libraries: CellLibraries,
+        variables: VariableChanges,
+        view: View,
+    ) -> None:
+        """Add to `trace` the inputs of those paths in `variables` that may stem from a module's `__file__`."""
+        if (location := observe_location(view)) in trace.observations:
+            return
+        pickles = variables.pickles
+        if view.directory not in self._source.text and has_module_path(
+            map(bytes, pickles.values()), view.directory
+        ):
+            trace.observations.append(location)
+            record.module_path_names = sorted(
+                name
+                for name, pickle in pickles.items()
+                if any(iterate_nearby_paths([bytes(pickle)], view.directory))
+            )
         elif tracing_state.has_module_location and libraries.local_modules:
-            paths = set(iterate_nearby_paths(map(bytes, variables.pickles), view.directory))
+            paths = set(iterate_nearby_paths(map(bytes, pickles.values()), view.directory))
             trace.observations += observe_outer_paths(paths, view)
             if any(
                 path not in self._source.text
                 for path in paths.intersection(iterate_ancestors(view.directory))
             ):
                 trace.observations.append(observe_location(view))
-        return reasons
 
     def _find_volatile_reasons(self) -> list[str]:
         reasons = held_leases.take_volatile_reasons()

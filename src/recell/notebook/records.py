@@ -212,6 +212,8 @@ class CellRecord(msgspec.Struct, omit_defaults=True):
     temporary_root: str = ""  # The cell's `tempfile.gettempdir()`, if a value or its output has that path.
     library_objects: dict[str, dict[str, Group]] = {}
     import_inputs: list[str] = []  # The subjects of the files that local modules read as it imported them.
+    # The variables with paths from a module's `__file__`, if only they depend on the notebook's directory.
+    module_path_names: list[str] = []
     cell_version: int = 0  # The CELL_VERSION in `code`. Releases before 0.3.0 did not record it.
 
     def encode(self) -> Payload:

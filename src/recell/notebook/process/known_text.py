@@ -26,7 +26,7 @@ _WORD = re.compile(r"[^\W_]+")
 
 
 class CellInputs(NamedTuple):
-    """The accesses of a cell, and the `previews` of the saved variables that it read."""
+    """The accesses of a cell, and the `previews` of the saved variables that it read or wrote."""
 
     log: AccessLog
     view: View

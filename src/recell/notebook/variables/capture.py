@@ -52,7 +52,7 @@ class VariableChanges:
     objects: dict[str, dict[int, object]] = field(default_factory=dict)
     array_uses: dict[str, list[Any]] = field(default_factory=dict)
     trees: list[ContentTree] = field(default_factory=list)
-    pickles: list[Buffer] = field(default_factory=list)
+    pickles: dict[str, Buffer] = field(default_factory=dict)
     deleted_names: list[str] = field(default_factory=list)
     mutated_bindings: set[Binding] = field(default_factory=set)
     mutated_names: set[str] = field(default_factory=set)
@@ -61,6 +61,15 @@ class VariableChanges:
 
     def collect_object_ids(self, names: Iterable[str]) -> Container[int]:
         return collections.ChainMap(*(self.objects[name] for name in names))
+
+    def format_plain_values(self) -> list[str]:
+        """Return the untruncated previews of the small values in `groups`."""
+        return [
+            repr(self.values[name])
+            for group in self.groups
+            for name, variable in group.variables.items()
+            if group.content and variable.preview
+        ]
 
     def add_group(self, members: dict[str, ValueDescription], namespace: dict[str, Any]) -> None:
         """Add the group of `members`, whose objects are in `values`."""
@@ -79,7 +88,7 @@ class VariableChanges:
             variable.parts = hash_variable_parts(self.values[name], variable, namespace)
         self.groups.append(Group(variables, tree.content if tree else NO_CONTENT, sidecar))
         self.indexes |= {name: description.indexes for name, description in members.items()}
-        self.pickles += [description.pickle for description in members.values()]
+        self.pickles |= {name: description.pickle for name, description in members.items()}
         if tree is not None:
             self.trees.append(tree)
 

@@ -2,21 +2,29 @@
 
 import os
 import tempfile
+from collections.abc import Callable
 
 from recell.fingerprint.files import get_file_states
+from recell.formats.file_locks import open_preserving_locks
 from recell.formats.trace import EffectKind, Observation, ObservationKind, View
 from recell.tracing.locations.paths import HOME_ROOT, PathMapper, is_covered, is_inside_root
 from recell.tracing.observations.resolution import Trace
 
+MAX_PUBLIC_FILE_SIZE = 4096
 
-def withhold_private_files(trace: Trace, view: View) -> None:
-    """Turn each write of such a file into an input, so that the work is reused while the file is equal."""
+
+def withhold_private_files(trace: Trace, view: View, is_public_text: Callable[[str], bool]) -> None:
+    """Turn each write of such a file into an input, so that the work is reused while the file is equal.
+
+    A file whose content passes `is_public_text` stays an output.
+    """
     mapper = PathMapper(view)
     paths = {
         write.path: path
         for write in trace.writes
         if write.kind is EffectKind.WRITE and not is_inside_root(write.path)
         if _is_private(path := mapper.require_path(write.path), mapper.root_directories[HOME_ROOT], view)
+        if not _has_public_content(path, is_public_text)
     }
     if not paths:
         return
@@ -28,6 +36,16 @@ def withhold_private_files(trace: Trace, view: View) -> None:
         trace.observations.append(Observation(ObservationKind.FILE, subject, state))
         if is_covered(os.path.dirname(path), deleted_trees):
             trace.volatile_reasons.append(f"replaced the directory of {subject}, which is not saved")
+
+
+def _has_public_content(path: str, is_public_text: Callable[[str], bool]) -> bool:
+    try:
+        if not os.path.isfile(path) or os.path.getsize(path) > MAX_PUBLIC_FILE_SIZE:
+            return False
+        with open_preserving_locks(path) as file:
+            return is_public_text(file.read().decode())
+    except (OSError, UnicodeDecodeError):
+        return False
 
 
 def _is_private(path: str, home_directory: str, view: View) -> bool:

@@ -146,3 +146,19 @@ def test_uncaptured_change_is_made_once(project, source):
     os.truncate(project.write_file("large", "1"), MAX_CONTENT_SIZE + 1)
     run_with_restart(project, [source, CONSUMER])
     assert read_tree(project)["a"] == ("1+" if "append_row" in source else "21")
+
+
+def test_backup_stays_with_an_update_that_cannot_be_undone(project):
+    source = """if not os.path.exists('data/backup'):
+    run_task(lambda: shutil.copy('data/a', 'data/backup'))
+with open('data/a', 'r+') as file:
+    file.write('9')"""
+    run_with_restart(project, [source, CONSUMER])
+    assert read_tree(project) == INITIAL | {"a": "9", "backup": "1"}
+
+
+def test_directory_that_became_a_link_keeps_its_files(project):
+    source = "os.rename('data/tree', 'archive')\nos.symlink('../archive', 'data/tree')"
+    result = run_with_restart(project, [source, CONSUMER], exit_code=1)
+    assert "has already replaced or removed the input" in result.process.stderr
+    assert (project.directory / "data/tree/c").read_text() == "3"

@@ -115,3 +115,31 @@ def test_dataset_that_loading_opened_keeps_its_replaced_file(project, chunks):
     replacement = "(data * 2).to_netcdf('new.nc')\nos.replace('new.nc', 'data/a.nc')"
     project.run(cells)
     assert project.run([*cells, replacement, PRINT]).texts[-1] == "3\n"
+
+
+REWRITE = "xr.load_dataset('b.nc').to_netcdf('data/a.nc')"
+PROGRAM = f'subprocess.check_call([sys.executable, "-c", "import xarray as xr; {REWRITE}"])'
+
+
+@pytest.mark.parametrize("is_restored", [True, False])
+def test_lazy_task_result_does_not_lock_its_file(project, is_restored):
+    reader = "def select_values():\n    with xr.open_dataset('data/a.nc') as data:\n        return data.t[:1]"
+    cells = [IMPORTS, f"{reader}\nvalues = recell.task(select_values).submit().result()"]
+    if is_restored:
+        project.run(cells)
+    project.run([*cells, PROGRAM])
+    assert int(xr.load_dataset(project.directory / "data/a.nc").t.sum()) == 30
+
+
+@pytest.mark.parametrize("source", [f"del data\n{PROGRAM}", f"data = None\n{REWRITE}"], ids=["del", "assign"])
+@pytest.mark.parametrize("is_restored", [True, False])
+def test_released_dataset_does_not_lock_its_file(project, source, is_restored):
+    if is_restored:
+        project.run([IMPORTS, OPEN])
+    project.run([IMPORTS, OPEN, f"{PRINT}\n{source}"])
+    assert int(xr.load_dataset(project.directory / "data/a.nc").t.sum()) == 30
+
+
+def test_selection_of_released_dataset_keeps_its_file(project):
+    source = f"data = data.isel(x=[1])\n{REPLACEMENTS['subprocess']}\n{PRINT}"
+    assert project.run([IMPORTS, OPEN, source]).texts[-1] == "2\n"

@@ -11,6 +11,7 @@ import threading
 from recell.fingerprint.open_handles import DATASET_FILE_PREFIX, OPEN_FILE_PREFIX
 from recell.formats.content import get_size
 from recell.formats.errors import ContentMissingError
+from recell.notebook.released_datasets import ReleasedDatasets
 from recell.notebook.replay.replayer import Replayer
 from recell.notebook.state import Binding
 from recell.notebook.variables.access_tracker import AccessTracker
@@ -32,6 +33,11 @@ class FileHolders:
         self.written_names = tracker.writes
         self._variables, self._replayer, self._directory = variables, replayer, directory
         self._attempted_groups: set[Binding] = set()
+        self._released = ReleasedDatasets(variables, tracker.writes)
+
+    def close_released_files(self) -> None:
+        if not self._variables.is_replay and threading.current_thread() is threading.main_thread():
+            self._released.close_files()
 
     def load_holders(self, paths: set[str] | None) -> None:
         """Load the groups that hold a file in the trees `paths`, or any file if `paths` is None."""

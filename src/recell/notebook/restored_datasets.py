@@ -34,6 +34,8 @@ _MAX_EAGER_OPEN_COUNT = 16
 
 # Each is called with the physical paths that are about to be unlinked, or with None if any may be.
 unlink_listeners: list[Callable[[set[str] | None], None]] = []
+# Each is called before xarray or another program may open a file for writing.
+write_listeners: list[Callable[[], None]] = []
 _loaded_managers = contextvars.ContextVar[list[Any]]("loaded_managers")
 _real_paths: weakref.WeakKeyDictionary[Any, str] = weakref.WeakKeyDictionary()
 
@@ -42,6 +44,7 @@ _real_paths: weakref.WeakKeyDictionary[Any, str] = weakref.WeakKeyDictionary()
 def install_dataset_hooks() -> None:
     wrap_permanently(_MANAGER_MODULE, "CachingFileManager.__setstate__", _restore_manager)
     wrap_function(_MANAGER_MODULE, "CachingFileManager.close", _close_manager)
+    wrap_function(_MANAGER_MODULE, "CachingFileManager.__init__", _create_manager)
     set_audit_handler("os.remove", lambda path, dir_fd: _open_before_unlink((path, dir_fd)))
     set_audit_handler("os.rename", _open_before_rename)
     for event in _PROGRAM_EVENTS:
@@ -80,13 +83,33 @@ def close_reopened_files() -> Iterator[None]:
 
 
 def _restore_manager(original: Function, manager: Any, state: tuple[Any, ...]) -> None:
-    """Only the states that recell encodes have no manager id."""
+    """Only the states that recell encodes have no manager id.
+
+    Unless it is part of a restored variable, or the copy of a live manager, it has never had its file open.
+    """
     original(manager, state)
     path = manager._args[0] if manager._args else None
     is_local = isinstance(path, str) and os.path.isabs(path)
-    if state[_MANAGER_ID_INDEX] is None and is_local and manager._mode == "r":
+    if not is_local or manager._mode != "r":
+        return
+    if state[_MANAGER_ID_INDEX] is None and (managers := _loaded_managers.get(None)) is not None:
         unopened_managers.add(manager)
-        _loaded_managers.get([]).append(manager)
+        managers.append(manager)
+    elif sys.modules[_MANAGER_MODULE].REF_COUNTS.get(manager._key) == 1:
+        closed_managers.add(manager)
+
+
+def _create_manager(original: Function, manager: Any, *args: Any, **kwargs: Any) -> None:
+    if kwargs.get("mode") in ("w", "a", "r+"):
+        _notify_write_listeners()
+    original(manager, *args, **kwargs)
+
+
+def _notify_write_listeners() -> None:
+    if is_recording():
+        with suspend_tracing():
+            for listener in write_listeners:
+                listener()
 
 
 def _close_manager(original: Function, manager: Any, *args: Any, **kwargs: Any) -> None:
@@ -122,6 +145,7 @@ def _resolve_path(manager: Any) -> str:
 
 
 def _open_before_program(*arguments: Any) -> None:
+    _notify_write_listeners()
     if is_recording():
         with suspend_tracing():
             for listener in unlink_listeners:

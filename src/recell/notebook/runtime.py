@@ -44,7 +44,7 @@ from recell.notebook.replay.lineage import get_use_setting
 from recell.notebook.replay.replayer import Replayer
 from recell.notebook.replay.stopwatch import preparation_time
 from recell.notebook.replay.temporary_names import install_name_hooks
-from recell.notebook.restored_datasets import unlink_listeners
+from recell.notebook.restored_datasets import unlink_listeners, write_listeners
 from recell.notebook.state import Binding, Origin, State
 from recell.notebook.temporary_directories import register_directory_reducer
 from recell.notebook.variables.access_tracker import AccessTracker
@@ -378,13 +378,23 @@ class Runtime:
 
         holders: FileHolders | None = None
 
-        def load_file_holders(paths: set[str] | None) -> None:
+        def get_file_holders() -> FileHolders | None:
             nonlocal holders
             if type(tracker := namespace.listener) is AccessTracker:
                 if holders is None or holders.written_names is not tracker.writes:
                     holders = FileHolders(self.variables, self.replayer, tracker, directory)
-                holders.load_holders(paths)
+                return holders
+            return None
 
+        def load_file_holders(paths: set[str] | None) -> None:
+            if file_holders := get_file_holders():
+                file_holders.load_holders(paths)
+
+        def close_released_files() -> None:
+            if file_holders := get_file_holders():
+                file_holders.close_released_files()
+
+        write_listeners.append(close_released_files)
         unlink_listeners.append(load_file_holders)
         self.shell.on_magic = self._handle_magic
         wrap_permanently("os", "umask", self.process_settings.set_umask)

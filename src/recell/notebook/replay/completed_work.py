@@ -23,6 +23,7 @@ from msgspec.structs import replace
 from recell.formats.checkpoint import IndexedEntry
 from recell.formats.content import get_digest
 from recell.formats.entry import Entry
+from recell.formats.file_locks import open_preserving_locks
 from recell.formats.merkle import hash_stream
 from recell.formats.trace import EffectKind, ObservationKind
 from recell.notebook.cell_index import SavedCell
@@ -125,12 +126,36 @@ class CompletedWork(msgspec.Struct):
         return False
 
     def plan_rollback(self, first_index: int) -> FileRollback:
-        """Return the plan that undoes the `entry_changes` of the cells from `first_index` on."""
+        """Return the plan that undoes the `entry_changes` of the cells from `first_index` on.
+
+        It is empty if one of their updates cannot be undone. Other files may belong to that update, as do a
+        write-ahead log, a backup, and the outputs that a database lists as complete.
+        """
         merged = {}
         for path, changes in self.entry_changes.items():
             if indices := [index for index in changes if index >= first_index]:
                 merged[path] = replace(changes[max(indices)], previous=changes[min(indices)].previous)
-        return FileRollback(merged)
+        rollback = FileRollback(merged)
+        updates = self._list_remaining_updates(first_index, rollback)
+        # A file that a later cell replaced or removed no longer has the update.
+        if all(
+            _has_previous_prefix(update)
+            for update in updates
+            if max(self.entry_changes.get(os.path.realpath(update.path), ()), default=0) <= update.index
+            and os.path.isfile(update.path)
+        ):
+            return rollback
+        return FileRollback({})
+
+    def _list_remaining_updates(self, first_index: int, rollback: FileRollback) -> list[FileUpdate]:
+        """Return the first update of each file from `first_index` on, unless `rollback` undoes it."""
+        earliest = {item.path: item for item in reversed(self.updates) if item.index >= first_index}
+        return [
+            update
+            for update in earliest.values()
+            if (path := os.path.realpath(update.path)) not in rollback.paths
+            or not any(first_index <= index <= update.index for index in self.entry_changes[path])
+        ]
 
     def prepare_execution(self, index: int) -> list[str]:
         """Discard the work that a second execution of the cell at `index` invalidates. Return notices."""
@@ -144,16 +169,15 @@ class CompletedWork(msgspec.Struct):
         """Drop the cells from `first_index` on and undo their changes. Return notices. Raises OSError."""
         self.cells = {index: cell for index, cell in self.cells.items() if index < first_index}
         self.replaced_inputs = {key: item for key, item in self.replaced_inputs.items() if key < first_index}
-        earliest = {item.path: item for item in reversed(self.updates) if item.index >= first_index}
-        self.updates = [item for item in self.updates if item.index < first_index]
         rollback = self.plan_rollback(first_index)
+        updates = self._list_remaining_updates(first_index, rollback)
+        updated_paths = {item.path for item in self.updates if item.index >= first_index}
+        self.updates = [item for item in self.updates if item.index < first_index]
         backup_directory = rollback.restore_entries()
-        for path, update in list(earliest.items()):
+        for path in updated_paths:
             if (physical_path := os.path.realpath(path)) in rollback.paths:
                 self.signatures[path] = read_entry_version(physical_path)
-                if any(first_index <= index <= update.index for index in self.entry_changes[physical_path]):
-                    del earliest[path]
-        notices = list(self._undo_updates(list(earliest.values())))
+        notices = list(self._undo_updates(updates))
         rollback.remove_directories()
         self.entry_changes = {
             path: {index: item for index, item in changes.items() if index < first_index}
@@ -194,17 +218,25 @@ def _depends_on_process(record: CellRecord) -> bool:
     return not all(reason.startswith(_EXTERNAL_PREFIXES) for reason in record.volatile_reasons)
 
 
+def _has_previous_prefix(update: FileUpdate) -> bool:
+    """Return whether the file is known to start with the content that it had before `update`."""
+    if update.signature and not update.digest:
+        return False
+    with contextlib.suppress(OSError), open_preserving_locks(update.path) as file:
+        size = _get_size(update)
+        return size <= 0 or get_digest(hash_stream(BytesIO(file.read(size)))) == update.digest
+    return False
+
+
 def _undo_append(update: FileUpdate, expected_signature: bytes) -> str | None:
     """Return the file to its state before `update`, if it only grew and still has `expected_signature`.
 
     Another process may have appended while the cell ran, so the bytes are kept, at the returned path.
     """
-    if update.signature and not update.digest:
+    if not _has_previous_prefix(update):
         return None
     with open(update.path, "r+b") as file:
-        size = max(_get_size(update), 0)
-        if size and get_digest(hash_stream(BytesIO(file.read(size)))) != update.digest:
-            return None
+        size = file.seek(max(_get_size(update), 0))
         with tempfile.NamedTemporaryFile(prefix="recell-append-", delete=False) as backup:
             shutil.copyfileobj(file, backup)
         if get_signature(os.fstat(file.fileno())) != expected_signature:

@@ -14,7 +14,7 @@ import msgspec
 
 from recell.cluster.embedded import get_home_directory
 from recell.tracing.files.signatures import get_signature
-from recell.tracing.locations.paths import is_covered
+from recell.tracing.locations.paths import is_covered, iterate_ancestors
 from recell.tracing.outputs.backups import copy_file
 from recell.tracing.recording.access_log import PreviousEntry
 
@@ -39,7 +39,8 @@ class FileRollback:
     """The plan that undoes `changes`. `paths` are those that it restores, and nobody else has changed."""
 
     def __init__(self, changes: dict[str, EntryChange]) -> None:
-        lost_trees = {path for path, item in changes.items() if item.previous.is_incomplete}
+        replaced_trees = _find_replaced_trees(changes)
+        lost_trees = replaced_trees | {path for path, item in changes.items() if item.previous.is_incomplete}
         self._changes = {
             path: item
             for path, item in changes.items()
@@ -53,7 +54,7 @@ class FileRollback:
         # An output may be all that remains of a file that cannot be restored, as after a compression.
         lost_paths = [path for path in changes.keys() - self.paths if changes[path].previous.mode]
         self._needs_all_backups = bool(lost_paths)
-        if not all(map(os.path.lexists, lost_paths)):
+        if replaced_trees or not all(map(os.path.lexists, lost_paths)):
             self.paths = {path for path in self.paths if changes[path].previous.mode}
 
     def restore_entries(self) -> str | None:
@@ -144,6 +145,16 @@ class FileRollback:
         os.makedirs(self._backup_directory, 0o700, exist_ok=True)
         os.makedirs(self._backup_directory + os.path.dirname(path), exist_ok=True)
         return self._backup_directory + path
+
+
+def _find_replaced_trees(changes: dict[str, EntryChange]) -> set[str]:
+    """Return the parents of `changes` that became links, and the files and links that became directories."""
+    parents = {parent for path in changes for parent in iterate_ancestors(path)}
+    return set(filter(os.path.islink, parents)).union(
+        path
+        for path in parents.intersection(changes)
+        if (mode := changes[path].previous.mode) and not stat.S_ISDIR(mode) and os.path.isdir(path)
+    )
 
 
 def _read_entry(path: str) -> PreviousEntry:

@@ -1,0 +1,82 @@
+"""Closes the files of the datasets that a cell has read and then deleted or rebound.
+
+Such values are kept until the cell is captured, so their finalizers do not release the files' HDF5 locks.
+"""
+
+import collections
+import gc
+import sys
+import traceback
+import types
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+from recell.fingerprint.open_handles import DATASET_FILE_PREFIX, closed_managers
+from recell.formats.errors import LimitExceededError
+from recell.notebook.variables.live_variables import LiveVariables
+
+MAX_VISITED_OBJECT_COUNT = 200_000
+
+
+class ReleasedDatasets:
+    """Serves one cell, which adds the variables that it deletes or rebinds to `written_names`."""
+
+    def __init__(self, variables: LiveVariables, written_names: set[str]) -> None:
+        self._variables, self._written_names = variables, written_names
+        self._has_exceeded_limit = False
+
+    def close_files(self) -> None:
+        """Close the file managers that only the earlier values of `written_names` reference."""
+        variables, state = self._variables, self._variables.state
+        names = [
+            name
+            for name in list(self._written_names)
+            if (variable := state.get_variable(name))
+            and any(key.startswith(DATASET_FILE_PREFIX) for key in variable.global_names)
+        ]
+        if not names or self._has_exceeded_limit:
+            return
+        groups = variables.get_groups()
+        earlier_values = [groups.get(state.bindings[name], {}).get(name) for name in names]
+        try:
+            # Copies of a manager have one key, and share its file.
+            managers = {
+                item._key: item
+                for item in self._iterate_managers(earlier_values)
+                if item not in closed_managers
+            }
+            for manager in self._iterate_managers(self._list_present_values()) if managers else ():
+                managers.pop(manager._key, None)
+                if not managers:
+                    break
+        except LimitExceededError:
+            self._has_exceeded_limit = True
+            return
+        for manager in managers.values():
+            manager.close()
+
+    def _list_present_values(self) -> list[Any]:
+        values = list(self._variables.collect_namespace_values().values())
+        for frame, _ in traceback.walk_stack(None):
+            if frame.f_globals is self._variables.namespace.globals and frame.f_code.co_name != "<module>":
+                values += frame.f_locals.values()
+        return values
+
+    def _iterate_managers(self, values: Iterable[Any]) -> Iterator[Any]:
+        """Raises LimitExceededError after MAX_VISITED_OBJECT_COUNT objects."""
+        manager_class = getattr(sys.modules.get("xarray.backends.file_manager"), "CachingFileManager", None)
+        visited_ids = {id(self._variables), id(self._variables.namespace.globals)}
+        pending = collections.deque(values)
+        while pending:
+            value = pending.popleft()
+            if id(value) in visited_ids or issubclass(type(value), type | types.ModuleType):
+                continue
+            visited_ids.add(id(value))
+            if len(visited_ids) > MAX_VISITED_OBJECT_COUNT:
+                raise LimitExceededError(f"The values reference over {MAX_VISITED_OBJECT_COUNT} objects")
+            if type(value) is types.FunctionType:
+                visited_ids.update((id(value.__globals__), id(value.__builtins__)))
+            if type(value) is manager_class:
+                yield value
+            else:
+                pending += filter(gc.is_tracked, gc.get_referents(value))

@@ -268,7 +268,7 @@ class CellExecution:
         variables: VariableChanges,
         view: View,
     ) -> None:
-        """Add to `trace` the inputs of those paths in `variables` that may stem from a module's `__file__`."""
+        """Add to `trace` the inputs of the paths in `variables` that may stem from a module's `__file__`."""
         if (location := observe_location(view)) in trace.observations:
             return
         pickles = variables.pickles

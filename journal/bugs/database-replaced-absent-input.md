@@ -13,6 +13,3 @@ So does a cell that leaves such a file empty. The file moves to the backups, als
 
 **Cost.** A partner's edit needs the author's copy of a cache database that the exported run only read. An optional field in the
 bundle's layout.
-
-**Left.** A database that the author's run also modified (`--updated-database`). Its record does not tell an input from a cache
-or an output of an earlier run. No fix was attempted.

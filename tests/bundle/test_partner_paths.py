@@ -224,3 +224,25 @@ def test_editable_bundle_has_only_what_a_module_read_at_import(author, partner):
     share_notebook(author, partner, "--editable-from", "2")
     assert not (partner.directory / "raw.txt").exists()
     assert partner.run([setup, "print(2 * total * helpers.SCALE)"]).texts[-1] == "30\n"
+
+
+@pytest.mark.parametrize("is_input", [True, False])
+def test_partner_needs_an_updated_database_unless_the_notebook_created_it(author, partner, is_input):
+    script = "create table if not exists t(a); insert into t values (1)"
+    cells = [
+        "import contextlib, sqlite3\nwith open('run.log', 'a') as log: log.write('a')\ndel log",
+        "with contextlib.closing(sqlite3.connect('a.db')) as database:\n"
+        f"    print(len(database.executescript({script!r}).execute('select a from t').fetchall()))\n"
+        "del database",
+    ]
+    author.write_file("run.log", "earlier")
+    if is_input:
+        author.run_python("-c", "\n".join(cells))
+    for _ in range(2):
+        author.run(cells)
+    share_notebook(author, partner)
+    if is_input:
+        for _ in range(2):
+            assert "a.db, " + ABSENT_INPUT in partner.run(exit_code=1).process.stderr
+        partner.write_file("a.db", (author.directory / "a.db").read_bytes())
+    assert partner.run().texts[-1] == ("4\n" if is_input else "1\n")

@@ -3,7 +3,7 @@
 import os
 from collections.abc import Collection, Container, Iterable, Sequence
 
-from recell.bundle.records import load_records
+from recell.bundle.records import CheckpointRecords, load_checkpoint_records, load_records
 from recell.client.dask.summaries.records import (
     LOCAL_READS_TABLE_NAME,
     SUMMARY_TABLE_NAME,
@@ -29,7 +29,13 @@ from recell.notebook.replay.decision import Progress, plan_replay
 from recell.notebook.replay.lineage import is_state_setting
 from recell.notebook.state import State
 from recell.tracing.files.states import hash_file_content
-from recell.tracing.locations.paths import NOTEBOOK_ROOT, PathMapper, is_covered, iterate_ancestors
+from recell.tracing.locations.paths import (
+    NOTEBOOK_ROOT,
+    PathMapper,
+    is_covered,
+    is_inside_root,
+    iterate_ancestors,
+)
 
 MAX_CREDENTIAL_FILE_SIZE = 64 * 1024
 
@@ -67,6 +73,35 @@ async def find_earlier_outputs(
             item.path: item for item in files if matches.get(item.path) or is_covered(item.path, stores)
         }
     return list(outputs.values())
+
+
+async def find_updated_inputs(
+    store: StoreClient, run: Run, records: CheckpointRecords, pinned_checkpoints: Sequence[Content]
+) -> set[str]:
+    """Return the files that `records` modified in place, and that no saved run of the notebook created."""
+    opened = {subject for cell in records.cells for subject in cell.updatable_inputs}
+    subjects = {
+        subject
+        for subject in opened & records.list_in_place_outputs()
+        # SQLite keeps its journals beside the database, with a hyphen and a suffix.
+        if is_inside_root(subject) and subject.rpartition("-")[0] not in opened
+    }
+    if subjects:
+        checkpoints = pinned_checkpoints or [
+            item.checkpoint for item in await CatalogClient(store).get_log(run.name)
+        ]
+        for checkpoint in {run.checkpoint, *checkpoints}:
+            subjects -= _list_created_files(await load_checkpoint_records(ContentClient(store), checkpoint))
+    return subjects
+
+
+def _list_created_files(records: CheckpointRecords) -> set[str]:
+    """Return the files that a cell changed before any cell had opened them as existing ones."""
+    existing, created = set[str](), set[str]()
+    for cell, effects in zip(records.cells, records.effects, strict=True):
+        existing.update(cell.updatable_inputs)
+        created |= records.list_in_place_outputs([cell]).union(item.path for item in effects.files) - existing
+    return created
 
 
 def list_unread_chunks(inputs: Sequence[Observation], mapper: PathMapper) -> list[Observation]:

@@ -40,9 +40,9 @@ class CheckpointRecords:
             state = state.apply_record(cell, Origin(index, "", state))
         return state
 
-    def list_in_place_outputs(self) -> set[str]:
-        """Return the subjects of the logs, and of the other files that the run modified in place."""
-        reasons = (reason for cell in self.cells for reason in cell.volatile_reasons)
+    def list_in_place_outputs(self, cells: Iterable[CellRecord] | None = None) -> set[str]:
+        """Return the subjects of the logs and other files that the run or `cells` modified in place."""
+        reasons = (reason for cell in cells or self.cells for reason in cell.volatile_reasons)
         paths = {match[1] for match in map(_UPDATE_REASON.fullmatch, reasons) if match}
         roots = {"", HOME_ROOT, *self.source.roots}
         subjects = {path if path.partition("/")[0] in roots else f"{NOTEBOOK_ROOT}/{path}" for path in paths}

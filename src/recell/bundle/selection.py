@@ -16,6 +16,7 @@ from recell.bundle.inputs import (
     find_private_inputs,
     find_replayed_cells,
     find_summarized_tasks,
+    find_updated_inputs,
     is_unchanged_configuration,
     list_unread_chunks,
     select_store_files,
@@ -87,6 +88,7 @@ class Selection:
         self._view = view
         self._output_paths: set[str] = set()
         self._in_place_outputs: set[str] = set()
+        self._updated_inputs: set[str] = set()
         self._exclusions = Exclusions(self.staging, options.excluded_variables, options.excluded_files)
         self._excluded_digests: set[Digest] = set()
         self._observations: list[Observation] = []
@@ -133,6 +135,10 @@ class Selection:
                 for entry in checkpoint.cells
             ],
         )
+        self._updated_inputs = await find_updated_inputs(
+            self.staging.store, self._run, original, pinned_checkpoints
+        )
+        self._assumptions.updated_paths |= self._updated_inputs
         source = self.records.source
         sources = [source.notebook, *map(str.encode, source.cells), *source.modules.values()]
         self._find_visible_names([*sources, *(bytes(frames[0]) for frames in outputs)])
@@ -233,6 +239,7 @@ class Selection:
             layout,
             omitted_outputs=sorted(self._exclusions.omitted_outputs),
             in_place_outputs=sorted(self._in_place_outputs),
+            updated_inputs=sorted(self._updated_inputs),
         )
 
     def list_site_inputs(self) -> list[Observation]:

@@ -34,6 +34,7 @@ class FileLayout(msgspec.Struct, omit_defaults=True):
     `empty_listings` selected nothing, and are None if unknown. The run read and then changed `updated_paths`.
     `required_directories` existed before the run, which wrote there or found them empty, and hold no input.
     The run modified `in_place_outputs` in place. They are None if unknown.
+    `updated_inputs` are those of them that no saved run of the notebook created.
     Each of `partial_listings` selects, by their suffix, both inputs and files that the run never saw.
     """
 
@@ -50,6 +51,7 @@ class FileLayout(msgspec.Struct, omit_defaults=True):
     required_directories: list[str] = []
     in_place_outputs: list[str] | None = None
     partial_listings: list[str] = []
+    updated_inputs: list[str] = []
 
 
 def find_zarr_directories(paths: Iterable[str]) -> set[str]:

@@ -253,6 +253,10 @@ class Executor:
             cell.view,
             self._session.digests,
         )
+        if log:
+            capture.record.updatable_inputs = sorted(
+                {item for path in log.updatable_inputs for item in name_path(path, log, cell.view)}
+            )
         if log and log.import_inputs:
             subjects = {item for path in log.import_inputs for item in name_path(path, log, cell.view)}
             reads = (item for item in capture.trace.observations if item.kind is ObservationKind.FILE)

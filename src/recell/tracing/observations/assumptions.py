@@ -175,7 +175,7 @@ class Assumptions:
         return missed
 
     def select_recreated_inputs(self, paths: Iterable[str], view: View) -> list[str]:
-        """Return those of the new `paths` that the author's run only read, with other content."""
+        """Return the new `paths` that are updated inputs, or that the author only read with other bytes."""
         layout, mapper = self._layout, PathMapper(view)
         if layout.in_place_outputs is None:
             return []
@@ -186,7 +186,9 @@ class Assumptions:
                 item for name in subjects for item in self._states.get((ObservationKind.FILE, name), ())
             }
             digests.discard(get_digest(INLINE_TAG))  # An empty file may be a lock.
-            if digests and outputs.isdisjoint(subjects) and hash_file_content(path) not in digests:
+            if subjects.intersection(layout.updated_inputs) or (
+                digests and outputs.isdisjoint(subjects) and hash_file_content(path) not in digests
+            ):
                 recreated.append(path)
         return recreated
 

@@ -369,7 +369,7 @@ def test_write_to_a_copy_of_a_memory_map_fails(project):
             try:
                 print(reference.result())
             except Exception as error:
-                print("copy of a numpy.memmap" in str(error) or "read-only" in str(error))
+                print("copy of a numpy.memmap" in str(error))
         print(fill_array.submit(numpy.memmap("values.bin", mode="c")).result())
         add_items = recell.task(lambda index, array: array[index] + values[index])
         print(sum(add_items.map(range(4), array=values).result()))
@@ -388,3 +388,18 @@ def test_item_that_a_task_adds_to_a_set_has_the_same_position(project):
         print(recell.task(add_year).submit(years).result() == add_year(years))
     """
     assert run_script(project, source) == "True"
+
+
+def test_large_memory_map_is_writable_and_a_returned_one_is_a_value(project):
+    source = """
+        import numpy
+        large = numpy.memmap("large.bin", mode="w+", shape=2**26 + 1)
+        print(recell.task(lambda array: array.flags.writeable and not array.any()).submit(large).result())
+        try:
+            recell.task(lambda array: array.put(2**25, 1)).submit(large).result()
+        except recell.RecellError as error:
+            print("copy of a numpy.memmap" in str(error))
+        scratch = recell.task(lambda: numpy.memmap("scratch.bin", mode="w+", shape=4)).submit()
+        print(recell.task(lambda array: array.fill(7) or array.sum()).submit(scratch).result())
+    """
+    assert run_script(project, source).split() == ["True", "True", "28"]

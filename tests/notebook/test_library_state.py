@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.notebook.test_jupyter_kernel import open_kernel
+from tests.notebook.test_jupyter_kernel import open_kernel, run_cells, save_notebook
 from tests.support.notebooks import Project
 
 LIBRARY = """
@@ -52,3 +52,26 @@ def test_cell_that_sees_undone_library_state_is_not_saved(project):
         )
     cells = ["import sensors", "sensors.hold(1)", "sensors.hold(1)", "sensors._held"]
     project.check(cells, executed=[4], replayed=[2, 3])
+
+
+def test_secret_in_a_container_of_a_library_is_not_stored(project, create_cluster):
+    cluster_file = create_cluster(stores=1, workers=1).cluster_file
+    project.environment |= {"ARCHIVE_TOKEN": "qzjxkvwp73914628", "RECELL_CLUSTER": str(cluster_file)}
+    project.run(["import os, sensors", "sensors.hold(os.environ['ARCHIVE_TOKEN'])"])
+    data = b"".join(path.read_bytes() for path in cluster_file.parent.rglob("*.pack"))
+    assert (b"sensors" in data, b"qzjxkvwp73914628" in data) == (True, False)
+
+
+def test_cell_whose_library_imports_a_patching_plugin_is_restored_in_its_kernel(project):
+    project.write_file("site-packages/plugin.py", "import sensors\nsensors.gain = 2")
+    project.write_file(
+        "site-packages/sensors.py", "gain = 1\ndef get_gain():\n  import plugin\n  return gain"
+    )
+    cells = ["import sensors, time", "time.sleep(1.1)\nprint(sensors.get_gain())"]
+    save_notebook(project, cells)
+    with open_kernel(project) as kernel:
+        statuses = [run_cells(kernel, project, cells)[1].status for _ in range(3)]
+        assert statuses == ["executed", "restored", "restored"]
+        assert run_cells(kernel, project, [*cells, cells[1]])[2].status == "executed"
+        kernel.execute_cell("sensors.gain = 3")
+        assert run_cells(kernel, project, cells)[1].text == "3\n"

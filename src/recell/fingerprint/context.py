@@ -31,8 +31,9 @@ class EncodingContext(msgspec.Struct):
     omits_globals: bool = False
     # The globals that every function reaches if they are callable, because a formula may name them.
     shadowing_names: frozenset[str] = frozenset()
-    # Any function may set an environment variable, so the local modules that read one are left to the task.
-    defers_imports: bool = False
+    # The environment variables that any function may set. Local modules that read one are left to a task.
+    # None means that they are not known yet, so the output is valid only without `has_late_imports`.
+    assigned_variables: frozenset[str] | None = frozenset()
     # The iteration order of sets is left out.
     sorts_sets: bool = False
     # ids of the sets whose order is left out, because it is random and no code sees it.
@@ -104,7 +105,7 @@ class Findings(msgspec.Struct):
     # The objects that are saved by their own pickling methods, and whose types are not exact.
     unchecked_objects: list[object] = []
     has_finalizers: bool = False
-    # The payload has the order of a set that depends on this process's hash seed.
+    # The payload has the order of a set that depends on this process's hash seed, or on the set's history.
     has_random_order: bool = False
     has_mutable_code_state: bool = False
     has_late_imports: bool = False

@@ -1,9 +1,13 @@
 """Finds the local modules that a task must import itself, because they may read a variable that it sets."""
 
+import dis
 import importlib.util
 import os
+import re
 import sys
+from collections.abc import Iterator, Set
 from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
+from types import CodeType
 
 from recell.fingerprint.code_analysis import Import, analyze_code, iterate_code
 from recell.fingerprint.modules import is_local_module
@@ -12,10 +16,11 @@ from recell.formats.module_names import get_package
 _ENVIRONMENT_NAMES = frozenset({"environ", "environb", "expandvars", "getenv", "getenvb"})
 
 
-def list_late_directories(statement: Import) -> list[str]:
+def find_late_modules(statement: Import, variable_names: Set[str]) -> tuple[list[str], list[str]]:
     """Return the `sys.path` entries of the local modules that `statement` would be the first to import.
 
-    Return none unless one of those modules may read an environment variable.
+    Also return the local modules that those import and that are already loaded, since the client may have
+    changed them. Both are empty unless a new module may read one of `variable_names`, where "" is any.
     """
     names, directories, reads_environment = _list_module_names(statement, ""), set[str](), False
     for name in names:
@@ -30,11 +35,29 @@ def list_late_directories(statement: Import) -> list[str]:
         depth = name.count(".") + 1 + loader.is_package(name)
         directories.add(os.path.abspath(loader.path).rsplit(os.sep, depth)[0] or os.sep)
         reads_environment |= any(
-            _ENVIRONMENT_NAMES.intersection(item.co_names) for item in iterate_code(code)
+            not variable or variable.startswith(prefix)
+            for prefix in _iterate_variable_prefixes(code)
+            for variable in variable_names
         )
         for item in analyze_code(code).imports:
             names += set(_list_module_names(item, spec.parent or "")).difference(names)
-    return sorted(directories) if reads_environment else []
+    return (sorted(directories), sorted(sys.modules.keys() & names)) if reads_environment else ([], [])
+
+
+def _iterate_variable_prefixes(code: CodeType) -> Iterator[str]:
+    """Yield, for each use of the environment, the constant with which its key starts, or else ""."""
+    instructions = [
+        item
+        for nested_code in iterate_code(code)
+        for item in dis.get_instructions(nested_code)
+        if item.opname not in ("EXTENDED_ARG", "PUSH_NULL")
+        and not (item.opcode in dis.hasname and item.argval in ("get", "pop", "setdefault"))
+    ]
+    for item, key, following in zip(instructions, instructions[1:], instructions[2:], strict=False):
+        if item.opcode in dis.hasname and item.argval in _ENVIRONMENT_NAMES:
+            is_lookup = item.argval in ("environ", "getenv") and key.opname == "LOAD_CONST"
+            is_lookup &= following.opname not in ("LOAD_ATTR", "LOAD_METHOD")
+            yield re.split("[%{]", key.argval)[0] if is_lookup and type(key.argval) is str else ""
 
 
 def _list_module_names(statement: Import, package: str) -> list[str]:

@@ -2,20 +2,31 @@
 
 import contextlib
 import functools
-from collections.abc import Iterable
+import gc
+from collections.abc import Sequence
 from typing import Any
 
 import msgspec
 
-from recell.fingerprint.context import EncodingContext
+from recell.fingerprint.code_analysis import analyze_code
+from recell.fingerprint.context import EncodingContext, Findings
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.objects import encode_value, reduce_object
 from recell.fingerprint.registry import make_call
-from recell.fingerprint.task_patches import Absent, Setting, adopt_setting, get_original_value
+from recell.fingerprint.task_patches import (
+    Absent,
+    Setting,
+    adopt_setting,
+    find_added_methods,
+    get_original_value,
+    is_repeated_by_task,
+)
 from recell.fingerprint.values import deserialize
 from recell.fingerprint.verification import encode_verified
 from recell.formats.digest import Digest
 from recell.formats.errors import SerializationError
+from recell.formats.module_names import get_package
+from recell.libraries.core import is_core
 
 # More data would approach the size limit of a message, and is usually a table that a library has loaded.
 MAX_DATA_SIZE = 16 * 2**20
@@ -32,36 +43,70 @@ class PackedSetting(msgspec.Struct, array_like=True):
 
 
 class _SettingEncoder(Encoder):
-    """Refers to the callable that `setting` replaced, which a wrapper holds but no name leads to any more."""
+    """Refers to a callable that a setting replaced, which a wrapper holds but no name leads to any more."""
 
-    def __init__(self, setting: Setting, context: EncodingContext) -> None:
+    def __init__(self, settings_by_original: dict[int, Setting], context: EncodingContext) -> None:
         super().__init__(reduce_object, context)
-        self._setting = setting
+        self._settings_by_original = settings_by_original
 
     def encode(self, value: Any) -> None:
-        is_original = value is self._setting[3] and callable(value) and value is not Absent
-        super().encode(make_call(get_original_value, *self._setting[:2]) if is_original else value)
+        setting = self._settings_by_original.get(id(value))
+        super().encode(make_call(get_original_value, *setting[:2]) if setting else value)
 
 
-def pack_settings(settings: Iterable[Setting]) -> tuple[bytes, dict[str, Digest]]:
-    """Return the serializable `settings`, or b"" if there are none, and the digest of each by its name."""
+def pack_settings(settings: Sequence[Setting], findings: Findings) -> tuple[bytes, dict[str, Digest]]:
+    """Return the serializable `settings`, or b"" if there are none, and the digest of each by its name.
+
+    `findings` are those of the task's function.
+    """
     packed, digests, data_size = [], {}, 0
-    for setting in settings:
-        module_name, path, value, _ = setting
+    for index, encoder in sorted(_encode_used_settings(settings, findings).items()):
+        module_name, path, value, _ = settings[index]
         is_callable = callable(value) and value is not Absent
-        with contextlib.suppress(SerializationError):
-            create = functools.partial(_SettingEncoder, setting)
-            encode = functools.partial(encode_value, create=create, create_again=create)
-            encoder = encode_verified(setting[:3], EncodingContext(sorts_sets=not is_callable), encode)
-            digest, frames = encoder.compute_digest(), encoder.build_payload().frames
-            size = 0 if is_callable else sum(memoryview(frame).nbytes for frame in frames)
-            if data_size + size > MAX_DATA_SIZE:
-                continue
-            data_size += size
-            keys = (key if isinstance(key, str) and key.isidentifier() else repr(key) for key in path)
-            digests[".".join([module_name, *keys])] = digest
-            packed.append(PackedSetting(list(map(bytes, frames)), is_callable))
+        digest, frames = encoder.compute_digest(), encoder.build_payload().frames
+        size = 0 if is_callable else sum(memoryview(frame).nbytes for frame in frames)
+        if data_size + size > MAX_DATA_SIZE:
+            continue
+        data_size += size
+        keys = (key if isinstance(key, str) and key.isidentifier() else repr(key) for key in path)
+        digests[".".join([module_name, *keys])] = digest
+        packed.append(PackedSetting(list(map(bytes, frames)), is_callable))
     return msgspec.msgpack.encode(packed) if packed else b"", digests
+
+
+def _encode_used_settings(settings: Sequence[Setting], findings: Findings) -> dict[int, Encoder]:
+    """Return the encoders by index. A method added to the core counts if the task or a used setting names it.
+
+    Another library may look up methods by computed names, as a visitor does.
+    """
+    encoders, remaining, pending = {}, dict(enumerate(settings)), [findings]
+    methods = find_added_methods(settings)
+    originals = {id(item[3]): item for item in settings if callable(item[3]) and item[3] is not Absent}
+    while remaining and pending:
+        names = _list_names(pending.pop())
+        for index, setting in list(remaining.items()):
+            if index in methods and is_core(get_package(setting[0])) and setting[1][-1] not in names:
+                continue
+            value = remaining.pop(index)[2]
+            if is_repeated_by_task(setting, names):
+                continue
+            create = functools.partial(_SettingEncoder, originals)
+            encode = functools.partial(encode_value, create=create, create_again=create)
+            context = EncodingContext(sorts_sets=value is Absent or not callable(value))
+            with contextlib.suppress(SerializationError):
+                encoders[index] = encode_verified(setting[:3], context, encode)
+                pending.append(encoders[index].findings)
+    return encoders
+
+
+def _list_names(findings: Findings) -> set[str]:
+    """Return the names used by the code in `findings`, and the strings in its constants and globals."""
+    references = list(map(analyze_code, findings.code_objects))
+    values = [*findings.global_values.values(), *(value for item in references for value in item.constants)]
+    values += gc.get_referents(*(value for value in values if type(value) in (dict, list, tuple)))
+    return {value for value in values if type(value) is str}.union(
+        *(item.attribute_names | item.global_names for item in references)
+    )
 
 
 def unpack_settings(data: bytes) -> list[PackedSetting]:

@@ -25,7 +25,7 @@ from recell.fingerprint.code_analysis import (
 from recell.fingerprint.context import EncodingContext
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.files import reduce_path
-from recell.fingerprint.late_modules import list_late_directories
+from recell.fingerprint.late_modules import find_late_modules
 from recell.fingerprint.library_references import (
     capture_accessors,
     find_submodules,
@@ -110,8 +110,11 @@ def capture_references(function: types.FunctionType, encoder: Encoder) -> None:
     if references.reads_all_globals:
         _capture_all_globals(scope, encoder)
     for statement in references.imports:
-        may_defer = references.assigned_variables or encoder.context.defers_imports
-        directories = list_late_directories(statement) if may_defer else []
+        known_variables = encoder.context.assigned_variables
+        variables = {""} if known_variables is None else references.assigned_variables | known_variables
+        directories, loaded_names = find_late_modules(statement, variables) if variables else ([], [])
+        for name in () if known_variables is None else loaded_names:
+            _capture_import(Import(name, (), 0), scope, encoder)
         findings.has_late_imports |= bool(directories)
         for directory in directories:
             encoder.defer_statement(

@@ -73,11 +73,13 @@ def reduce_ordered_set(items: set[Any] | frozenset[Any], encoder: "Encoder") -> 
         return None
     is_mutable, is_variable = isinstance(items, set), context.namespace is not None
     sharing = Sharing.ALIASED if is_mutable else Sharing.IGNORED
-    if (is_variable or (is_mutable and _has_value_hashes(items, set()))) and (
+    can_grow = is_mutable and id(items) not in context.unordered_ids
+    if (is_variable or (can_grow and _has_value_hashes(items, set()))) and (
         reduction := _reduce_with_table(items, encoder)
     ):
+        encoder.findings.has_random_order |= not is_variable
         return reduction._replace(sharing=sharing)
-    if len(items) < 2:
+    if len(items) < 2 or (not is_variable and id(items) in context.unordered_ids):
         return None
     if _has_reproducible_hashes(items):
         # A script with another hash seed may load it.
@@ -88,11 +90,7 @@ def reduce_ordered_set(items: set[Any] | frozenset[Any], encoder: "Encoder") -> 
     if context.is_digest_only:
         return None
     if not is_variable:
-        if (
-            id(items) in context.unordered_ids
-            or not _has_value_hashes(items)
-            or _is_in_library_object(encoder)
-        ):
+        if not _has_value_hashes(items) or _is_in_library_object(encoder):
             return None
         encoder.findings.has_random_order = True
         return Reduction(restore_set if is_mutable else restore_frozenset, tuple(items), sharing=sharing)

@@ -90,7 +90,7 @@ def snapshot_function(
     findings = encoder.findings
     modules = sorted(name for name in findings.modules if not is_user_module(name))
     environment = get_environment(modules)
-    settings, setting_digests = pack_settings(list_settings(modules, environment))
+    settings, setting_digests = pack_settings(list_settings(modules, environment), findings)
     identity = hash_parts(
         msgspec.msgpack.encode((FINGERPRINT_VERSION, environment)),
         encoder.compute_digest(),
@@ -134,15 +134,19 @@ def snapshot_function(
 
 def _encode_function(function: Callable[..., Any], roots: dict[str, str]) -> Encoder:
     """A formula may be computed, so a function that can evaluate one gets all that would shadow a default."""
-    encoder = encode_verified(function, EncodingContext(portable_roots=roots, defers_imports=True))
-    defers_imports = any(analyze_code(code).assigned_variables for code in encoder.findings.code_objects)
-    if encoder.findings.has_late_imports and not defers_imports:
-        encoder = encode_verified(function, EncodingContext(portable_roots=roots))
+    encoder = encode_verified(function, EncodingContext(portable_roots=roots, assigned_variables=None))
+    variables = frozenset(
+        name for code in encoder.findings.code_objects for name in analyze_code(code).assigned_variables
+    )
+    if encoder.findings.has_late_imports:
+        encoder = encode_verified(
+            function, EncodingContext(portable_roots=roots, assigned_variables=variables)
+        )
     modules = [name for name in encoder.findings.modules if not is_user_module(name)]
     if names := list_fallback_names(set(get_environment(sorted(modules)))):
         return encode_verified(
             function,
-            EncodingContext(portable_roots=roots, shadowing_names=names, defers_imports=defers_imports),
+            EncodingContext(portable_roots=roots, shadowing_names=names, assigned_variables=variables),
         )
     return encoder
 

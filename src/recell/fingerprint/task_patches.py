@@ -8,10 +8,10 @@ import functools
 import importlib
 import sys
 import types
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Set
 from typing import Any
 
-from recell.fingerprint.code_analysis import iterate_code
+from recell.fingerprint.code_analysis import analyze_code, iterate_code
 
 # A module's name, the attribute names or keys that lead on from it, a value and the original one.
 Setting = tuple[str, tuple[Any, ...], Any, Any]
@@ -112,3 +112,38 @@ def revert_patches() -> None:
     adopted_settings.clear()
     while _reverters:
         _reverters.popitem()[1]()
+
+
+def find_added_methods(settings: Iterable[Setting]) -> set[int]:
+    """Return the indices of `settings` that give a class a public method, and override no original one."""
+    methods = {}
+    for index, (module_name, (*path, key), value, old_value) in enumerate(settings):
+        if old_value is Absent and callable(value) and type(key) is str and not key.startswith("_"):
+            owner: Any = functools.reduce(_get_item, path, importlib.import_module(module_name))
+            if isinstance(owner, type):
+                methods[owner, key] = index
+    return {
+        index
+        for (owner, key), index in methods.items()
+        if all((base, key) in methods for base in owner.__mro__ if key in vars(base))
+    }
+
+
+def is_repeated_by_task(setting: Setting, names: Set[str]) -> bool:
+    """Return whether `setting` is a list that a library function reachable from `names` extends under a flag.
+
+    Tasks adopt no private flag, as it may describe native state, so that function would add its items again.
+    """
+    module_name, path, value, _ = setting
+    if path[1:] != (ALL_ITEMS,) or type(value) is not list:
+        return False
+    scope = vars(importlib.import_module(module_name))
+    for name in (reached_names := list(scope.keys() & names)):
+        if type(function := scope.get(name)) is types.FunctionType:
+            references = analyze_code(function.__code__)
+            uses = references.attribute_paths.get(path[0], set())
+            has_flag = any(item.startswith("_") for item in references.written_globals)
+            if has_flag and uses & {("append",), ("extend",), ("insert",)}:
+                return True
+            reached_names += references.global_names.difference(reached_names)
+    return False

@@ -23,7 +23,7 @@ _EXEMPT_PACKAGES = """
 KNOWN_CACHES = dict.fromkeys(_EXEMPT_PACKAGES, ".") | {
     "PIL": """
         .ExifTags .TiffTags DECODERS+ ENCODERS+ EXTENSION ID LOADING_STRATEGY MIME OPEN+ SAVE+ SAVE_ALL+
-        _initialized colormap gs_binary
+        ImageFileDirectory_v2._ImageFileDirectory_v2__offset_id _initialized colormap gs_binary
         """,
     "_ctypes": "_pointer_type_cache",
     "_osx_support": "_cache_default_sysroot",

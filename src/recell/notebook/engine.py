@@ -4,6 +4,7 @@ Nothing here imports IPython, the serializer or a user's library. executor.py ad
 """
 
 import contextlib
+import dataclasses
 import functools
 import itertools
 import os
@@ -14,6 +15,7 @@ from typing import TYPE_CHECKING
 
 from recell.client.session import Session
 from recell.fingerprint.environment import follow_installations
+from recell.fingerprint.modules import is_local_module
 from recell.formats.entry import EntryKind, make_key
 from recell.formats.errors import ContentMissingError
 from recell.formats.records import load_record
@@ -28,6 +30,7 @@ from recell.notebook.records import CellRecord, Group, GuardedFile, Message, Rea
 from recell.notebook.replay.completed_work import CompletedWork
 from recell.notebook.replay.decision import has_unsaved_groups, is_reproduction
 from recell.notebook.replay.errors import ReplayError
+from recell.notebook.replay.lineage import INTERPRETER, get_state_setting, is_state_setting
 from recell.notebook.saving.cell_publication import CellPublication
 from recell.notebook.saving.invalidation import invalidate_cell
 from recell.notebook.state import Origin, State
@@ -126,7 +129,9 @@ class Engine:
             item for item in candidates if item.is_empty or not any(map(is_rival, self.list_steps(item)))
         )
 
-    def restore_cell(self, index: int, source: CellSource, is_interactive: bool = False) -> Step | Miss:
+    def restore_cell(
+        self, index: int, source: CellSource, is_interactive: bool = False, cell_id: str = ""
+    ) -> Step | Miss:
         """Append the saved execution of `source` that matches the state, if there is one."""
         self._prefetcher = self._prefetcher or _prefetch_imports(self.session, source)
         follow_installations()
@@ -134,6 +139,8 @@ class Engine:
         outcome = self.index.find_cell(source.digest, self.state)
         if self.files.apply_deletions_seen_by(outcome):
             outcome = self.index.find_cell(source.digest, self.state)
+        if cell_id and isinstance(outcome, Miss):
+            outcome = self._find_cell_before_own_patches(source, cell_id) or outcome
         cell = outcome.rebase_candidate if isinstance(outcome, Miss) else outcome
         if completed := self.completed_work.find_cell(index, source.digest, self.state):
             outcome, cell = completed, None  # If it was forced or required to execute, it has done so.
@@ -162,6 +169,28 @@ class Engine:
             return Miss(reason=f"its output {error.args[0]} has another type or is not writable")
         self.files.restore_logs(outcome)
         return step
+
+    def _find_cell_before_own_patches(self, source: CellSource, cell_id: str) -> SavedCell | None:
+        """Return the last execution of `source` if only the imports that its libraries made have outdated it.
+
+        xarray imports its plugins when it first opens a file, and those patch other libraries.
+        """
+        if not (steps := self.list_steps(source)) or steps[-1].cell_id != cell_id or source.list_imports():
+            return None
+        record, settings = steps[-1].cell.record, self.state.settings
+        patches = {name: value for name, value in record.settings.items() if is_state_setting(name)}
+        if record.library_changes or not (patches and record.imports and patches.items() <= settings.items()):
+            return None
+        if get_state_setting(INTERPRETER) in patches or any(
+            is_local_module(item.module) for item in record.imports
+        ):
+            return None
+        first_state = next(step.origin.state for step in steps if step.cell.record == record)
+        settings = settings | {name: first_state.settings.get(name, b"") for name in patches}
+        lookup = self.index.lookups[source.digest]
+        outcome = self.index.find_cell(source.digest, dataclasses.replace(self.state, settings=settings))
+        self.index.lookups[source.digest] = lookup
+        return outcome if not isinstance(outcome, Miss) and outcome.record == record else None
 
     def _find_volatile_execution(self, source: CellSource) -> SavedCell | None:
         """Return the last execution of `source` if it was volatile and read the present state.

@@ -26,7 +26,7 @@ from recell.fingerprint.adapters.standard_library import register_singletons
 from recell.fingerprint.context import copies_arrays
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.instance_state import create_instance
-from recell.fingerprint.mapped_copies import restore_mapped_copy
+from recell.fingerprint.mapped_copies import has_call_returned, restore_mapped_copy
 from recell.fingerprint.open_handles import reduce_held_file
 from recell.fingerprint.registry import (
     Reduction,
@@ -286,7 +286,13 @@ def _reduce_memory_map(array: Any, encoder: Encoder) -> Reduction | Reference:
     """A variable that maps a file read-only is saved as a reference. A task receives the viewed bytes."""
     is_mapped = array.filename is not None and isinstance(find_memory_owner(array), mmap.mmap)
     if not is_mapped or encoder.context.namespace is None or array.mode == "c" or not array.size:
-        if is_mapped and array.mode != "c" and array.size and array.flags.writeable:
+        if (
+            is_mapped
+            and array.mode != "c"
+            and array.size
+            and array.flags.writeable
+            and not has_call_returned()
+        ):
             return Reduction(restore_mapped_copy, (array.view(numpy.ndarray),))
         return _reduce_array(array.view(numpy.ndarray), encoder)
     if array.mode != "r":

@@ -136,7 +136,9 @@ class InteractiveEngine:
         self.leave_idle_state(has_new_settings=self._release_array_labels(request))
         request.source = self._identify_source(request)
         with import_during_checks(engine, self.executor, request.source):
-            step = engine.restore_cell(report.index, request.source, is_interactive=True)
+            step = engine.restore_cell(
+                report.index, request.source, is_interactive=True, cell_id=request.cell_id
+            )
         if isinstance(step, Miss) and self._races.adopt_winners():  # The lookup waited for a cell that lost.
             step = engine.restore_cell(report.index, request.source, is_interactive=True)
         if isinstance(step, Miss):

@@ -17,6 +17,7 @@ from recell.formats.module_names import get_package
 from recell.libraries.packages import is_audited
 from recell.notebook.libraries.names import get_library
 from recell.notebook.libraries.objects import SAVED_BY_NAME, LibraryObjects
+from recell.notebook.process.known_text import is_known_text
 from recell.notebook.records import CellRecord, Group
 from recell.notebook.replay.lineage import get_state_setting, has_content
 from recell.notebook.state import State
@@ -67,6 +68,12 @@ def _capture_objects(
         parts = filter(None, map(nodes.get, map(id, node.items.values())))
         return list(filter(_is_saved_by_content, parts))
 
+    def is_public_data(node: Node) -> bool:
+        """Unknown text may be a secret."""
+        parts = _find_closure([node], list_parts)
+        texts = (text for part in parts for text in objects.list_texts(part))
+        return _is_small_data(parts) and all(is_known_text(text, "") for text in texts)
+
     packages = {node.package for node in changed_nodes}
     holders: dict[Node, list[Node]] = collections.defaultdict(list)
     changed_nodes = list(filter(_is_saved_by_content, changed_nodes))
@@ -80,7 +87,7 @@ def _capture_objects(
         for key in map(get_holder_key, objects.list_addresses(node)):
             groups[key] = Group({})
             is_unlisted = not is_audited(node.package)
-            if key in held_keys or (is_unlisted and _is_small_data(_find_closure([node], list_parts))):
+            if key in held_keys or (is_unlisted and is_public_data(node)):
                 with objects.serialize_by_content():
                     item = describe_value(node.value, namespace)
                 groups[key] = Group(

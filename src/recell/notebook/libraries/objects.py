@@ -8,6 +8,7 @@ Any other exists only because some cell ran, so it is not saved, and its lineage
 import contextlib
 import importlib
 import itertools
+import os
 import types
 from collections.abc import Iterable, Iterator, Mapping, Set
 from typing import Any
@@ -59,6 +60,13 @@ class LibraryObjects:
 
     def list_settings(self, packages: Set[str], dependencies: Set[str]) -> list[Setting]:
         return self.assignments.list_settings(packages, dependencies)
+
+    def list_texts(self, node: Node) -> list[str]:
+        """Return the strings among the values of `node`, and among the keys that it got after its import."""
+        is_imported = node.epoch in (INITIAL_EPOCH, IMPORT_EPOCH)
+        old_items = self._imported_items.get(node, node.items) if is_imported else {}
+        values = [*node.items.values(), *node.items.keys() - old_items.keys()]
+        return [os.fsdecode(item) for item in values if isinstance(item, str | bytes)]
 
     def find_holding_packages(self, objects: Mapping[int, object]) -> set[str]:
         return {node.package for _, node in self._iterate_held_objects(objects)}

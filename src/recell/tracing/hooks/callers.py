@@ -34,11 +34,17 @@ def find_user_frame(transparent_modules: Container[str]) -> FrameType | None:
 
 
 def is_unaudited_call(transparent_modules: Container[str]) -> bool:
-    """As `is_user_call`, but the caller may also be a library that is not audited."""
-    frame = _find_calling_frame(transparent_modules)
-    return frame is not None and not (
-        is_library_code(frame.f_code) and is_audited(get_package(str(frame.f_globals.get("__name__"))))
-    )
+    """As `is_user_call`, but the caller may also be a library that is not audited.
+
+    A library that an audited one has called, as pint calls flexparser, counts as a part of that one.
+    """
+    frame = caller = _find_calling_frame(transparent_modules)
+    while frame is not None and is_library_code(frame.f_code):
+        package = get_package(str(frame.f_globals.get("__name__")))
+        if is_audited(package) and (frame is caller or package not in sys.stdlib_module_names):
+            return frame is not caller and package == "recell"
+        frame = frame.f_back
+    return caller is not None
 
 
 def _find_calling_frame(transparent_modules: Container[str]) -> FrameType | None:

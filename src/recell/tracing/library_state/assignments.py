@@ -74,10 +74,14 @@ def _list_assignments(path: list[Node], old_values: Items) -> list[tuple[Any, An
     removed_items = dict.fromkeys(
         sorted(filter(is_literal, old_values.keys() - items.keys()), key=repr), Absent
     )
+    assigned = {key: value for key, value in (removed_items | items).items() if key in old_values}
+    keys = {key for key, value in assigned.items() if _is_setting(path, key, old_values[key], value)}
+    # A wrapper may find the callable that it replaced under a private name.
+    original_ids = {id(old_values[key]) for key in keys if callable(old_values[key])} - {id(Absent)}
     return [
         (key, value)
-        for key, value in (removed_items | items).items()
-        if key in old_values and _is_setting(path, key, old_values[key], value)
+        for key, value in assigned.items()
+        if key in keys or (id(value) in original_ids and type(key) is str and value is not old_values[key])
     ]
 
 

@@ -1,0 +1,17 @@
+# A library's incidental inputs prevented reuse at a partner
+
+**Found by** the independent test of the fixes for library state.
+
+**Trigger.** pint loads a file of definitions, or a library reads each user's key from `~/.config/LIBRARY/api.json`.
+
+**Effect.** The partner executed the cell again.
+
+**Cause.** Earlier fixes made the times that unaudited libraries read, and the files in their user directories, inputs.
+
+**Fix.** A library that an audited one calls counts as a part of it. The key file is still an input: nothing tells it from a
+setting, and ignoring it again would give stale results.
+
+**Test.** `dependency_of_an_audited_package_reads_a_modification_time` in `tests/reruns/cases/metadata.toml`.
+`known/library_inputs_prevent_reuse_at_partner.py --api-key` is expected to fail.
+
+**Cost.** The times that such a dependency compares are no inputs.

@@ -1,0 +1,18 @@
+# A library change that a task did not use reran or failed it
+
+**Found by** the independent test of the fixes for library state.
+
+**Trigger.** `tqdm.pandas(desc=...)` or another added method holds a threshold or a large array. Or the client opens a TIFF
+file, or builds an equal set of integers in another way.
+
+**Effect.** Independent tasks executed again, or exceeded the size of a message.
+
+**Cause.** Earlier fixes put every setting, Pillow's counter of directories and each set's hash table into a task's identity.
+
+**Fix.** A method that is added to a class of the core is sent only if the task, or a setting that it gets, names it. The
+counter is a known cache. A set that is only tested for membership has no table in the identity.
+
+**Test.** `added_method_counts_only_for_tasks_that_name_it` and the two cases after it in `tests/reruns/cases/settings.toml`.
+
+**Cost.** A task that computes the name of such a method, or gets its caller as an argument, raises AttributeError. A method
+that a task does get must fit into a message with its globals.

@@ -82,6 +82,20 @@ def test_changes_of_discarded_cells_are_made_once(project, sources, changed, rem
             "with tempfile.TemporaryDirectory() as path:\n    shutil.move('large', path)\n"
             f"    {CONSUMER}\n    shutil.move(path + '/large', '.')"
         ],
+        *(
+            [
+                f"{creation}\ntry:\n    shutil.move('large', path)\n    {CONSUMER}\n"
+                f"    shutil.move(path + '/large', '.')\nfinally:\n    {removal}"
+            ]
+            for creation, removal in [
+                ("path = (directory := tempfile.TemporaryDirectory()).name", "directory.cleanup()"),
+                (
+                    "path = tempfile.mkdtemp()\n"
+                    f"for index in range({MIN_PARALLEL_REMOVAL_COUNT}):\n    os.mkdir(f'{{path}}/{{index}}')",
+                    "shutil.rmtree(path)",
+                ),
+            ]
+        ),
     ],
 )
 def test_large_file_is_moved_back_from_a_temporary_directory(project, sources):

@@ -39,7 +39,7 @@ class FileRollback:
     """The plan that undoes `changes`. `paths` are those that it restores, and nobody else has changed."""
 
     def __init__(self, changes: dict[str, EntryChange]) -> None:
-        replaced_trees = _find_replaced_trees(changes)
+        replaced_trees = _find_replaced_trees(changes) | _find_attributed_directories(changes)
         lost_trees = replaced_trees | {path for path, item in changes.items() if item.previous.is_incomplete}
         self._changes = {
             path: item
@@ -70,7 +70,8 @@ class FileRollback:
         for path, location in moves.items():
             self._remove_file(path)
             os.rename(location, path)
-        for path in paths:
+        # Hard links share their content, so the earliest capture is written last.
+        for path in sorted(paths, key=lambda item: -self._changes[item].previous.capture_time):
             previous = self._changes[path].previous
             if previous.content is not None and path not in moves:
                 self._restore_content(path, previous, previous.content)
@@ -155,6 +156,20 @@ def _find_replaced_trees(changes: dict[str, EntryChange]) -> set[str]:
         for path in parents.intersection(changes)
         if (mode := changes[path].previous.mode) and not stat.S_ISDIR(mode) and os.path.isdir(path)
     )
+
+
+def _find_attributed_directories(changes: dict[str, EntryChange]) -> set[str]:
+    """Return both paths of each renamed directory with an extended attribute that a new one would lack."""
+    sources = {
+        item.previous.inode: path for path, item in changes.items() if stat.S_ISDIR(item.previous.mode)
+    }
+    paths = set()
+    for path in filter(os.path.isdir, changes if sources else ()):
+        if (source := sources.get(_read_entry(path).inode, path)) != path:
+            with contextlib.suppress(OSError):
+                if set(os.listxattr(path)).difference(os.listxattr(os.path.dirname(path))):
+                    paths |= {source, path}
+    return paths
 
 
 def _read_entry(path: str) -> PreviousEntry:

@@ -58,7 +58,8 @@ def install_name_hooks() -> None:
     wrap_permanently("tempfile", "_gettempdir", _get_root)
     wrap_permanently("tempfile", "mkdtemp", _create_directory)
     wrap_permanently("tempfile", "TemporaryDirectory.__init__", _initialize_directory)
-    wrap_permanently("tempfile", "TemporaryDirectory.__exit__", _exit_directory)
+    wrap_permanently("tempfile", "TemporaryDirectory.cleanup", _clean_directory)
+    wrap_permanently("shutil", "rmtree", _remove_tree)
 
 
 def take_drawn_names() -> dict[str, list[str]]:
@@ -151,22 +152,30 @@ def _initialize_directory(
         item.is_removed = getattr(directory, "_delete", True)
 
 
-def _exit_directory(
-    original: Function,
-    directory: tempfile.TemporaryDirectory[str],
-    error_type: Any,
-    error: Any,
-    traceback: Any,
-) -> Any:
-    """Keep the files of a block that recell has interrupted. It may have been about to move them out."""
-    item = created_directories.get(os.path.basename(os.fsdecode(directory.name)))
-    with contextlib.suppress(OSError):
-        if item and isinstance(error, ContentMissingError) and os.listdir(directory.name):
-            vars(directory)["_finalizer"].detach()
-            item.is_removed = False
-            error.add_note(f"The files of a temporary directory were kept in {item.name}")
-            return None
-    return original(directory, error_type, error, traceback)
+def _clean_directory(original: Function, directory: tempfile.TemporaryDirectory[str]) -> None:
+    if _keep_interrupted_directory(directory.name):
+        vars(directory)["_finalizer"].detach()
+    else:
+        original(directory)
+
+
+def _remove_tree(original: Function, /, path: Any, *arguments: Any, **keywords: Any) -> None:
+    if not _keep_interrupted_directory(path):
+        original(path, *arguments, **keywords)
+
+
+def _keep_interrupted_directory(path: Any) -> bool:
+    """Return whether `path` is a temporary directory of a block that recell has interrupted.
+
+    The block may have been about to move the files out.
+    """
+    if isinstance(error := sys.exception(), ContentMissingError):
+        with contextlib.suppress(OSError):
+            if (item := created_directories.get(os.path.basename(os.fsdecode(path)))) and os.listdir(path):
+                item.is_removed = False
+                error.add_note(f"The files of a temporary directory were kept in {item.name}")
+                return True
+    return False
 
 
 def _list_directory_names() -> list[str]:

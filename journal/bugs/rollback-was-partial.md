@@ -1,0 +1,17 @@
+# A partial rollback doubled rows and dropped attributes
+
+**Found by** the independent test of cells.
+
+**Symptom.** A run that went back repeated an append to a large file or a rewrite through a hard link, and a renamed
+directory lost its extended attributes.
+
+**Cause.** Each path was restored independently, and a renamed directory was created again.
+
+**Fix.** No entry is rolled back beside an update that stays. Of several hard links, the earliest capture is written last. A
+renamed directory with attributes of its own stays.
+
+**Failed attempt.** Copying the attributes back did not help, because restoring the cell created the directory again.
+
+**Tests.** `cells/rollback_is_partial.py --hard-link` and `--attribute`.
+
+**Left.** After the large append, the run fails and names the consumed input (`cells/rollback_is_partial.py`).

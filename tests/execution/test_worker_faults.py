@@ -353,26 +353,3 @@ def test_error_of_a_crashed_task_names_its_arguments(create_client):
         "import os; recell.task(lambda year, unit: os._exit(3)).map([1900 + 87], unit='K').result()"
     )
     assert "(1987, unit='K')" in script.communicate(timeout=120)[1]
-
-
-def test_unstaged_task_of_a_killed_client_is_killed(create_client):
-    _, client = create_client(stores=1, workers=1)
-    source = """
-        import os
-
-        @recell.task
-        def write_result():
-            with open("process_id", "a") as file:
-                file.write(str(os.getpid()))
-            with open("result", "w") as file:
-                wait_for_gate(0)
-                file.write("outdated")
-
-        write_result.submit().result()
-    """
-    script = client.start_script(source)
-    wait_until(lambda: client.count_starts() == 1)
-    script.kill()
-    process_id = (client.directory / "process_id").read_text()
-    wait_until(lambda: not os.path.exists(f"/proc/{process_id}"))
-    assert (client.directory / "result").read_text() == ""

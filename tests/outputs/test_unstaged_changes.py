@@ -148,6 +148,16 @@ def test_hard_link_to_an_input_shares_its_inode(run_map, tmp_path):
         (tmp_path / "link").unlink()
 
 
+@pytest.mark.xfail(strict=True, reason="A hard link in a temporary directory is staged as a copy")
+def test_hard_link_moved_from_a_temporary_directory_shares_its_inode(run_map, tmp_path):
+    (tmp_path / "rows").write_text("header")
+    run_map(
+        "import tempfile\nwith tempfile.TemporaryDirectory() as name:\n"
+        "    os.link('rows', name + '/link'); os.rename(name + '/link', 'link')"
+    )
+    assert (tmp_path / "link").samefile(tmp_path / "rows")
+
+
 def test_moved_file_keeps_its_present_mode(run_map, tmp_path):
     for mode in (0o644, 0o600):
         (tmp_path / "new").write_text("row")
@@ -332,6 +342,18 @@ def test_parent_does_not_repeat_a_nested_rewrite(run_map, tmp_path, ending):
     else:
         assert run_map(NESTED_CONVERSION + ending, retries=1) == ("[None]" if ending == "pass" else "raised")
     assert (tmp_path / "level").read_text() == "27"
+
+
+@pytest.mark.parametrize("padding_size", [0, 40_000_000])
+def test_parent_repeats_nested_rewrites_of_a_recreated_file(
+    run_map, tmp_path, marker_directory, padding_size
+):
+    creation = (
+        f"recell.task(lambda: Path('level').write_text('600' + ' ' * {padding_size})).submit().result()"
+    )
+    crash = f"if not os.listdir('{marker_directory}'): Path('{marker_directory}/a').touch(); os._exit(1)"
+    assert run_map(creation + NESTED_CONVERSION * 2 + crash, retries=1) == "[None]"
+    assert (tmp_path / "level").read_text() == "54"
 
 
 def test_conflicting_parent_does_not_repeat_nested_appends(run_map, tmp_path, marker_directory):

@@ -6,6 +6,7 @@ import time
 import weakref
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
+from concurrent.futures._base import _AsCompletedWaiter
 from typing import Any, TypeVar
 
 from recell.client.callbacks import call_when_done
@@ -28,7 +29,9 @@ class _Waiters(list[Any]):
 
     def remove(self, waiter: Any) -> None:
         super().remove(waiter)
-        if future := self._get_future():
+        # `wait` never clears its event, so a set one means that `return_when` held before any timeout.
+        is_satisfied = waiter.event.is_set() and not isinstance(waiter, _AsCompletedWaiter)
+        if (future := self._get_future()) and (Future.done(future) or not is_satisfied):
             future.done()  # This records the poll.
 
 

@@ -16,6 +16,7 @@ def record_poll(segments: Iterable[tuple[object, range]], is_done: bool) -> bool
         for owner, indices in segments if polls or not is_done else ():
             if not is_done:
                 polls.setdefault(owner, set()).update(indices)
-            elif owner in polls:
-                polls[owner].difference_update(indices)
+            else:
+                polls.get(owner, set()).difference_update(indices)
+                current.session.add_awaited_segment(owner, indices)
     return is_done

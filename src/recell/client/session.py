@@ -141,7 +141,7 @@ class Session:
         if get_task_context():
             authorize_nested_publication(view, effects[0].path)
         try:
-            with guard_replaced_inputs(effects, view):
+            with guard_replaced_inputs(effects, view, self.digests):
                 backup_paths = install_effects(
                     effects, view, self.store, self.digests, submission_time, self.files
                 )
@@ -247,6 +247,10 @@ class Session:
     def get_unfinished_polls(self) -> dict[object, set[int]] | None:
         """Return those of the running cell or task (polls.py), if there is one."""
         return self._log.unfinished_polls if self._log else None
+
+    def add_awaited_segment(self, owner: object, indices: range) -> None:
+        if log := self._log:
+            log.awaited_segments.add((owner, indices))
 
     def add_task_table(self, table: TaskTable) -> None:
         """Make the running cell reference the index entries in `table`, without counting them as tasks."""

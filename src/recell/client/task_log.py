@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, cast
 
 import msgspec
 
+from recell.client.awaited_inputs import has_unawaited_poll
 from recell.client.failures import DeferredFailure, describe_unread_failures
 from recell.client.polls import UNFINISHED_POLL_REASON
 from recell.client.results import Segment, wait_for_segments
@@ -59,6 +60,7 @@ class TaskLog:
         self.discard_results: ResultDiscarder | None = None
         self.force_id = b""
         self.unfinished_polls: dict[object, set[int]] = {}
+        self.awaited_segments: set[tuple[object, range]] = set()  # Only those after an unfinished poll.
         self._session = session
 
     def get_counts(self) -> TaskCounts:
@@ -109,7 +111,7 @@ class TaskLog:
         versions: set[tuple[str, str]] = set()
         effects: list[FileEffect] = []
         reasons = self.written_files.describe_task_conflicts()
-        if any(self.unfinished_polls.copy().values()):
+        if has_unawaited_poll(self.unfinished_polls, self.awaited_segments):
             reasons.append(UNFINISHED_POLL_REASON)
         batches_by_name: dict[str, list[Batch]] = {}
         for batch in self.batches:

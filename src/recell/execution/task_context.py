@@ -34,6 +34,7 @@ class TaskContext(msgspec.Struct):
     attempt_id: bytes = b""  # Set by the first nested submission.
     force_id: bytes = b""  # That of the TaskGroup.
     has_nested_changes: bool = False  # As in TaskDetails.
+    replaced_digests: dict[str, bytes] = {}  # By path, before a nested task first replaced that input.
     wait_count: int = 0
     wait_lock: threading.Lock = msgspec.field(default_factory=threading.Lock)
 

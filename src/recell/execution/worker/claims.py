@@ -15,14 +15,12 @@ from recell.execution.worker.update_markers import UpdateMarker
 from recell.formats.batches import split_by_size
 from recell.formats.blob import Blob
 from recell.formats.errors import ClusterUnavailableError, RecellError, StorageFullError
-from recell.rpc.background import BackgroundTasks
 from recell.rpc.connection import Connection
 from recell.tracing.outputs.update_gate import UpdatedFile, UpdateRequest
 
 # After a claim moves to another queue, an outcome that is not saved waits this long for its call to follow.
 RESUBMISSION_TIMEOUT = 5.0
 _RESUBMISSION_POLL_INTERVAL = 0.05
-_WAITER_POLL_INTERVAL = 1.0
 
 _REPEATED_UPDATE_MESSAGE = (
     "Task {} modified a file in place, and was started again after a node failure, "
@@ -67,8 +65,6 @@ class Claims:
         self._on_revocation = on_revocation
         self._claims: dict[TaskId, _Claim] = {}
         self._regranted: set[TaskId] = set()
-        self._watched_markers: set[UpdateMarker] = set()
-        self._background = BackgroundTasks()
         self.task_ids = self._claims.keys()
 
     def add_lease(self, lease: Lease, connection: Connection) -> None:
@@ -157,6 +153,7 @@ class Claims:
                         )
                     else:
                         marker.has_replaced_input |= request == UpdateRequest.INPUT_REPLACEMENT
+                        marker.is_verified_repeat &= request == UpdateRequest.INPUT_REPLACEMENT
                         attempt_count = await marker.publish_entry()
                         is_first_request = claim.marker is None
                         if (
@@ -172,9 +169,6 @@ class Claims:
                             if not is_repeated and (
                                 attempt_count <= 1 or request < UpdateRequest.IRREVERSIBLE_CHANGE
                             ):
-                                if request >= UpdateRequest.UNSTAGING and marker not in self._watched_markers:
-                                    self._watched_markers.add(marker)
-                                    self._background.start_task(self._revoke_when_unawaited(task_id, marker))
                                 return True
                             message = _REFUSED_UPDATE_MESSAGE.format(claim.group_name)
                             failure = Failure(message, has_modified_in_place=True)
@@ -280,27 +274,6 @@ class Claims:
             await asyncio.sleep(_RESUBMISSION_POLL_INTERVAL)
         return True
 
-    async def _revoke_when_unawaited(self, task_id: TaskId, marker: UpdateMarker) -> None:
-        """Kill the attempt with `marker` once its queue has reported no call for RESUBMISSION_TIMEOUT.
-
-        It writes real files, which a later run may write too, and nobody can use its volatile result.
-        """
-        loop = asyncio.get_running_loop()
-        deadline = loop.time() + RESUBMISSION_TIMEOUT
-        while loop.time() < deadline:
-            await asyncio.sleep(_WAITER_POLL_INTERVAL)
-            if (claim := self._claims.get(task_id)) is None or claim.marker is not marker:
-                break
-            may_be_awaited = True
-            with contextlib.suppress(RecellError):
-                may_be_awaited = task_id in await claim.connection.call(protocol.SELECT_AWAITED, [task_id])
-            if may_be_awaited:
-                deadline = loop.time() + RESUBMISSION_TIMEOUT
-            deadline = max(deadline, claim.resubmission_deadline)
-        self._watched_markers.discard(marker)
-        if (claim := self._claims.get(task_id)) and claim.marker is marker:
-            self._on_revocation({task_id})
-
     async def _prepare_unsaved(self, attempt: Attempt) -> Attempt:
         """Return what to report for `attempt`, once its queue has the call that it answers."""
         if (claim := self._claims.get(attempt.task_id)) is None:
@@ -309,7 +282,7 @@ class Claims:
             await self._wait_for_call(attempt.task_id)
         match attempt:
             case protocol.VolatileResult(has_modified_in_place=True) if claim.marker:
-                if await claim.marker.count_attempts() > 1:
+                if not claim.marker.is_verified_repeat and await claim.marker.count_attempts() > 1:
                     failure = Failure(_REPEATED_UPDATE_MESSAGE.format(claim.group_name))
                     return protocol.TaskFailure(attempt.task_id, failure, can_retry=False)
                 with contextlib.suppress(StorageFullError):

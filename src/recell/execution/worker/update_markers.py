@@ -31,6 +31,8 @@ class UpdateMarker:
         self._result_key = make_key(EntryKind.TASK, hash_parts(b"update result", self._key))
         self._entry = Entry(os.urandom(16), INLINE_TAG)
         self.has_replaced_input = False
+        # True while each change replaces an input whose content an earlier attempt also started from.
+        self.is_verified_repeat = True
         self._file_entries: list[tuple[Key, Entry]] = []
         self._nested_key = _make_nested_key(call.id)
         self._ancestor_entries = [
@@ -55,11 +57,14 @@ class UpdateMarker:
             for key, entry in [(self._key, self._entry), *self._ancestor_entries]
         ]
         self._file_entries.append(items[0])
-        return any(
-            entry.variant != own_entry.variant and entry.result != signature
+        other_signatures = {
+            entry.result
             for (_, own_entry), entries in zip(items, await self._store.publish(items), strict=True)
             for entry in entries
-        )
+            if entry.variant != own_entry.variant
+        }
+        self.is_verified_repeat &= other_signatures == {signature}
+        return bool(other_signatures - {signature})
 
     async def publish_result(self, result: VolatileResult) -> None:
         tree = build_tree(encode_record(result))

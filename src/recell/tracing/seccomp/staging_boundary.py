@@ -214,7 +214,8 @@ class StagingBoundary:
         """The physical `destination` is about to be a hard link to the physical `source`."""
         if self.is_staging and self._is_enabled():
             if source in self._linked_paths or (source not in self._overlay and os.path.isfile(source)):
-                self.stop_staging(f"created a hard link to {source}", can_postpone=True)
+                if self._recorder.outputs.find_temporary_tree(os.path.dirname(destination)) is None:
+                    self.stop_staging(f"created a hard link to {source}", can_postpone=True)
                 if self.is_staging:
                     self._linked_paths |= {source, destination}
             else:
@@ -307,7 +308,7 @@ class StagingBoundary:
         if path := self._find_consumed_path():
             recorder.record_irreversible_change(path)
         else:
-            recorder.request_permission(UpdateRequest.UNSTAGING)
+            recorder.request_permission(UpdateRequest.CHANGE)
         self._overlay.materialize_all(
             recorder.list_consumed_paths(), recorder.outputs.list_created_paths(), kept_paths
         )

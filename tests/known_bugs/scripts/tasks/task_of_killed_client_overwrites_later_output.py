@@ -3,8 +3,8 @@
 Promise: OUT-4, OUT-15, TASK-25, OUT-1.
 Trigger: a task appends a line to a log, opens its output, computes and writes. Its client receives SIGTERM during
 the computation. The user runs the script with another threshold, and that run ends first. No worker is paused.
-Cause: the append ends staging, so the output is the real file. The worker kills the attempt only after 5 s
-without a client, which may be reconnecting. The later run truncates and writes the same inode,
+Cause: the append ends staging, so the output is the real file. The worker confirms that a client waits only at the
+open, and `TaskQueue.remove_client` lets the attempt continue. The later run truncates and writes the same inode,
 which the first attempt still has open.
 Control: the task writes no log.
 """
@@ -40,6 +40,7 @@ def check_output(workspace):
     wait_until((directory / "started").exists, "the start of the first task")
     client.terminate()
     client.wait()
+    time.sleep(8)
     workspace.run_python("main.py", directory, 35)
     require_equal(workspace.read_file("result.txt"), "threshold 35", "result.txt after the second run")
     (directory / "released").touch()

@@ -12,4 +12,4 @@ The missing parent stays open: see [the leads](../file-loss-leads.md).
 
 **Test.** `test_moved_file_keeps_its_present_mode` and `test_hard_link_to_an_input_shares_its_inode` in `tests/outputs/test_unstaged_changes.py`.
 
-**Cost.** A task that links an input runs every time, and on the private worker under a service account.
+**Cost.** A task that links an input outside `TMPDIR` runs every time, and on the private worker under a service account.

@@ -6,10 +6,9 @@
 
 **Cause.** The worker confirmed that a client waits only at the open, and the queue lets running attempts finish.
 
-**Fix.** The worker checks each second that a call still waits for an attempt that appends or has stopped staging, and kills it
-after 5 s without one. That time lets a client reconnect, so the bug stays open for a run that writes the file within it.
+**Fix.** Open.
 
-**Test.** `test_unstaged_task_of_a_killed_client_is_killed` in `tests/execution/test_worker_faults.py`. The open case is
-`tasks/task_of_killed_client_overwrites_later_output.py`.
+**Failed attempt.** The worker killed an unstaged attempt after 5 s without a client. That left a 5 s window, and
+[caused worse bugs](disconnected-client-killed-its-tasks.md), so it was undone.
 
-**Cost.** Such a task is also killed if its client is disconnected for over 5 s. The call then fails if it had appended.
+**Test.** `tasks/task_of_killed_client_overwrites_later_output.py`, which is expected to fail.

@@ -16,7 +16,7 @@ from recell.cluster.config import ClusterConfig
 from recell.formats.trace import View
 from recell.tracing.locations.paths import PathMapper
 from recell.tracing.outputs.accounts import AccountError, is_foreign
-from recell.tracing.outputs.update_gate import process_gates
+from recell.tracing.outputs.update_gate import UpdateRequest, process_gates
 from recell.tracing.recording.access_log import NoteKind
 from recell.tracing.scope import add_note, suspend_thread
 
@@ -103,4 +103,4 @@ def authorize_nested_publication(view: View, subject: str) -> None:
     if request_own_account(view, subject):
         raise AccountError(errno.EACCES, os.strerror(errno.EACCES), PathMapper(view).require_path(subject))
     for gate in process_gates:
-        gate.wait_for_permission()
+        gate.wait_for_permission(UpdateRequest.PUBLICATION)

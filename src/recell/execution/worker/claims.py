@@ -153,7 +153,10 @@ class Claims:
                         )
                     else:
                         marker.has_replaced_input |= request == UpdateRequest.INPUT_REPLACEMENT
-                        marker.is_verified_repeat &= request == UpdateRequest.INPUT_REPLACEMENT
+                        marker.is_verified_repeat &= request in (
+                            UpdateRequest.INPUT_REPLACEMENT,
+                            UpdateRequest.PUBLICATION,
+                        )
                         attempt_count = await marker.publish_entry()
                         is_first_request = claim.marker is None
                         if (
@@ -282,7 +285,8 @@ class Claims:
             await self._wait_for_call(attempt.task_id)
         match attempt:
             case protocol.VolatileResult(has_modified_in_place=True) if claim.marker:
-                if not claim.marker.is_verified_repeat and await claim.marker.count_attempts() > 1:
+                is_repeatable = claim.marker.has_replaced_input and claim.marker.is_verified_repeat
+                if not is_repeatable and await claim.marker.count_attempts() > 1:
                     failure = Failure(_REPEATED_UPDATE_MESSAGE.format(claim.group_name))
                     return protocol.TaskFailure(attempt.task_id, failure, can_retry=False)
                 with contextlib.suppress(StorageFullError):

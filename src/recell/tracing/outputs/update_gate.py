@@ -20,9 +20,10 @@ class UpdateRequest(enum.IntEnum):
 
     CHANGE = 0  # It may change a real file.
     INPUT_REPLACEMENT = 1  # It will publish a nested task's file over an input of that task.
-    IRREVERSIBLE_CHANGE = 2  # It will make a change that a second attempt must not repeat.
-    RESTART = 3  # It should start again without staging, and continues only if that would repeat an update.
-    FAIL = 4  # It can neither continue nor start again.
+    PUBLICATION = 2  # It will publish a nested task's files.
+    IRREVERSIBLE_CHANGE = 3  # It will make a change that a second attempt must not repeat.
+    RESTART = 4  # It should start again without staging, and continues only if that would repeat an update.
+    FAIL = 5  # It can neither continue nor start again.
 
 
 class UpdatedFile(NamedTuple):

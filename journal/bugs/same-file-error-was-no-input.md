@@ -11,3 +11,5 @@
 **Test.** `test_caught_same_file_error_depends_on_the_link`.
 
 **Cost.** Work that gets the error for a hard link is volatile.
+
+**Left.** A saved successful copy is reused, without the error, after its destination has become a link to its source.

@@ -50,10 +50,11 @@ def test_caught_same_file_error_depends_on_the_link(project, function, create_li
         "copy_grid.submit().result()",
     ]
     destination = project.directory / "copy.txt"
-    create_link(project.write_file("grid.txt", "new"), destination)
+    # Each case has its own input, so that it cannot reuse another case's successful copy.
+    create_link(project.write_file("grid.txt", project.name), destination)
     project.run(cells)
     assert bool(project.run().executed) == (create_link is os.link)
     destination.unlink()
     destination.write_text("old")
     project.run()
-    assert destination.read_text() == "new"
+    assert destination.read_text() == project.name

@@ -243,13 +243,18 @@ def test_cancelled_tasks_are_reported_as_cancelled(project):
         wait_until(lambda: "which was cancelled" in kernel.execute_cell("%recell explain 2").text)
 
 
-def test_interrupted_restore_finishes(project):
+@pytest.mark.parametrize("has_failed_call", [False, True])
+def test_interrupted_restore_finishes(project, has_failed_call):
     project.run(["x = 1", "y = 2"])
     with open_kernel(project.copy_for_colleague()) as kernel:
         kernel.execute_cell(
-            "import functools, signal\nfrom recell.notebook.checkpoints import StoredCheckpoint\n"
-            "StoredCheckpoint.report_early_release = staticmethod(\n"
-            "    functools.partial(signal.raise_signal, signal.SIGINT))"
+            "from recell.notebook.checkpoints import StoredCheckpoint\n"
+            "import signal\n"
+            "def send_interrupt(self, signals=[signal.SIGINT], raise_signal=signal.raise_signal):\n"
+            "    if signals:\n"
+            "        raise_signal(signals.pop())\n"
+            f"        if {has_failed_call}: raise InterruptedError\n"
+            "StoredCheckpoint.report_early_release = send_interrupt"
         )
         reply = kernel.execute_cell(f"%recell restore {project.name}", expected_status="error").reply
         assert reply["ename"] == "KeyboardInterrupt"

@@ -9,7 +9,7 @@ from IPython.core.error import UsageError
 from recell.execution.running_work import fetch_running_tasks
 from recell.formats.errors import InvalidInputError
 from recell.notebook.cell_source import CellSource
-from recell.notebook.checkpoints import find_checkpoint
+from recell.notebook.checkpoints import StoredCheckpoint, find_checkpoint
 from recell.notebook.continuation import Continuation
 from recell.notebook.dependencies import join_phrases
 from recell.notebook.document import read_document
@@ -128,13 +128,22 @@ def _restore_checkpoint(
     checkpoint = find_checkpoint(engine.session, name)
     variable_count = len(checkpoint.build_state(last_index).list_names())
     with defer_first_interrupt():
-        interactive.clear_steps()
-        interactive.continuation = continuation = Continuation(engine, checkpoint, last_index)
-        for index, _ in enumerate(cells := continuation.cells, 1):
-            if differences := continuation.take_next_cell()[1]:
-                print(f"Cell {index} is taken despite: {differences}")
+        try:
+            _replace_steps(interactive, checkpoint, last_index)
+        except InterruptedError:  # The deferred signal ended a system call that waited for the supervisor.
+            _replace_steps(interactive, checkpoint, last_index)
         interactive.order.restore_arguments = arguments
-        print(f"Restored {len(cells)} cells and {variable_count} variables of {checkpoint.run.name}")
+        print(f"Restored {len(engine.steps)} cells and {variable_count} variables of {checkpoint.run.name}")
+
+
+def _replace_steps(
+    interactive: InteractiveEngine, checkpoint: StoredCheckpoint, last_index: int | None
+) -> None:
+    interactive.clear_steps()
+    interactive.continuation = continuation = Continuation(interactive.engine, checkpoint, last_index)
+    for index, _ in enumerate(continuation.cells, 1):
+        if differences := continuation.take_next_cell()[1]:
+            print(f"Cell {index} is taken despite: {differences}")
 
 
 def _print_outdated_cells(interactive: InteractiveEngine) -> None:

@@ -11,6 +11,10 @@ Promise: BUNDLE-16. The partner edits the last cell, and repeats a failed run on
   Cause: a file that work modifies in place is no input, so the bundle does not say that it existed before the run.
 --matplotlibrc: the notebook's directory has a `matplotlibrc`, and the cell uses matplotlib's defaults instead.
   Cause: a restored cell's deferred import is not checked for absent inputs.
+--task-database: as --updated-database, in a task. --with-inputs omits the file too, so the control copies it.
+  Cause: only a cell records the existing files that it opens for update.
+--task-guard: as --guard, but a task writes the intermediate.
+  Cause: only the files that the failed cell itself created are removed.
 """
 
 import contextlib
@@ -43,6 +47,20 @@ CASES = {
         "database.executescript('create table if not exists days(value); insert into days values (0)')\n"
         "total = sum(row[0] for row in database.execute('select * from days'))\ndatabase.close()\ndel database",
     ),
+    "--task-database": (
+        "import contextlib, recell, sqlite3\n@recell.task\ndef update_total():\n"
+        "    with contextlib.closing(sqlite3.connect('data.db')) as database:\n"
+        "        database.executescript('create table if not exists days(value); insert into days values (0)')\n"
+        "        return sum(row[0] for row in database.execute('select * from days'))",
+        "total = update_total.submit().result()",
+    ),
+    "--task-guard": (
+        "import recell\nfrom pathlib import Path\n"
+        "@recell.task\ndef write_total(path, total):\n    path.write_text(str(total))",
+        "path = Path(f'total-{factor}.txt')\nif not path.exists():\n"
+        "    write_total.submit(path, sum(int(item.read_text()) for item in Path('data').glob('*.txt'))).result()\n"
+        "total = int(path.read_text())",
+    ),
     "--matplotlibrc": ("import matplotlib.pyplot as plt", "total = int(plt.rcParams['font.size']) // 2"),
 }
 
@@ -59,6 +77,8 @@ def run_scenario(workspace, is_control):
     author.require_output(write_notebook(author.directory / "heat.ipynb", sources), "--name", "lab/heat")
     author.require_command("export", "lab/heat", workspace.root / "bundle", *(["--with-inputs"] if is_control else []))
     partner.require_command("import", workspace.root / "bundle", "-o", partner.directory)
+    if is_control and "--task-database" in sys.argv:
+        write_file(partner.directory / "data.db", (author.directory / "data.db").read_bytes())
     replace_text(partner.directory / "heat.ipynb", "factor = 1", "factor = 2")
     process = partner.run_notebook(partner.directory / "heat.ipynb")
     if process.returncode:

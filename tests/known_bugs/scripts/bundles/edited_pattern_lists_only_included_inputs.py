@@ -6,6 +6,7 @@ Trigger: the author lists `data`, and reads the first of its yearly directories.
 empty, so the run prints 1 instead of 3. With `--flat`, the files are in one directory and the edit widens the pattern.
 Cause: `_InputPaths.find_unlisted_input` knows only the names that the author's patterns matched. It does not test
 whether the listed directory is itself one of `FileLayout.listed_directories`.
+With `--suffix`, the wider pattern adds a suffix, and `FileLayout.partial_listings` has only the suffixes of inputs.
 Control: the author's run reads both years, so the bundle has them.
 """
 
@@ -26,15 +27,24 @@ FLAT_SOURCES = [
     "year_count = YEAR_COUNT\npaths = glob.glob(f'data/{decade}[0-{year_count - 1}].txt')",
     NESTED_SOURCES[3],
 ]
+SUFFIX_SOURCES = [
+    *FLAT_SOURCES[:2],
+    "year_count = YEAR_COUNT\n"
+    "paths = [path for suffix in ('txt', 'csv')[:year_count] for path in glob.glob(f'data/*.{suffix}')]",
+    NESTED_SOURCES[3],
+]
+# The cells, and the names of the files in `data`.
+DEFAULT_CASE = NESTED_SOURCES, ("1990/a.txt", "1991/a.txt")
+CASES = {"--flat": (FLAT_SOURCES, ("1990.txt", "1991.txt")), "--suffix": (SUFFIX_SOURCES, ("1990.txt", "1991.csv"))}
 
 
 def run_scenario(workspace, is_control):
     author, partner = workspace.start_site("author"), workspace.start_site("partner")
-    is_flat = "--flat" in sys.argv
-    for value, year in enumerate((1990, 1991), 1):
-        write_file(author.directory / "data" / (f"{year}.txt" if is_flat else f"{year}/a.txt"), str(value))
+    templates, file_names = next((CASES[argument] for argument in sys.argv if argument in CASES), DEFAULT_CASE)
+    for value, file_name in enumerate(file_names, 1):
+        write_file(author.directory / "data" / file_name, str(value))
     year_count = "3" if is_control else "1"
-    sources = [source.replace("YEAR_COUNT", year_count) for source in (FLAT_SOURCES if is_flat else NESTED_SOURCES)]
+    sources = [source.replace("YEAR_COUNT", year_count) for source in templates]
     author.require_output(write_notebook(author.directory / "heat.ipynb", sources), "--name", "lab/heat")
     author.require_command("export", "lab/heat", workspace.root / "bundle", "--editable-from", 3)
     author.directory.rename(workspace.root / "unreachable")

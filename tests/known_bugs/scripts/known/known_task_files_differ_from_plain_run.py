@@ -4,6 +4,11 @@
   Cause: a result records the content and mode of each output, and no more.
 --repeated-append, --repeated-log: a run that goes back to an earlier cell repeats a task's append, or a line of a log.
   Both are fixed. The control's first cell needs no replay.
+--unstaged-task: that run keeps the numbered file of a task that ended staging with a symbolic link, and writes another.
+  Cause: the previous entries of an unstaged task are not captured.
+--copy-mode: a reused copy has the mode that its source had at first. The control does not change the mode.
+--hard-link: a restored cell's hard link is a copy. The control executes the cell.
+  Cause of both: as for --missing-parent.
 """
 
 from harness import IS_CONTROL, Run, compare_with_reference, select_case
@@ -26,6 +31,24 @@ def append_row():
 
 append_row.submit().result();
 """
+UNSTAGED_TASK = """
+import pathlib, recell
+
+@recell.task
+def write_numbered_file():
+    os.symlink("results", "latest")
+    os.unlink("latest")
+    pathlib.Path(f"results/{len(os.listdir('results'))}.txt").write_text("14.2")
+
+write_numbered_file.submit().result()
+print(sorted(os.listdir("results")))
+"""
+COPY_SCRIPT = """
+import os, recell, shutil
+recell.task(lambda: shutil.copy("source.txt", "copy.txt")).submit().result()
+print(oct(os.stat("copy.txt").st_mode))
+"""
+LINK_CELL = "import os, pathlib\npathlib.Path('rows.txt').write_text('row')\nos.link('rows.txt', 'link.txt')"
 LOG_CELL = "import logging\nlogging.basicConfig(filename='rows.txt', format='%(message)s')"
 # A replay cannot repeat the random number, so the run goes back to this cell once it needs the generator.
 FIRST_CELL = f"import os\nsample = os.urandom(8)\nitems = {'list' if IS_CONTROL else ''}(item for item in sample)"
@@ -45,5 +68,17 @@ CASES = {
     ],
     "--repeated-append": build_repeat_steps(APPEND_TASK),
     "--repeated-log": build_repeat_steps("logging.warning('row')", LOG_CELL),
+    "--unstaged-task": ["mkdir results", *build_repeat_steps(UNSTAGED_TASK)],
+    "--copy-mode": [
+        "echo row > source.txt; chmod 644 source.txt",
+        Run([COPY_SCRIPT], interface="script"),
+        "rm copy.txt" if IS_CONTROL else "rm copy.txt; chmod 600 source.txt",
+        Run([COPY_SCRIPT], interface="script"),
+    ],
+    "--hard-link": [
+        *([] if IS_CONTROL else [Run([LINK_CELL]), "rm rows.txt link.txt"]),
+        Run([LINK_CELL]),
+        Run(["import os\nprint(os.path.samefile('rows.txt', 'link.txt'))"], interface="script"),
+    ],
 }
 compare_with_reference(*select_case(CASES))

@@ -14,7 +14,7 @@ entry of `SCENARIOS` in `tests/outputs/test_repeated_runs.py`, which runs as a c
 | Moving a directory with a FIFO, a read-only directory or a name that is not UTF-8 | Fixed | [staged-move-could-not-copy-an-entry](bugs/staged-move-could-not-copy-an-entry.md) |
 | A task's umask is ignored | Fixed | [task-umask-was-ignored](bugs/task-umask-was-ignored.md) |
 | `Executor(cache=False)` is ignored | Fixed | [executor-options-were-ignored](bugs/executor-options-were-ignored.md) |
-| A writable `numpy.memmap` argument is a plain array | Reproduced, and unchanged: the task writes to its copy, as with any argument. A read-only copy would break compiled code that only reads. | [Tasks](../docs/tasks.md) says to pass the path |
+| A writable `numpy.memmap` argument is a plain array | A task that changes its copy [fails](bugs/task-writes-to-copy-of-memory-map.md), unless that is an `ndarray` view. | [Tasks](../docs/tasks.md) says to pass the path |
 | A directory guard, `cp -r a b` and moving `out` aside overwrite earlier results | Fixed | Scenarios "move aside" and "recursive copy" |
 | A restored `cdo cat` resets its output | Fixed | [cdo-cat-replaces-its-output](bugs/cdo-cat-replaces-its-output.md) |
 | An append that wrote nothing is no input | Fixed | Scenario "header is appended once" |

@@ -15,6 +15,7 @@ keeps the last committed run of a name.
 **What cannot change.** The command returns before it has read the results, which is its purpose. Results that were never read cannot
 survive the loss of their only copy. A plain import returns only after the commit, and is the default.
 
-**Test.** `tests/bundle/test_pending_imports.py`.
+**Test.** `tests/bundle/test_pending_imports.py`. `known/known_attach_commits_before_results_are_saved.py` is still expected to fail:
+the pending checkpoint is listed, and cannot be read.
 
 **Cost.** `prune` may keep more runs than requested while the newer ones are pending.

@@ -11,4 +11,4 @@ included it without an error.
 
 **Test.** `dask/checkpoint_lazy_value_lists_new_file.py` in `tests/known_bugs/fixed.txt`.
 
-**Left.** The listings of an import are not compared, because the partner's directories are expected to differ.
+**Later.** The listings of an import are [compared too](imported-lazy-value-listed-new-file.md).

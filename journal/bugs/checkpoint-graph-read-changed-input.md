@@ -19,6 +19,4 @@ local modules was edited.
 **Cost.** A change to an unrelated file that a Dask cell read also refuses a dataframe, or an unsaved block of a user
 function.
 
-**Left.** A dataframe, bag or delayed object is checked when it loads, so a later change is not noticed
-(`dask/loaded_dataframe_reads_later_change.py`, an expected failure). No fix was attempted. It needs a guard in each reading
-task, and a dataframe builds its tasks only when it is computed.
+**Later.** A dataframe, bag or delayed object is [checked again when it is computed](loaded-dataframe-read-later-change.md).

@@ -10,4 +10,4 @@
 
 **Tests.** `bundles/copy_restores_module_path_of_original.py`, and `included_inputs_do_not_allow_edit.py --module-path`.
 
-**Cost.** A copy or a partner executes the cells that use such a variable, as with `Path.cwd()`.
+**Cost.** A copy or a partner executes the cells that use such a variable, as with `Path.cwd()`. A partner without the inputs [restores them](module-path-failed-unedited-partner.md).

@@ -7,7 +7,7 @@
 **Cause.** Credential files were recognized by a list of names.
 
 **Fix.** No hidden file in the home directory that a cell writes is saved, except in a root or a cache. Its digest becomes an
-input of the cell.
+input of the cell. A small text without a possible secret is [an exception](hidden-home-file-reran-cells.md).
 
 **Tests.** The `hidden_home_file` route of `test_secret_is_neither_saved_nor_exported`, and
 `test_hidden_home_file_is_an_input_of_its_writer`.

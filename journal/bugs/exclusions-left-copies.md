@@ -17,5 +17,4 @@ every decompressed byte for a marker.
 
 **Cost.** An edit of such a cell reruns all its tasks.
 
-**Left.** If another cell uses the same task, its entry is exported with a result of at most 512 bytes, or with any result
-when only a file is excluded.
+**Later.** A task that another cell uses is [removed too](shared-task-exported-excluded-value.md).

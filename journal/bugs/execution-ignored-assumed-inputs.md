@@ -24,4 +24,4 @@ the paths that the run used, and any other name counts as a change.
 decoded once more (not measured). A bundle names
 the files that its notebook listed.
 
-**Left.** Volatile tasks are not checked, because the client drops their observations.
+**Later.** Volatile tasks are [checked too](volatile-task-missed-absent-input.md).

@@ -11,4 +11,4 @@ originals.
 
 **Tests.** `test_failed_cell_keeps_no_new_file`, and `bundles/absent_input_check_is_incomplete.py --guard`.
 
-**Left.** The files of its tasks, and those that it replaced, stay.
+**Left.** The files of its tasks, and those that it replaced, stay (`--task-guard`).

@@ -13,7 +13,7 @@ the status of every child that Python reaps, in cells and tasks: death by a sign
 and signals that the process sent itself are exempt, or every `| head` and `multiprocessing.Pool` would lose reuse. `recell run` stops after any
 interrupt.
 
-One case is open: a shell that discards the status, as in `model; true` or `model | tee log`. The supervisor sees no exit statuses. Intercepting
+**Later.** A shell that discards the status, as in `model; true`, is [another bug](shell-hides-killed-program.md). Intercepting
 `exit_group`, to find the programs that never call it, was considered and not built: it cannot tell SIGPIPE from SIGKILL, and a signal that arrives
 while the call waits for the supervisor would make `_exit` return.
 

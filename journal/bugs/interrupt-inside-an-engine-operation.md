@@ -13,8 +13,7 @@ names, so the next capture recorded a deletion. Only the capture of a cell was p
 cell is appended. Fetching a value stays interruptible. After a second interrupt or an error, a partly bound group is unloaded, an unfinished import
 stays pending, and a cell that could not be uploaded keeps its values in the kernel.
 
-**Still open.** `%recell restore` clears the kernel's state before it has restored the checkpoint, so an interrupt loses the variables. That was
-reproduced. A change that returns to the earlier steps was drafted but never run, and the suite has no test of this case.
+**Later.** An interrupt of `%recell restore` is [another bug](interrupted-restore-lost-variables.md).
 
 **Test.** `test_interrupted_load_keeps_the_variable`, `test_interrupt_waits_for_a_deferred_import` and
 `test_fault_during_the_upload_keeps_the_variables_of_a_cell_with_running_tasks` in

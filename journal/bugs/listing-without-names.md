@@ -12,8 +12,7 @@ needed one of those names.
 
 **Fix.** An empty listing also fails if the author's was not empty, unless outputs explain that.
 
-**Still open.** Without the names, a directory that has only some of the author's files counts as changed, and its cell executes on
-those.
+**Later.** Work on a directory that has only some of the author's files [fails](partial-listing-without-names.md).
 
 **Test.** `tests/known_bugs/scripts/bundles/listed_names_are_lost_at_export.py`.
 

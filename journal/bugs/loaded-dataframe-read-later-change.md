@@ -16,5 +16,4 @@ a newly built dataframe that equals a live loaded one is checked like it.
 
 **Test.** `test_file_that_changes_after_the_load_is_refused_at_the_computation` in `tests/dask_integration/test_bound_inputs.py`.
 
-**Left.** An optimized or copied graph has new objects, so a change after `optimize()`, `to_delayed()`, `to_dask_array()` or
-pickling is unnoticed, as is one during the computation (`dask/loaded_dataframe_reads_later_change.py --optimized`).
+**Later.** Optimized copies are [checked too](optimized-dataframe-read-later-change.md). A change after pickling or during the computation is still unnoticed.

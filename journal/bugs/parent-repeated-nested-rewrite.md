@@ -8,6 +8,7 @@
 
 **Fix.** A parent that publishes a file over a nested task's input is volatile, and is not retried or resubmitted. Its worker first
 records the input's signature, so an attempt after a crash is refused before it replaces the file again (`client/replaced_inputs.py`).
+Attempts now [compare the content](worker-loss-failed-repeatable-task.md) instead of the signature.
 
 **Test.** `test_parent_does_not_repeat_a_nested_rewrite` in `tests/outputs/test_unstaged_changes.py`.
 

@@ -12,8 +12,7 @@ a parameter.
 **Fix.** The bundle records the directories of the data roots, also those of an import that it continues. Absent inputs are looked for
 under those too.
 
-**Still open.** The directories come from the environment of `export`. If `RECELL_DATA_ROOTS` is unset there, or the bundle is of 0.1.0
-or 0.2.0, they are unknown.
+**Later.** A checkpoint [records the directories](export-without-data-roots.md). They are still unknown for a bundle of 0.1.0 or 0.2.0.
 
 **Test.** `tests/known_bugs/scripts/bundles/undefined_data_root_reads_as_empty.py`.
 

@@ -12,5 +12,6 @@
 the new file instead would leave two versions of the module in the task. A write is not seen once the task has left staging.
 
 **Test.** `test_import_of_a_module_that_the_task_replaced_fails` in `tests/execution/test_late_imports.py`.
+Plain Python gives a result, so `jupyter/task_gets_outdated_generated_module.py` is still expected to fail.
 
 **Cost.** Such a task must use `runpy.run_path`.

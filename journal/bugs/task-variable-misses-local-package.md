@@ -11,7 +11,7 @@ the task sets the variable.
 imported all others.
 
 **Fix.** If any code of the task assigns to `os.environ`, an import is left to the task if any local module that it would
-first load uses the environment. A variable that a library or the imported module itself sets in the task is still not
+first load may read that variable. Counting any use of the environment [caused another bug](late-import-ignores-assigned-threshold.md). A variable that a library or the imported module itself sets in the task is still not
 recognized, nor is a relative import in the task's function.
 
 **Test.** `tests/execution/test_late_imports.py`.

@@ -11,4 +11,4 @@ saved run of the notebook created it. A partner's cell that creates it fails.
 
 **Cost.** Two optional fields. A partner also needs a cache that predates the notebook's saved runs.
 
-**Left.** A database that only tasks open.
+**Left.** A database that only tasks open (`bundles/absent_input_check_is_incomplete.py --task-database`).

@@ -11,4 +11,4 @@
 **Cost.** A partner needs the author's copy even of a cache that the cell could rebuild.
 
 **Left.** Files that are updated in place, such as
-logs, are not covered.
+logs, are not covered, except for [a cell's databases](updated-database-started-empty.md).

@@ -14,7 +14,7 @@ A replay never starts outside the cell's thread.
 **Test.** `test_replay_precedes_function_of_running_cell`, `test_pool_function_uses_restored_lock` and `test_replay_does_not_start_in_another_thread` in
 `tests/notebook/test_replays_beside_threads.py`.
 
-**Cost.** The globals of a function that is named or decorated but never called are loaded, or replayed, too. If another thread makes an unpredicted read,
+**Cost.** The globals of a function that is named but never called are loaded, or replayed, too. If another thread makes an unpredicted read,
 `recell run` goes back and a kernel refuses (`known_kernel_refuses_concurrent_replay.py --lookup`).
 
 **Left.** A read by a computed name, or only in the argument of a magic, still replays in mid-cell.

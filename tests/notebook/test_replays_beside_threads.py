@@ -4,6 +4,7 @@ import pytest
 
 from tests.fuzzing.campaign import create_project
 from tests.notebook.test_kernel_replays import LATE_READ, find_refusal, restore_and_execute
+from tests.notebook.test_replay import EXPENSIVE
 
 IMPORTS = (
     "import asyncio, pathlib, sqlite3, threading, time\nfrom concurrent.futures import ThreadPoolExecutor"
@@ -94,3 +95,50 @@ def test_cell_with_await_is_replayed(project, reader):
 def test_replay_leaves_no_object_of_closed_loop(project):
     cells = [IMPORTS, "await asyncio.sleep(0)\nfuture = asyncio.get_running_loop().create_future()"]
     assert "bound to the event loop" in find_refusal(project, cells, ["print(future.done())"])
+
+
+UNEXECUTED_READS = """class Report:
+    def count_items(self, saves=False):
+        if saves: next(items)
+        if not saves: return 1
+        return next(items)
+    def save_items(self): next(items)
+print(Report().count_items())"""
+
+
+def test_unexecuted_code_replays_no_expensive_cell(project):
+    project.run(cells := [IMPORTS, EXPENSIVE + SLOW_CELL])
+    project.check([*cells, UNEXECUTED_READS], executed=[3], replayed=[])
+
+
+def test_refused_replay_for_unexecuted_code_is_ignored(project):
+    cells = [IMPORTS, "start_time = time.monotonic_ns()\nitems = (x for x in [1])"]
+    assert restore_and_execute(project, cells, [UNEXECUTED_READS])[0].text == "1\n"
+
+
+@pytest.mark.parametrize(
+    ("prefix", "condition"), [(EXPENSIVE, ""), ("", "if path: ")], ids=["expensive", "conditional"]
+)
+def test_replay_precedes_rewrite_of_its_input(project, prefix, condition):
+    project.write_file("names.txt", "bern")
+    cell = (
+        f"def export(path):\n    {condition}open(path, 'w').write(next(items).upper())\nexport('names.txt')"
+    )
+    restore_and_execute(project, [IMPORTS, prefix + READER], [cell])
+    assert (project.directory / "names.txt").read_text() == "BERN"
+
+
+def test_thread_keeps_objects_that_replay_rebinds(project):
+    setup = "config = {'scale': 1}\nfor index in range(5000): pass\n" + SLOW_CELL + "\nconfig['scale'] = 2"
+    cells = [POLLER.replace("scale", "config['scale']"), "print(list(items))", JOIN]
+    executions = restore_and_execute(project, [IMPORTS, setup], cells)
+    assert "".join(item.text for item in executions) == "[1]\n{2} end 0\n"
+
+
+def test_replay_does_not_undo_assignment_of_thread(project):
+    cell = """def assign_total():
+    global total
+    threading.Event().wait(); total = 200
+threading.Thread(target=assign_total, daemon=True).start()"""
+    refusal = find_refusal(project, [IMPORTS, f"total = None\n{SLOW_CELL}"], [cell, "print(list(items))"])
+    assert "is using the variable total" in refusal

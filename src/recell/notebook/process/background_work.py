@@ -7,7 +7,7 @@ import threading
 import weakref
 from collections.abc import Iterator
 from dataclasses import dataclass, field
-from types import FrameType
+from types import CodeType, FrameType
 from typing import Any
 
 from recell.fingerprint.code_analysis import analyze_code
@@ -40,10 +40,12 @@ class BackgroundJob:
     objects: dict[int, object] = field(default_factory=dict)
     global_names: set[str] = field(default_factory=set)
     modules: set[str] = field(default_factory=set)
+    code_objects: list[CodeType] = field(default_factory=list)  # The code that names `global_names`.
     # Whether it runs an unaudited library and, being no daemon, will end.
     is_library_call: bool = False
     is_callback: bool = False
     is_thread: bool = False
+    thread: threading.Thread | None = None
     # Whether user code started the thread, whatever it runs.
     is_user_thread: bool = False
 
@@ -102,6 +104,7 @@ class BackgroundWork:
             if _find_entry_package(frames) not in _SCHEDULING_PACKAGES:
                 jobs.append(job := _describe_job(description, root, frames))
                 job.is_thread = root is None or isinstance(root, threading.Thread)
+                job.thread = root if isinstance(root, threading.Thread) else None
                 job.is_user_thread = root in self._user_threads
         if callbacks := self._callbacks.list_objects():
             objects, global_names, modules = search_references(callbacks)
@@ -227,8 +230,9 @@ def _find_entry_package(frames: list[FrameType]) -> str:
 
 def _describe_job(description: str, root: object, frames: list[FrameType]) -> BackgroundJob:
     local_values = [value for frame in frames for value in list(frame.f_locals.values())]
-    objects, global_names, _ = search_references([root, *local_values])
-    job = BackgroundJob(description, objects, global_names, set(map(_get_module_name, frames)))
+    code_objects = [frame.f_code for frame in frames if _get_module_name(frame) == "__main__"]
+    objects, global_names, _ = search_references([root, *local_values], code_objects)
+    job = BackgroundJob(description, objects, global_names, set(map(_get_module_name, frames)), code_objects)
     job.modules.update(
         str(getattr(getattr(root, name, None), "__module__", None) or "builtins")
         for name in ("_target", "function")

@@ -29,7 +29,7 @@ from recell.notebook.replay.interrupted_cell import InterruptedCell
 from recell.notebook.replay.lineage import get_state_setting
 from recell.notebook.replay.replayer import ReplayOutcome
 from recell.notebook.replay.temporary_names import repeat_drawn_names
-from recell.notebook.replay.thread_globals import ReplayTracker, reserve_thread_globals
+from recell.notebook.replay.thread_globals import ReplayTracker, ThreadValues, reserve_thread_globals
 from recell.notebook.state import Origin
 from recell.notebook.variables.external_variables import (
     OPEN_FIGURES,
@@ -90,11 +90,13 @@ def _execute_cell(
     owner_modules = set(record.list_reads(ReadKind.NAMES)) - {""}
     changes = LibraryChanges(process.libraries.objects, shell.namespace.globals)
     with suspend_tracing():
-        thread_names = reserve_thread_globals(process.background_work, process.variables, origin)
+        thread_names, thread_values = reserve_thread_globals(
+            process.background_work, process.variables, origin
+        )
     with (
         shell.mute_outputs(),
         shell.use_execution_count(origin.index),
-        _use_empty_namespace(process, origin, thread_names) as variables,
+        _use_empty_namespace(process, origin, thread_names, thread_values) as variables,
         process.use_settings(origin.state.settings),
         process.modules.use_initial_data(owner_modules),
         hide_figures(),
@@ -166,7 +168,9 @@ def _compare_copies(process: Process, group: Group, outcome: ReplayOutcome) -> N
 
 
 @contextlib.contextmanager
-def _use_empty_namespace(process: Process, origin: Origin, thread_names: set[str]) -> Iterator[LiveVariables]:
+def _use_empty_namespace(
+    process: Process, origin: Origin, thread_names: set[str], thread_values: ThreadValues
+) -> Iterator[LiveVariables]:
     """Remove the variables temporarily, except `thread_names`."""
     namespace, present = process.shell.namespace, process.variables
     trapped_names, original_values = namespace.remove_traps(), namespace.copy_values()
@@ -181,6 +185,8 @@ def _use_empty_namespace(process: Process, origin: Origin, thread_names: set[str
     process.variables = process.create_variables()
     process.variables.is_replay = True
     process.variables.thread_names = thread_names
+    outer_values = namespace.thread_values
+    namespace.thread_values = thread_values | outer_values
     try:
         with preserve_classes(), process.shell.use_listener(process.shell.passive_listener):
             yield process.variables
@@ -190,6 +196,7 @@ def _use_empty_namespace(process: Process, origin: Origin, thread_names: set[str
         namespace.update(
             {name: item for name, item in original_values.items() if name not in untouched_names}
         )
+        namespace.thread_values = outer_values
         namespace.write_log.invalidate()  # The replay has reset it.
         namespace.set_traps(trapped_names)
 

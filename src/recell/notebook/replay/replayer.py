@@ -120,6 +120,19 @@ class Replayer:
                 result = self._replay_cell(origin, [item for item in origin.bindings if item in required])
         return result
 
+    def needs_cheap_replay(self, state: State, binding: Binding, settings: Iterable[str]) -> bool:
+        """Return whether `binding` and `settings` need a replay, and only of cheap cells."""
+        plan = plan_replay(state, self._get_progress(), [binding], settings, (), not self.is_interactive)
+        return bool(plan) and all(origin.record.is_cheap for origin in plan)
+
+    @contextlib.contextmanager
+    def suppress_failure(self) -> Iterator[None]:
+        """Ignore the ReplayError of a replay whose objects may never be needed."""
+        failure = self.failure
+        with contextlib.suppress(ReplayError):
+            yield
+        self.failure = failure
+
     def replay_setup(self, origin: Origin) -> None:
         """Replay what has to precede the repeated imports of `origin`, and `origin` if it `needs_setup`."""
         if libraries := set(map(get_setting_library, _list_patched_settings(origin.record))):
@@ -227,11 +240,10 @@ class Replayer:
                 or id(origin.record) in self._attempted_records
             ):
                 continue
-            self._attempted_records[id(origin.record)], failure = origin.record, self.failure
+            self._attempted_records[id(origin.record)] = origin.record
             if origin in list_pending_origins(state, self._get_progress()):
-                with contextlib.suppress(ReplayError):  # It matters only if the objects are needed.
+                with self.suppress_failure():
                     self.replay_cells(state, origins=[origin])
-                self.failure = failure
 
     def _replay_cell(self, origin: Origin, required: list[Binding]) -> Any:
         record, start_time = origin.record, time.monotonic()

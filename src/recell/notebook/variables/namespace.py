@@ -16,6 +16,7 @@ import ctypes
 import functools
 import operator
 import sys
+import threading
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, Protocol
 
@@ -55,6 +56,8 @@ class Namespace:
         self.globals: dict[str, Any] = {}
         self.write_log = WriteLog(self.globals)
         self.holders = NamespaceHolders(self.globals)
+        # By name and thread, the value that an observed lookup gives while a replay rebinds that name.
+        self.thread_values: dict[str, dict[threading.Thread, Any]] = {}
         self._traps: dict[str, _Trap] = {}
         self._has_had_traps = False
         self._observed_type = _create_observed_type(self)
@@ -167,6 +170,8 @@ def _create_observed_type(namespace: Namespace) -> type:
         __slots__ = ()
 
         def __getitem__(self, name: str) -> Any:
+            if name in (values := namespace.thread_values) and threading.current_thread() in values[name]:
+                return values[name][threading.current_thread()]
             namespace.listener.handle_read(name)
             return get_item(self if (trap := traps.get(name)) is None else trap.item, name)
 

@@ -208,8 +208,13 @@ def describe_unserializable(value: object, error: str) -> ValueDescription:
     return ValueDescription(variable, objects | {id(value): value})
 
 
-def search_references(value: object) -> tuple[dict[int, object], set[str], set[str]]:
-    """Return the mutable objects, by id, the globals and the non-core modules that `value` references."""
+def search_references(
+    value: object, code_objects: list[types.CodeType] | None = None
+) -> tuple[dict[int, object], set[str], set[str]]:
+    """Return the mutable objects, by id, the globals and the non-core modules that `value` references.
+
+    The code of the notebook functions that it references is appended to `code_objects`.
+    """
     modules: set[object] = set()
     visited: dict[int, object] = {}
     global_names: set[str] = set()
@@ -225,6 +230,8 @@ def search_references(value: object) -> tuple[dict[int, object], set[str], set[s
                 global_names.add(cls.__qualname__.partition(".")[0])
             if cls is types.FunctionType and item.__module__ == "__main__":
                 global_names |= list_global_names(item)
+                if code_objects is not None:
+                    code_objects.append(item.__code__)
             elif cls.__name__ == "ndarray":
                 level.append(item.base)
             level += gc.get_referents(item)

@@ -14,4 +14,4 @@ For those, only plans of cheap cells are replayed in advance, and a refusal is i
 `test_replay_precedes_rewrite_of_its_input` in `tests/notebook/test_replays_beside_threads.py`.
 
 **Left.** If such a read does occur and its cell is expensive, the replay starts in mid-cell. A kernel refuses it from another thread, or after the running
-cell has rewritten an input of the replayed one. A function that the cell names but never calls still causes a replay.
+cell has rewritten an input of the replayed one, which can stay truncated (`known_conditional_read_replays_too_late.py`). A function that the cell names but never calls still causes a replay.

@@ -48,7 +48,12 @@ def get_results(site):
     if site.run_notebook()[0] != "200":
         raise SetupError("the first run failed")
     site.write_notebook(edited)
-    return "200", site.start_kernel().execute_cells(edited).output if USES_KERNEL else site.run_notebook()[0]
+    if not USES_KERNEL:
+        return "200", site.run_notebook()[0]
+    kernel = site.start_kernel()
+    kernel.execute_cells(edited[:3])
+    error = kernel.execute_cell(edited[3], "cell-4").error
+    return "200", error or kernel.execute_cell(edited[4], "cell-5").output
 
 
 run_scenario(get_results)

@@ -1,0 +1,20 @@
+"""The Jupyter kernel raises ReplayError after a function has truncated a file, which stays empty.
+
+Trigger: a branch in a function of the running cell reads the generator of an expensive cell that had read the file.
+Cause: only cheap cells are replayed in advance for code that may never execute (`predict_nested_reads`).
+--control has no branch.
+"""
+
+from harness import IS_CONTROL, Run, compare_with_reference
+
+CELLS = [
+    "import pathlib, time",
+    "time.sleep(1.5)\nitems = (text for text in [pathlib.Path('names.txt').read_text()])",
+]
+EXPORT = f"""def export_names(path):
+    {"" if IS_CONTROL else "if path: "}open(path, 'w').write(next(items).upper())
+export_names('names.txt')
+print(pathlib.Path('names.txt').read_text())"""
+compare_with_reference(
+    Run(CELLS, interface="kernel"), Run([*CELLS, EXPORT], interface="kernel"), files={"names.txt": "bern"}
+)

@@ -8,10 +8,10 @@ of that replay failed the edited cell.
 **Cause.** Every global that the cell's functions could reach was loaded before the cell, at any cost.
 
 **Fix.** `predict_nested_reads` separates the reads in branches, after an early return, and in methods or decorated functions that the cell does not name.
-For those, only plans of cheap cells are replayed in advance, and a refusal is ignored until the read occurs.
+For those, only plans of cheap cells are replayed in advance. For any nested read, a refusal is raised only when the read occurs.
 
 **Test.** `test_unexecuted_code_replays_no_expensive_cell`, `test_refused_replay_for_unexecuted_code_is_ignored` and
-`test_replay_precedes_rewrite_of_its_input` in `tests/notebook/test_replays_beside_threads.py`.
+`test_refusal_is_deferred_until_function_reads_variable` in `tests/notebook/test_replays_beside_threads.py`.
 
 **Left.** If such a read does occur and its cell is expensive, the replay starts in mid-cell. A kernel refuses it from another thread, or after the running
 cell has rewritten an input of the replayed one, which can stay truncated (`known_conditional_read_replays_too_late.py`). A function that the cell names but never calls still causes a replay.

@@ -142,3 +142,10 @@ def test_replay_does_not_undo_assignment_of_thread(project):
 threading.Thread(target=assign_total, daemon=True).start()"""
     refusal = find_refusal(project, [IMPORTS, f"total = None\n{SLOW_CELL}"], [cell, "print(list(items))"])
     assert "is using the variable total" in refusal
+
+
+def test_refusal_is_deferred_until_function_reads_variable(project):
+    cells = [IMPORTS, "start_time = time.monotonic_ns()\nitems = (x for x in [1])"]
+    definition = "def read_items(): return list(items)\n"
+    named_cell, calling_cell = definition + "print(read_items.__name__)", definition + "read_items()"
+    assert "other values each time" in find_refusal(project, cells, [named_cell, calling_cell])

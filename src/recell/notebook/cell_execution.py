@@ -78,15 +78,14 @@ class CellExecution:
         record_interrupts()
         read_names = source.predict_reads()
         predicted_names = state.find_global_closure(read_names, source.predict_names()[1] - read_names)
-        unconditional_names, conditional_names = predict_nested_reads(source, state)
-        predicted_names |= unconditional_names
+        runtime.replayer.deferred_failures.clear()
         state.wait_until_saved(predicted_names)
         if runtime.replayer.has_pending_changes(state):
             runtime.replayer.replay_cells(
                 state, settings=runtime.libraries.list_lineages(expand_library_imports(source.list_imports()))
             )
         runtime.variables.load_variables(predicted_names | state.list_library_classes())
-        self._prepare_conditional_reads(conditional_names)
+        self._prepare_nested_reads()
         runtime.process_settings.take_snapshot()
         runtime.assigned_environment.clear()
         runtime.modules.record_initial_data()
@@ -115,15 +114,20 @@ class CellExecution:
         runtime.shell.namespace.set_listener(self.tracker)
         self._start_time = preparation_time.read_clock()
 
-    def _prepare_conditional_reads(self, names: set[str]) -> None:
-        """Do the cheap replays for `names`. A failure matters only if the cell then reads the variable."""
+    def _prepare_nested_reads(self) -> None:
+        """Replay for the cell's own functions. A failure matters only if the cell then reads the variable."""
         runtime, state, replayer = self._runtime, self._state, self._runtime.replayer
-        for name in sorted(filter(state.bindings.__contains__, names)):
+        unconditional_names, conditional_names = predict_nested_reads(self._source, state)
+        if unconditional_names:
+            state.wait_until_saved(unconditional_names)
+            with replayer.defer_failure():
+                runtime.variables.load_variables(unconditional_names)
+        for name in sorted(filter(state.bindings.__contains__, conditional_names)):
             binding = state.bindings[name]
             modules = {module for item in binding.group.variables.values() for module in item.modules}
             settings = runtime.libraries.list_lineages(modules) if replayer.has_pending_changes(state) else ()
             if replayer.needs_cheap_replay(state, binding, settings):
-                with replayer.suppress_failure():
+                with replayer.defer_failure():
                     runtime.variables.load_variables([name])
 
     def prepare_statement(self, statement: ast.stmt) -> AbstractContextManager[None]:
@@ -140,6 +144,7 @@ class CellExecution:
     def stop_observing(self) -> None:
         self.faults = list(dict.fromkeys(fault_reasons[self._earlier_fault_count :]))
         self._runtime.running_cell = None
+        self._runtime.replayer.deferred_failures.clear()
         self._runtime.shell.namespace.remove_traps()
         self._runtime.shell.namespace.set_listener(self._runtime.shell.passive_listener)
         if "get_ipython" in self.tracker.reads:

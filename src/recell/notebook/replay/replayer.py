@@ -84,6 +84,8 @@ class Replayer:
 
     def __init__(self, variables: LiveVariables, execute_cell: IsolatedExecution) -> None:
         self.failure: ReplayError | None = None
+        # The replays that failed before the running cell, and are not attempted again during it.
+        self.deferred_failures: dict[Origin, ReplayError] = {}
         self.is_interactive = False
         # The restored cells whose local modules this process has imported, with their writes discarded.
         self.imported_origins: set[Origin] = set()
@@ -132,6 +134,17 @@ class Replayer:
         with contextlib.suppress(ReplayError):
             yield
         self.failure = failure
+
+    @contextlib.contextmanager
+    def defer_failure(self) -> Iterator[None]:
+        """As `suppress_failure`, and keep the error in `deferred_failures`."""
+        with self.suppress_failure():
+            try:
+                yield
+            except ReplayError as error:
+                for origin in error.origins[:1]:
+                    self.deferred_failures[origin] = ReplayError(error.reason, error.origins)
+                raise
 
     def replay_setup(self, origin: Origin) -> None:
         """Replay what has to precede the repeated imports of `origin`, and `origin` if it `needs_setup`."""
@@ -247,6 +260,8 @@ class Replayer:
 
     def _replay_cell(self, origin: Origin, required: list[Binding]) -> Any:
         record, start_time = origin.record, time.monotonic()
+        if required and (failure := self.deferred_failures.get(origin)):
+            raise ReplayError(failure.reason, failure.origins)
         if required and record.has_unverifiable_values():
             raise ReplayError(
                 f"it drew unseeded random numbers, and {_describe_objects(required)} cannot be loaded",

@@ -16,5 +16,5 @@ EXPORT = f"""def export_names(path):
 export_names('names.txt')
 print(pathlib.Path('names.txt').read_text())"""
 compare_with_reference(
-    Run(CELLS, interface="kernel"), Run([*CELLS, EXPORT], interface="kernel"), files={"names.txt": "bern"}
+    "echo bern > names.txt", Run(CELLS, interface="kernel"), Run([*CELLS, EXPORT], interface="kernel")
 )

@@ -75,7 +75,7 @@ class ReleasedDatasets:
             if len(visited_ids) > MAX_VISITED_OBJECT_COUNT:
                 raise LimitExceededError(f"The values reference over {MAX_VISITED_OBJECT_COUNT} objects")
             if type(value) is types.FunctionType:
-                visited_ids.update((id(value.__globals__), id(value.__builtins__)))  # type: ignore[attr-defined]
+                visited_ids.update((id(value.__globals__), id(value.__builtins__)))  # type: ignore[attr-defined, unused-ignore]
             if type(value) is manager_class:
                 yield value
             else:

@@ -10,4 +10,5 @@
 
 **Test.** `test_large_file_is_moved_back_from_a_temporary_directory`.
 
-**Left.** Other removals in such a block still run.
+**Left.** Other removals in such a block still run, and can delete the only copy of a large input
+(`known/known_replay_affects_running_code.py --cleanup`).

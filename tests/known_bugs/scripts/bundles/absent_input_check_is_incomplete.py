@@ -15,6 +15,8 @@ Promise: BUNDLE-16. The partner edits the last cell, and repeats a failed run on
   Cause: only a cell records the existing files that it opens for update.
 --task-guard: as --guard, but a task writes the intermediate.
   Cause: only the files that the failed cell itself created are removed.
+--appended-input: the cell appends to an input, and then reads it. The control copies that file too.
+  Cause: a file that is opened for appending counts as an output, like a log.
 """
 
 import contextlib
@@ -61,6 +63,11 @@ CASES = {
         "    write_total.submit(path, sum(int(item.read_text()) for item in Path('data').glob('*.txt'))).result()\n"
         "total = int(path.read_text())",
     ),
+    "--appended-input": (
+        "from pathlib import Path",
+        "with open('rows.txt', 'a') as file:\n    file.write(' 0')\ndel file\n"
+        "total = sum(map(int, Path('rows.txt').read_text().split()))",
+    ),
     "--matplotlibrc": ("import matplotlib.pyplot as plt", "total = int(plt.rcParams['font.size']) // 2"),
 }
 
@@ -71,14 +78,16 @@ def run_scenario(workspace, is_control):
     for value in range(1, 5):
         write_file(author.directory / "data" / f"{value}.txt", str(value))
     write_file(author.directory / "matplotlibrc", "font.size: 20\n")
+    write_file(author.directory / "rows.txt", "10")
     with contextlib.closing(sqlite3.connect(author.directory / "data.db")) as database:
         database.executescript("create table days(value); insert into days values (10);")
     sources = [setup_source, f"factor = 1\n{source}\nprint(factor * total)"]
     author.require_output(write_notebook(author.directory / "heat.ipynb", sources), "--name", "lab/heat")
     author.require_command("export", "lab/heat", workspace.root / "bundle", *(["--with-inputs"] if is_control else []))
     partner.require_command("import", workspace.root / "bundle", "-o", partner.directory)
-    if is_control and "--task-database" in sys.argv:
-        write_file(partner.directory / "data.db", (author.directory / "data.db").read_bytes())
+    if is_control and {"--task-database", "--appended-input"} & set(sys.argv):
+        for name in ("data.db", "rows.txt"):
+            write_file(partner.directory / name, (author.directory / name).read_bytes())
     replace_text(partner.directory / "heat.ipynb", "factor = 1", "factor = 2")
     process = partner.run_notebook(partner.directory / "heat.ipynb")
     if process.returncode:

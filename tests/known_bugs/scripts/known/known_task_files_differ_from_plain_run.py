@@ -8,7 +8,8 @@
   Cause: the previous entries of an unstaged task are not captured.
 --copy-mode: a reused copy has the mode that its source had at first. The control does not change the mode.
 --hard-link: a restored cell's hard link is a copy. The control executes the cell.
-  Cause of both: as for --missing-parent.
+--temporary-link: a reused write skips a link at the name of its temporary file. The control has no link.
+  Cause of all three: as for --missing-parent.
 """
 
 from harness import IS_CONTROL, Run, compare_with_reference, select_case
@@ -48,6 +49,17 @@ import os, recell, shutil
 recell.task(lambda: shutil.copy("source.txt", "copy.txt")).submit().result()
 print(oct(os.stat("copy.txt").st_mode))
 """
+RENAME_SCRIPT = """
+import pathlib, recell
+
+@recell.task
+def write_output():
+    pathlib.Path("output.tmp").write_text("new")
+    pathlib.Path("output.tmp").replace("output.txt")
+
+write_output.submit().result()
+print(pathlib.Path("target.txt").read_text())
+"""
 LINK_CELL = "import os, pathlib\npathlib.Path('rows.txt').write_text('row')\nos.link('rows.txt', 'link.txt')"
 LOG_CELL = "import logging\nlogging.basicConfig(filename='rows.txt', format='%(message)s')"
 # A replay cannot repeat the random number, so the run goes back to this cell once it needs the generator.
@@ -74,6 +86,12 @@ CASES = {
         Run([COPY_SCRIPT], interface="script"),
         "rm copy.txt" if IS_CONTROL else "rm copy.txt; chmod 600 source.txt",
         Run([COPY_SCRIPT], interface="script"),
+    ],
+    "--temporary-link": [
+        "echo old > target.txt",
+        Run([RENAME_SCRIPT], interface="script"),
+        "rm output.txt" if IS_CONTROL else "rm output.txt; ln -s target.txt output.tmp",
+        Run([RENAME_SCRIPT], interface="script"),
     ],
     "--hard-link": [
         *([] if IS_CONTROL else [Run([LINK_CELL]), "rm rows.txt link.txt"]),

@@ -6,7 +6,7 @@
   Cause: the task adopts the public list, but not the private flag.
 --computed-method: the task computes the name of a method that a cell added to `pandas.Series`, and gets AttributeError.
   Cause: an added method is sent only to the tasks that name it.
---global-flag: if a setup function's flag is a global, the task lacks an item that the cell appended to the library's list.
+--global-flag: if a setup function's flag is a global, the task lacks an item that the cell appended to its list.
   Cause: a list is not sent if the task names a function that extends it and assigns a private global.
 --large-data: the task lacks a list of over 16 MB that the cell assigned in a library.
   Cause: larger data is not sent.

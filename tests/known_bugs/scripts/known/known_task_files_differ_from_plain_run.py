@@ -9,7 +9,8 @@
 --copy-mode: a reused copy has the mode that its source had at first. The control does not change the mode.
 --hard-link: a restored cell's hard link is a copy. The control executes the cell.
 --temporary-link: a reused write skips a link at the name of its temporary file. The control has no link.
-  Cause of all three: as for --missing-parent.
+--rename-mode: a reused rename over a file keeps that file's mode. The control does not change the mode.
+  Cause of all four: as for --missing-parent.
 """
 
 from harness import IS_CONTROL, Run, compare_with_reference, select_case
@@ -92,6 +93,12 @@ CASES = {
         Run([RENAME_SCRIPT], interface="script"),
         "rm output.txt" if IS_CONTROL else "rm output.txt; ln -s target.txt output.tmp",
         Run([RENAME_SCRIPT], interface="script"),
+    ],
+    "--rename-mode": [
+        "echo old > target.txt",
+        Run([RENAME_SCRIPT], interface="script"),
+        "true" if IS_CONTROL else "chmod 750 output.txt",
+        Run([RENAME_SCRIPT, "print(oct(pathlib.Path('output.txt').stat().st_mode))"], interface="script"),
     ],
     "--hard-link": [
         *([] if IS_CONTROL else [Run([LINK_CELL]), "rm rows.txt link.txt"]),

@@ -23,3 +23,14 @@ The same command and machine, alternating after one warm-up of each commit.
 
 The medians are 6% and 5% higher, and the ranges overlap. Every edit restored cells 1 to 8.
 Submitting a `map` over a Series of 40,000 items takes 0.34 s instead of 0.03 s, in one measurement ([why](bugs/map-trusts-len.md)).
+
+## After the fixes of library state, rollbacks and bundles
+
+The same method.
+
+| Step | 8bcbccd (0.2.0) | 3047b82 |
+| --- | --- | --- |
+| First run, 8,400 tasks | 9.6, 9.5, 9.9 s | 10.2, 10.6, 10.9 s |
+| Edit of cell 9, 100 tasks | 2.5, 2.8, 2.2 s | 3.0, 2.9, 3.1 s |
+
+The medians are 10% and 20% higher, and the ranges no longer overlap. Every edit restored cells 1 to 8. The increase was not attributed to single fixes.

@@ -6,8 +6,10 @@
 
 **Cause.** A record did not tell a module's reads from its cell's.
 
-**Fix.** `CellRecord.import_inputs` names them, and the export includes those of earlier cells.
+**Failed attempt.** The export included `CellRecord.import_inputs` of earlier cells. The independent test of that change found a token and a password file in the bundle, so it was undone.
 
-**Test.** `test_editable_bundle_has_only_what_a_module_read_at_import`.
+**Left.** The export names those files, and an edit fails until the partner has them. `bundles/failed_edit_discards_imported_cell.py --edit` is expected to fail.
+
+**Test.** `test_editable_bundle_omits_what_an_earlier_module_read_at_import`.
 
 **Cost.** An optional field, which cells saved earlier lack.

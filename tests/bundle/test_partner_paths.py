@@ -215,7 +215,7 @@ def test_wider_pattern_needs_the_files_that_the_author_did_not_use(author, partn
     assert partner.run().texts[-1] == "7\n"
 
 
-def test_editable_bundle_has_only_what_a_module_read_at_import(author, partner):
+def test_editable_bundle_omits_what_an_earlier_module_read_at_import(author, partner):
     author.write_file("scale.txt", "3")
     author.write_file("raw.txt", "5")
     author.write_file("helpers.py", "SCALE = int(open('scale.txt').read())")
@@ -223,6 +223,10 @@ def test_editable_bundle_has_only_what_a_module_read_at_import(author, partner):
     author.run([setup, "print(total * helpers.SCALE)"])
     share_notebook(author, partner, "--editable-from", "2")
     assert not (partner.directory / "raw.txt").exists()
+    assert not (partner.directory / "scale.txt").exists()
+    process = author.run_command("export", author.name, author.directory / "second", "--editable-from", "2")
+    assert "scale.txt" in process.stdout + process.stderr
+    partner.write_file("scale.txt", "3")
     assert partner.run([setup, "print(2 * total * helpers.SCALE)"]).texts[-1] == "30\n"
 
 

@@ -32,6 +32,8 @@ async def build_substitute_entries(
     for index, (cell, entry) in enumerate(zip(cells, entries, strict=True)):
         if not cell.module_path_names or cell.volatile_reasons:
             continue
+        if any(cells[position].task_count for position in _iterate_dependents(cells, index)):
+            continue
         contents = [entries[position].observations for position in _iterate_dependents(cells, index)]
         records = await load_records(client, [entry.observations, *contents], list[Observation])
         observations = {

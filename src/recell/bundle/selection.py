@@ -82,6 +82,7 @@ class Selection:
         self.omitted_result_count = 0
         self.earlier_outputs: list[FileEffect] = []
         self._editable_subjects: set[str] = set()
+        self._import_inputs: set[str] = set()
         self._editable_results: set[Content] = set()
         self._run = run
         self._options = options
@@ -310,7 +311,7 @@ class Selection:
         openers = replayed | find_file_openers(self.records.cells, editable_positions | replayed)
         self._editable_subjects |= await self._list_read_files(all_cells[position] for position in openers)
         for record in self.records.cells[: max(editable_positions)]:
-            self._editable_subjects.update(record.import_inputs)
+            self._import_inputs.update(record.import_inputs)
         subjects = {item.subject for item in self._observations}
         self._editable_subjects |= select_store_files(subjects, self._editable_subjects)
 
@@ -338,6 +339,8 @@ class Selection:
             "Inputs that may hold secrets are left out, so send them separately if they are public": sorted(
                 map(format_subject, self._private_inputs)
             ),
+            "Edits need these files, which local modules read at import; they may hold secrets, so send "
+            "them separately": sorted(map(format_subject, self._import_inputs - self._editable_subjects)),
             "The partner needs these inputs, which the run changed and no bundle holds": sorted(
                 map(format_subject, self._assumptions.updated_paths)
             ),

@@ -6,7 +6,6 @@ from typing import TYPE_CHECKING, cast
 
 import msgspec
 
-from recell.client.awaited_inputs import has_unawaited_poll
 from recell.client.failures import DeferredFailure, describe_unread_failures
 from recell.client.polls import UNFINISHED_POLL_REASON
 from recell.client.results import Segment, wait_for_segments
@@ -106,6 +105,8 @@ class TaskLog:
 
     def summarize(self) -> TaskSummary:
         """Wait for the tasks, store their tree and merge what they read and wrote."""
+        from recell.client.awaited_inputs import has_unawaited_poll
+
         self.wait()
         observations: set[Observation] = set()
         versions: set[tuple[str, str]] = set()

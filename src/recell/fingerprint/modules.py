@@ -14,6 +14,8 @@ MAIN_MODULE = "__main__"
 _is_local_by_path: dict[str, bool] = {}
 # By name, the files of the local modules that the client imported in place of a task's import statement.
 preimported_paths: dict[str, str] = {}
+# Those that the running task has imported.
+checked_module_names: set[str] = set()
 
 
 def is_local_module(name: str) -> bool:

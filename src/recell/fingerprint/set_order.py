@@ -79,7 +79,7 @@ def reduce_ordered_set(items: set[Any] | frozenset[Any], encoder: "Encoder") -> 
     ):
         encoder.findings.has_random_order |= not is_variable
         return reduction._replace(sharing=sharing)
-    if len(items) < 2 or (not is_variable and id(items) in context.unordered_ids):
+    if len(items) < 2:
         return None
     if _has_reproducible_hashes(items):
         # A script with another hash seed may load it.
@@ -90,7 +90,11 @@ def reduce_ordered_set(items: set[Any] | frozenset[Any], encoder: "Encoder") -> 
     if context.is_digest_only:
         return None
     if not is_variable:
-        if not _has_value_hashes(items) or _is_in_library_object(encoder):
+        if (
+            id(items) in context.unordered_ids
+            or not _has_value_hashes(items)
+            or _is_in_library_object(encoder)
+        ):
             return None
         encoder.findings.has_random_order = True
         return Reduction(restore_set if is_mutable else restore_frozenset, tuple(items), sharing=sharing)

@@ -23,7 +23,12 @@ from recell.fingerprint.environment import get_environment
 from recell.fingerprint.library_objects import list_settings
 from recell.fingerprint.locators import Locator
 from recell.fingerprint.mapped_copies import reset_mapped_copies
-from recell.fingerprint.modules import is_user_module, preimported_paths, replace_modules
+from recell.fingerprint.modules import (
+    checked_module_names,
+    is_user_module,
+    preimported_paths,
+    replace_modules,
+)
 from recell.fingerprint.packed_settings import PackedSetting, pack_settings, unpack_settings
 from recell.fingerprint.quoted_functions import unbind_functions
 from recell.fingerprint.registry import Reduction
@@ -174,6 +179,7 @@ class LoadedFunction:
         """
         global _active_context, _displaced_modules
         unbind_functions()
+        checked_module_names.clear()
         if self._scopes:
             reset_mapped_copies()
         if self._scopes and (

@@ -142,7 +142,10 @@ def is_repeated_by_task(setting: Setting, names: Set[str]) -> bool:
         if type(function := scope.get(name)) is types.FunctionType:
             references = analyze_code(function.__code__)
             uses = references.attribute_paths.get(path[0], set())
-            has_flag = any(item.startswith("_") for item in references.written_globals)
+            has_flag = any(
+                item.startswith("_")
+                for item in references.attribute_paths.keys() & references.written_globals
+            )
             if has_flag and uses & {("append",), ("extend",), ("insert",)}:
                 return True
             reached_names += references.global_names.difference(reached_names)

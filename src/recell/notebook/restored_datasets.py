@@ -70,6 +70,16 @@ def open_loaded_datasets(group: Group) -> Iterator[None]:
 
 
 @contextlib.contextmanager
+def mark_variable_loading() -> Iterator[None]:
+    """Treat the managers that are loaded meanwhile as parts of variables, which keep their saved state."""
+    token = _loaded_managers.set(_loaded_managers.get([]))
+    try:
+        yield
+    finally:
+        _loaded_managers.reset(token)
+
+
+@contextlib.contextmanager
 def close_reopened_files() -> Iterator[None]:
     """Close the files of closed datasets that recell itself reads meanwhile. HDF5 locks an open file."""
     cache = getattr(sys.modules.get(_MANAGER_MODULE), "FILE_CACHE", {})

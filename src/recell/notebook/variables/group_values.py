@@ -6,6 +6,7 @@ from typing import Any
 from recell.fingerprint.variables import SerializedVariables, deserialize_variables, serialize_variables
 from recell.formats.digest import Buffer
 from recell.notebook.records import Group
+from recell.notebook.restored_datasets import mark_variable_loading
 from recell.notebook.variables.frame_references import list_block_references
 from recell.notebook.variables.index_labels import list_labels
 
@@ -20,5 +21,6 @@ def serialize_group(values: Iterable[object], namespace: dict[str, Any]) -> Seri
 
 
 def deserialize_group(group: Group, frames: Sequence[Buffer], namespace: dict[str, Any]) -> dict[str, Any]:
-    values = deserialize_variables(frames, namespace, group.sidecar).values()
+    with mark_variable_loading():
+        values = deserialize_variables(frames, namespace, group.sidecar).values()
     return dict(zip(group.list_stored_names(), values, strict=True))

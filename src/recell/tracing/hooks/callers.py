@@ -36,12 +36,12 @@ def find_user_frame(transparent_modules: Container[str]) -> FrameType | None:
 def is_unaudited_call(transparent_modules: Container[str]) -> bool:
     """As `is_user_call`, but the caller may also be a library that is not audited.
 
-    A library that an audited one has called, as pint calls flexparser, counts as a part of that one.
+    A library that pint has called, such as flexparser, counts as a part of pint.
     """
     frame = caller = _find_calling_frame(transparent_modules)
     while frame is not None and is_library_code(frame.f_code):
         package = get_package(str(frame.f_globals.get("__name__")))
-        if is_audited(package) and (frame is caller or package not in sys.stdlib_module_names):
+        if is_audited(package) and (frame is caller or package in ("pint", "recell")):
             return frame is not caller and package == "recell"
         frame = frame.f_back
     return caller is not None

@@ -8,7 +8,7 @@
 
 **Cause.** Earlier fixes made the times that unaudited libraries read, and the files in their user directories, inputs.
 
-**Fix.** A library that an audited one calls counts as a part of it. The key file is still an input: nothing tells it from a
+**Fix.** A library that pint calls counts as a part of it. For all audited packages, that [gave stale results](file-time-under-callback-was-stale.md). The key file is still an input: nothing tells it from a
 setting, and ignoring it again would give stale results.
 
 **Test.** `dependency_of_an_audited_package_reads_a_modification_time` in `tests/reruns/cases/metadata.toml`.

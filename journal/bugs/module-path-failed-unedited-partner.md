@@ -8,6 +8,7 @@
 
 **Fix.** The bundle has a second record of the cell, without the values of those variables. A site uses it only if it lacks a
 file that the cell or a dependent cell read. No code there gets the author's path from them.
+It is [not built](module-path-substitute-failed-tasks.md) if a dependent cell has tasks.
 
 **Test.** `test_partner_restores_results_but_not_module_paths`.
 

@@ -10,7 +10,7 @@ file, or builds an equal set of integers in another way.
 **Cause.** Earlier fixes put every setting, Pillow's counter of directories and each set's hash table into a task's identity.
 
 **Fix.** A method that is added to a class of the core is sent only if the task, or a setting that it gets, names it. The
-counter is a known cache. A set that is only tested for membership has no table in the identity.
+counter is a known cache. Omitting the table of a set of numbers that is only tested for membership [was undone](task-reordered-aliased-set.md).
 
 **Test.** `added_method_counts_only_for_tasks_that_name_it` and the two cases after it in `tests/reruns/cases/settings.toml`.
 

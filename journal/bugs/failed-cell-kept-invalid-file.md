@@ -6,9 +6,12 @@
 
 **Cause.** The check for absent inputs follows the cell, which writes in place.
 
-**Fix.** The files that the cell created move to the backups. They stay if it also deleted a file, because they may be moved
-originals.
+**Fix.** If a cell fails with `AbsentInputError`, its file changes and those of its tasks are rolled back, by the code that serves a
+run that goes back to an earlier cell. The invalid files move to the backups. A first fix removed only the cell's own new files.
 
-**Tests.** `test_failed_cell_keeps_no_new_file`, and `bundles/absent_input_check_is_incomplete.py --guard`.
+**Tests.** `test_failed_cell_keeps_no_new_file`, `test_failed_cell_keeps_no_file_of_its_tasks`.
 
-**Left.** The files of its tasks, and those that it replaced, stay (`--task-guard`).
+**Cost.** Under an import, a kernel also reads the files that a cell replaces, up to 64 MB. The files of the cell's valid tasks are
+rolled back too, and its unfinished tasks are cancelled.
+
+**Left.** A replaced file whose content was not captured stays (`test_failed_cell_restores_a_large_file_that_it_replaced`).

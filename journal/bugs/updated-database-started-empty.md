@@ -10,5 +10,3 @@ saved run of the notebook created it. A partner's cell that creates it fails.
 **Test.** `test_partner_needs_an_updated_database_unless_the_notebook_created_it`.
 
 **Cost.** Two optional fields. A partner also needs a cache that predates the notebook's saved runs.
-
-**Left.** A database that only tasks open (`bundles/absent_input_check_is_incomplete.py --task-database`).

@@ -3,6 +3,7 @@
 import os
 import shutil
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -194,5 +195,33 @@ def test_failed_cell_keeps_no_new_file(author, partner):
     report_path = partner.write_file("report.txt", "old")
     for _ in range(2):
         assert ABSENT_INPUT in partner.run(exit_code=1).process.stderr
-    assert report_path.exists()
-    assert [path.read_text() for path in author.root.glob("home/backups/*/*")] == ["0"]
+    assert report_path.read_text() == "old"
+    backups = filter(Path.is_file, author.root.glob("home/backups/**/*"))
+    assert {(path.name, path.read_text()) for path in backups} == {("total.txt", "0"), ("report.txt", "new")}
+
+
+GUARDED_TASK = """
+import recell
+from pathlib import Path
+path, count_inputs = Path('totals/count.txt'), lambda: len(list(Path('data').glob('*.bin')))
+@recell.task
+def write_count(count):
+    path.parent.mkdir(exist_ok=True)
+    path.write_text(str(count_inputs() if count is None else count))
+if not path.exists():
+    write_count.submit({}).result()
+print(path.read_text())
+"""
+
+
+@pytest.mark.parametrize("argument", ["count_inputs()", "None"], ids=["cell", "task"])
+def test_failed_cell_keeps_no_file_of_its_tasks(author, partner, argument):
+    cells = ["import glob\nprint(len([open(path, 'rb').read() for path in glob.glob('data/*.bin')]))"]
+    expected = author.run(cells).texts[-1]
+    share_notebook(author, partner)
+    cells.append(GUARDED_TASK.format(argument))
+    for _ in range(2):
+        assert ABSENT_INPUT in partner.run(cells, exit_code=1).process.stderr
+    assert not (partner.directory / "totals").exists()
+    shutil.copytree(author.directory / "data", partner.directory / "data")
+    assert partner.run().texts[-1] == expected

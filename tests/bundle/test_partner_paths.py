@@ -5,6 +5,7 @@ import os
 import pytest
 
 from tests.bundle.test_assumed_inputs import ABSENT_INPUT, share_notebook
+from tests.bundle.test_secrets import read_bundle
 
 
 @pytest.mark.parametrize(
@@ -183,16 +184,7 @@ def test_derived_path_above_the_notebook_is_an_absent_input(author, partner, sta
     assert partner.run().texts[-1] == "6\n"
 
 
-@pytest.mark.parametrize(
-    "directory",
-    [
-        "years",
-        "archive",
-        pytest.param(
-            ".", marks=pytest.mark.xfail(reason="the notebook's directory is not checked", strict=True)
-        ),
-    ],
-)
+@pytest.mark.parametrize("directory", ["years", "archive", "."])
 def test_wider_pattern_needs_the_files_that_the_author_did_not_use(author, partner, directory):
     def build_cells(pattern):
         return [
@@ -250,3 +242,96 @@ def test_partner_needs_an_updated_database_unless_the_notebook_created_it(author
             assert "a.db, " + ABSENT_INPUT in partner.run(exit_code=1).process.stderr
         partner.write_file("a.db", (author.directory / "a.db").read_bytes())
     assert partner.run().texts[-1] == ("4\n" if is_input else "1\n")
+
+
+def test_new_pattern_fails_only_if_it_may_select_an_unused_entry(author, partner):
+    def build_cells(pattern):
+        return [
+            "import glob\nprint([open(path).read() for path in glob.glob('years/1990/*.txt')])",
+            f"open('years/1990/map_a.svg', 'w').close()\nprint(len(glob.glob('years/{pattern}')))",
+        ]
+
+    for name in ("1990/input.txt", "1990/mask-of-patient.csv", "1991/input.txt"):
+        author.write_file(f"years/{name}", "1")
+    author.run(build_cells("1990/*.txt"))
+    share_notebook(author, partner, "--with-inputs")
+    assert b"sk-of" not in read_bundle(author.root / "bundle")
+    assert partner.run(build_cells("1990/map_*")).texts[-1] == "1\n"
+    for pattern in ("1990/*.csv", "1990/ma*", "1990/*", "*/*.txt"):
+        assert "did not use" in partner.run(build_cells(pattern), exit_code=1).process.stderr
+
+
+@pytest.mark.xfail(strict=True, reason="these listings are not checked for unused files")
+@pytest.mark.parametrize("pattern", ["*", "years/*.csv"], ids=["notebook_directory", "suffix_of_an_output"])
+def test_unchecked_listing_needs_the_unused_files(author, partner, pattern):
+    for name in ("1990.txt", "1991.txt", "years/1990.txt", "years/1991.csv"):
+        author.write_file(name, "1")
+    cells = ["open('years/total.csv', 'w').write(open('1990.txt').read() + open('years/1990.txt').read())"]
+    author.run(cells)
+    share_notebook(author, partner, "--with-inputs")
+    partner.run([*cells, f"import glob\nprint(glob.glob({pattern!r}))"], exit_code=1)
+
+
+@pytest.mark.xfail(strict=True, reason="the previous content of a large file is not captured")
+def test_failed_cell_restores_a_large_file_that_it_replaced(author, partner):
+    cells = ["import glob\nopen('count.txt', 'w').write(str(len(glob.glob('data/*.bin'))))"]
+    author.run(cells)
+    share_notebook(author, partner)
+    path = partner.write_file("count.txt", bytes(2**24 + 1))
+    partner.run([cells[0] + " + 1"], exit_code=1)
+    assert path.stat().st_size == 2**24 + 1
+
+
+UPDATE_FUNCTIONS = """
+import contextlib, recell, sqlite3
+def append_row():
+    with open('rows.txt', 'a') as file:
+        file.write('a')
+def count_rows():
+    return len(open('rows.txt').read())
+def insert_row():
+    with contextlib.closing(sqlite3.connect('rows.db')) as database:
+        database.executescript('create table if not exists t(a); insert into t values (1)')
+        return len(database.execute('select a from t').fetchall())
+"""
+UPDATING_CELLS = {
+    "task_database": ["print(recell.task(insert_row).submit().result())"],
+    "append": ["print(append_row() or count_rows())"],
+    "earlier_append": ["append_row()", "print(count_rows())"],
+    "task_append": ["print(recell.task(append_row).submit().result() or count_rows())"],
+}
+
+
+@pytest.mark.parametrize("name", UPDATING_CELLS)
+def test_updated_input_is_needed_and_can_be_included(author, partner, bundle_path, name):
+    author.run_python("-c", f"{UPDATE_FUNCTIONS}\nappend_row(), insert_row()")
+    assert author.run([UPDATE_FUNCTIONS, *UPDATING_CELLS[name]]).texts[-1] == "2\n"
+    share_notebook(author, partner)
+    for _ in range(2):
+        assert ABSENT_INPUT in partner.run(exit_code=1).process.stderr
+    author.run_command("export", author.name, bundle_path, "--with-inputs")
+    (partner.directory / "analysis.ipynb").unlink()
+    for _ in range(2):
+        partner.run_command("import", bundle_path, "--name", partner.name, "-o", partner.directory)
+        assert partner.run().texts[-1] == author.run().texts[-1]
+
+
+def test_files_that_tasks_created_and_updated_are_no_inputs(author, partner):
+    source = "for function in (append_row, insert_row) * 2:\n    recell.task(function).submit().result()"
+    expected = author.run([UPDATE_FUNCTIONS, source + "\nprint(insert_row(), count_rows())"]).texts
+    author.run()
+    share_notebook(author, partner)
+    assert partner.run().texts == expected
+
+
+@pytest.mark.parametrize("option", ["--exclude-file=rows.txt", "--exclude-variable=records"])
+def test_updated_input_is_not_included_beside_an_exclusion(author, bundle_path, option):
+    author.write_file("rows.txt", "header")
+    author.environment["RECORDS"] = marker = os.urandom(8).hex()
+    source = "records = os.environ['RECORDS']\nprint(open('rows.txt', 'a').write(records), count_rows())"
+    source += "\ndel records" * ("file" in option)
+    author.run([UPDATE_FUNCTIONS, "import os", source])
+    assert (
+        "rows.txt" in author.run_command("export", author.name, bundle_path, "--with-inputs", option).stderr
+    )
+    assert marker.encode() not in read_bundle(bundle_path)

@@ -226,6 +226,30 @@ def test_partner_restores_a_cell_that_loaded_secrets(author, partner, bundle_pat
     assert (result.texts[-1], result.executed) == ("correct-horse\n", [1, 3])
 
 
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "netCDF4.default_fillvals['i1']",
+        "recell.task(lambda n: netCDF4.default_fillvals['i1']).submit(factor).result()",
+        "ctypes.CFUNCTYPE(ctypes.c_char_p, ctypes.c_char_p)(('getenv', ctypes.CDLL(None)))(b'ABSENT')",
+    ],
+    ids=["library", "task", "ctypes"],
+)
+def test_compiled_code_needs_a_withheld_variable(author, partner, bundle_path, expression):
+    author.write_file(".env", "correct-horse")
+    cells = ["import ctypes, netCDF4, os, recell", "os.environ['NETCDF_LOGIN'] = open('.env').read()"]
+    author.run([*cells, f"factor = 1\nprint({expression})"])
+    author.run_command("export", author.name, bundle_path)
+    partner.run_command("import", bundle_path, "--name", partner.name, "-o", partner.directory)
+    if "ctypes" not in expression:  # `getenv` depends on all variables, and those of the two sites differ.
+        assert partner.run().executed == []
+    assert partner.run([*cells, "import numpy\nprint(numpy.ones(2).sum())"]).texts[-1] == "2.0\n"
+    result = partner.run([*cells, f"factor = 2\nprint({expression})"], exit_code=1)
+    assert "depends on the environment variable NETCDF_LOGIN" in result.process.stderr
+    partner.write_file(".env", "battery-staple")
+    assert partner.run().executed == [2, 3]
+
+
 def test_kernel_loads_withheld_secrets_once_their_file_exists(author, partner, bundle_path):
     author.write_file(".env", "correct-horse")
     source = "import os\nos.environ.setdefault('DB_PASS', open('.env').read());"

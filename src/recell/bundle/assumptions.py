@@ -2,12 +2,13 @@
 
 import contextlib
 import os
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 
 from msgspec.structs import replace
 
 from recell.bundle.environment import LOCK_FILE_NAME
 from recell.bundle.records import CheckpointRecords
+from recell.bundle.unused_files import UnusedFileFinder
 from recell.formats.assumptions import FileLayout, ListingNames
 from recell.formats.digest import hash_parts
 from recell.formats.trace import EffectKind, FileEffect, Observation, ObservationKind
@@ -28,7 +29,6 @@ from recell.tracing.locations.paths import (
     is_covered,
     is_inside_root,
     is_utf8,
-    make_listing_subject,
     split_listing_subject,
     strip_selector,
 )
@@ -97,7 +97,7 @@ class AssumptionSelector:
         self,
         mapper: PathMapper,
         included_paths: Sequence[str],
-        written_paths: Iterable[str],
+        written_paths: Collection[str],
         is_excluded: Callable[[str], bool],
         commit_time: float,
     ) -> FileLayout:
@@ -151,6 +151,20 @@ class AssumptionSelector:
             (read_paths | listed_paths).difference(output_paths)
             | {strip_selector(item.observation.subject) + "/" for item in listings if item.has_unknown_names}
         )
+        finder = UnusedFileFinder(
+            group_by_directory(
+                [*listed_paths, *input_paths, *included_paths, *extracted, *written_paths, *directories]
+            ),
+            changed_names,
+            {
+                directory.rstrip("/")
+                for directory, pattern, _ in (
+                    split_listing_subject(item.observation.subject) for item in listings
+                )
+                if pattern != MODULE_SEARCH_PATTERN
+            },
+            is_excluded,
+        )
         return FileLayout(
             listings,
             unread_paths,
@@ -165,11 +179,8 @@ class AssumptionSelector:
             empty_listings=sorted(self._empty_listings),
             updated_paths=sorted(self.updated_paths),
             required_directories=[path for path in directories if path not in input_directories],
-            partial_listings=_find_partial_listings(
-                (read_paths | listed_paths).difference(output_paths),
-                {*listed_paths, *input_paths, *included_paths, *(item.path for item in self._effects)},
-                is_excluded,
-                mapper,
+            unused_entries=finder.describe_entries(
+                (read_paths | listed_paths).difference(output_paths, extracted), mapper
             ),
         )
 
@@ -277,31 +288,6 @@ def _has_only_known_names(listing: Observation, known_names: dict[str, set[str]]
     names = _select_names(known_names, listing.subject)
     entries = {name: f"{directory.rstrip('/')}/{name}" in known_names for name in names}
     return pattern == MODULE_SEARCH_PATTERN or hash_listing(entries, pattern, excluded_names) == listing.state
-
-
-def _find_partial_listings(
-    input_paths: Iterable[str], known_paths: set[str], is_excluded: Callable[[str], bool], mapper: PathMapper
-) -> list[str]:
-    """Return `FileLayout.partial_listings`. The notebook's own directory is never expected to be complete."""
-    suffixes: dict[str, set[str]] = {}
-    for directory, name in map(os.path.split, filter(is_inside_root, input_paths)):
-        suffix = os.path.splitext(name)[1]
-        if directory != NOTEBOOK_ROOT and suffix[1:].isalnum() and not suffix[1:].isdigit():
-            suffixes.setdefault(directory, set()).add(suffix)
-    listings = set()
-    for directory in suffixes:
-        with contextlib.suppress(OSError):
-            for name in list_directory(mapper.to_path(f"{directory}/") or ""):
-                path, suffix = f"{directory}/{name}", os.path.splitext(name)[1]
-                if suffix in suffixes[directory] and not (
-                    name[0] == "." or path in known_paths or is_excluded(path)
-                ):
-                    listings.add(
-                        make_listing_subject(
-                            directory if "/" in directory else f"{directory}/", f"*{suffix}", ()
-                        )
-                    )
-    return sorted(listings)
 
 
 def _recover_names(

@@ -84,7 +84,8 @@ class Extractor:
             return False
         except OSError as error:
             raise InvalidInputError(f"Cannot write {path}: {error.strerror}") from error
-        if content != item.content:
+        layout = self._details.layout  # A run at this site has changed an updated input too.
+        if content != item.content and not (layout and item.path in layout.updated_inputs):
             raise InvalidInputError(f"{path} exists with other content; move it, or choose another directory")
         return True
 

@@ -38,6 +38,7 @@ from recell.tracing.locations.paths import (
 )
 
 MAX_CREDENTIAL_FILE_SIZE = 64 * 1024
+_JOURNAL_SUFFIXES = ("-journal", "-wal")  # SQLite keeps these files beside a database.
 
 
 async def find_earlier_outputs(
@@ -76,15 +77,20 @@ async def find_earlier_outputs(
 
 
 async def find_updated_inputs(
-    store: StoreClient, run: Run, records: CheckpointRecords, pinned_checkpoints: Sequence[Content]
+    store: StoreClient,
+    run: Run,
+    records: CheckpointRecords,
+    read_files: Container[str],
+    pinned_checkpoints: Sequence[Content],
 ) -> set[str]:
-    """Return the files that `records` modified in place, and that no saved run of the notebook created."""
+    """Return the files that `records` read and modified in place, and that no saved run created."""
     opened = {subject for cell in records.cells for subject in cell.updatable_inputs}
+    opened.update(item for cell in records.cells for item in cell.appended_files if item in read_files)
     subjects = {
         subject
         for subject in opened & records.list_in_place_outputs()
-        # SQLite keeps its journals beside the database, with a hyphen and a suffix.
-        if is_inside_root(subject) and subject.rpartition("-")[0] not in opened
+        if is_inside_root(subject)
+        if not (subject.endswith((*_JOURNAL_SUFFIXES, "-shm")) and subject.rpartition("-")[0] in opened)
     }
     if subjects:
         checkpoints = pinned_checkpoints or [
@@ -99,9 +105,15 @@ def _list_created_files(records: CheckpointRecords) -> set[str]:
     """Return the files that a cell changed before any cell had opened them as existing ones."""
     existing, created = set[str](), set[str]()
     for cell, effects in zip(records.cells, records.effects, strict=True):
-        existing.update(cell.updatable_inputs)
+        existing.update(cell.updatable_inputs, cell.appended_files)
         created |= records.list_in_place_outputs([cell]).union(item.path for item in effects.files) - existing
     return created
+
+
+def is_self_contained(path: str) -> bool:
+    """Return whether `path` is a file, and has no SQLite journal that holds a part of its data."""
+    journals = filter(os.path.isfile, (path + suffix for suffix in _JOURNAL_SUFFIXES))
+    return os.path.isfile(path) and not any(map(os.path.getsize, journals))
 
 
 def list_unread_chunks(inputs: Sequence[Observation], mapper: PathMapper) -> list[Observation]:

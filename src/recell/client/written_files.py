@@ -51,6 +51,9 @@ class WrittenFiles:
                 self._published[path] = time.monotonic(), content
                 self._first_publication_times.setdefault(path, time.monotonic())
 
+    def list_changed_paths(self) -> list[str]:
+        return [*self._published.copy(), *self._deletion_times.copy()]  # The I/O thread may add paths.
+
     def add_task_reads(self, observations: Collection[Observation], view: View) -> None:
         if observations:
             self._task_reads.append((time.monotonic(), observations, view))

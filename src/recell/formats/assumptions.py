@@ -1,6 +1,7 @@
 """What a bundle records about its author's files, besides the observations that an import assumes."""
 
 import os
+import re
 from collections.abc import Iterable
 
 import msgspec
@@ -23,6 +24,31 @@ class ListingNames(msgspec.Struct, array_like=True):
     has_unknown_names: bool = False
 
 
+class UnusedEntries(msgspec.Struct, array_like=True, frozen=True, order=True):
+    """`directory` holds inputs, and entries of `entry_type` that the run never saw.
+
+    Their names start with `prefix`, and continue with none of `excluded_characters`. Unless
+    `affects_full_listing`, work may list the whole directory without them, as many libraries do.
+    """
+
+    directory: str
+    prefix: str
+    excluded_characters: str
+    entry_type: str
+    affects_full_listing: bool
+
+    def may_match(self, pattern: str) -> bool:
+        if pattern == "*":
+            return self.affects_full_listing
+        start, ending = re.split(r"[*?[]", pattern)[0], re.split(r"[*?\]]", pattern)[-1]
+        if not self.prefix.startswith(start) and (
+            not start.startswith(self.prefix) or start[len(self.prefix)] in self.excluded_characters
+        ):
+            return False
+        suffix = self.entry_type.removesuffix("/")
+        return suffix.endswith(ending) or ending.endswith(suffix) if suffix else "." not in ending
+
+
 class FileLayout(msgspec.Struct, omit_defaults=True):
     """The paths are subjects.
 
@@ -34,8 +60,7 @@ class FileLayout(msgspec.Struct, omit_defaults=True):
     `empty_listings` selected nothing, and are None if unknown. The run read and then changed `updated_paths`.
     `required_directories` existed before the run, which wrote there or found them empty, and hold no input.
     The run modified `in_place_outputs` in place. They are None if unknown.
-    `updated_inputs` are those of them that no saved run of the notebook created.
-    Each of `partial_listings` selects, by their suffix, both inputs and files that the run never saw.
+    `updated_inputs` are those of them that it also read, and that no saved run of the notebook created.
     """
 
     listings: list[ListingNames] = []
@@ -50,8 +75,13 @@ class FileLayout(msgspec.Struct, omit_defaults=True):
     updated_paths: list[str] = []
     required_directories: list[str] = []
     in_place_outputs: list[str] | None = None
-    partial_listings: list[str] = []
+    unused_entries: list[UnusedEntries] = []
     updated_inputs: list[str] = []
+
+
+def get_entry_type(name: str, is_directory: bool) -> str:
+    """Return the suffix of `name`, followed by a slash for a directory."""
+    return os.path.splitext(name)[1] + "/" * is_directory
 
 
 def find_zarr_directories(paths: Iterable[str]) -> set[str]:

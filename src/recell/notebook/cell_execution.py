@@ -38,7 +38,7 @@ from recell.notebook.variables.access_tracker import AccessTracker
 from recell.notebook.variables.capture import VariableChanges
 from recell.notebook.variables.cell_variables import CellVariables
 from recell.notebook.variables.live_variables import is_tracked_name
-from recell.tracing.environment.library_graph import take_imports
+from recell.tracing.environment.library_graph import Subject, take_imports
 from recell.tracing.environment.variables import get_variable_state
 from recell.tracing.files.digests import FileDigests
 from recell.tracing.hooks.faults import fault_reasons
@@ -102,6 +102,7 @@ class CellExecution:
         runtime.libraries.internal_writes.begin_cell()
         runtime.libraries.has_written_descriptor = False
         runtime.lazy_arrays.begin_cell()
+        self._observed_imports: set[str] = set()
         clear_dataframe_caches()
         held_leases.take_volatile_reasons()
         self.tracker.read_variables(runtime.background_work.exposed_names)
@@ -157,6 +158,12 @@ class CellExecution:
         self._runtime.libraries.internal_writes.end_cell()
         self.tracker.uncalled_plugins = self._plugin_calls.find_uncalled_plugins()
 
+    def list_library_subjects(self) -> list[Subject]:
+        """As `CellLibraries.list_subjects`, for the stopped cell before its capture."""
+        return CellLibraries(
+            self._runtime, self.tracker, self._changes, self._imports, set(), self._observed_imports
+        ).list_subjects()
+
     def has_accessed_state(self) -> bool:
         return (
             any(map(is_tracked_name, self.tracker.reads | self.tracker.writes))
@@ -195,7 +202,9 @@ class CellExecution:
             get_file_states([item.subject for item in log.inputs if item.kind == ObservationKind.FILE])
 
         reads = {Read(ReadKind.SETTING, STARTUP_CODE)}
-        libraries = CellLibraries(runtime, tracker, self._changes, self._imports, reads)
+        libraries = CellLibraries(
+            runtime, tracker, self._changes, self._imports, reads, self._observed_imports
+        )
         variables = CellVariables(runtime, tracker, reads, libraries.unsaved_changes.append).capture_changes(
             record, libraries.local_modules | background_work.local_modules, libraries.detect_plots(messages)
         )

@@ -40,6 +40,7 @@ from recell.notebook.records import (
     compute_rebase_fingerprint,
 )
 from recell.notebook.state import State
+from recell.tracing.observations.withheld import READER_KINDS
 
 # A CELL_READS entry, with the dependencies of the execution that published it.
 Example = tuple[Entry, list[Dependency]]
@@ -249,7 +250,7 @@ class CellIndex:
 
     def has_absent_file(self, entry: Entry, *, includes_variables: bool = False) -> bool:
         """With `includes_variables`, an environment variable that stems from an absent file counts too."""
-        kinds = [ObservationKind.FILE, *[ObservationKind.ENVIRONMENT_VARIABLE] * includes_variables]
+        kinds = [ObservationKind.FILE, *(READER_KINDS if includes_variables else ())]
         validator = self._session.create_validator()
         validator.find_changes(self.load_observations(entry))
         return any(item.kind in kinds for item in validator.used_assumptions)

@@ -34,6 +34,7 @@ from recell.notebook.cell_index import Miss, SavedCell, build_reads_tree, create
 from recell.notebook.cell_source import CellSource
 from recell.notebook.dependencies import join_phrases
 from recell.notebook.engine import Engine, Step
+from recell.notebook.invalid_files import CellFileChanges
 from recell.notebook.ipython.directory_history import DirectoryHistory
 from recell.notebook.ipython.output_history import find_history_holders, provide_output_history
 from recell.notebook.ipython.tracked_shell import TrackedShell
@@ -55,10 +56,10 @@ from recell.notebook.reporting.task_explanations import explain_task_groups
 from recell.notebook.runtime import Runtime
 from recell.notebook.state import Origin, State
 from recell.notebook.temporary_directories import record_exclusive_directories
+from recell.notebook.updated_inputs import record_existing_files
 from recell.notebook.variables.capture import retry_serialization
 from recell.notebook.variables.rebasing import is_worth_rebasing, rebase_record
 from recell.notebook.variables.value_description import is_widget
-from recell.tracing.environment.programs import find_variable_subjects
 from recell.tracing.environment.variables import withheld_variables
 from recell.tracing.hooks.faults import INTERRUPTED
 from recell.tracing.hooks.patching import call_untraced, wrap_function
@@ -67,12 +68,13 @@ from recell.tracing.observations.assumptions import PATH_KINDS, AbsentInputError
 from recell.tracing.observations.identity import observe_outer_paths
 from recell.tracing.observations.nested_work import merge_effects, merge_observations
 from recell.tracing.observations.resolution import name_path
+from recell.tracing.observations.withheld import list_variable_searches
 from recell.tracing.options import monitor
 from recell.tracing.outputs.backups import Backups
 from recell.tracing.outputs.effects import BatchedFiles, save_effects
-from recell.tracing.outputs.invalid_outputs import list_implicit_creations, remove_files, remove_new_outputs
+from recell.tracing.outputs.invalid_outputs import list_implicit_creations, remove_files
 from recell.tracing.outputs.updates import add_updated_inputs, convert_updates
-from recell.tracing.recording.access_log import AccessLog, NoteKind
+from recell.tracing.recording.access_log import AccessLog
 from recell.tracing.scope import mark_volatile
 from recell.tracing.scope import state as tracing_state
 from recell.tracing.seccomp.launcher import Supervisor
@@ -91,8 +93,10 @@ class RunningCell:
     scopes: contextlib.ExitStack
     early_imports: EarlyImports
     earlier_jobs: list[str]  # Those whose writes would count as this cell's.
+    file_changes: CellFileChanges | None  # Only under an import with assumed inputs.
     start_time: float = field(default_factory=time.monotonic)
     task_groups: list[TaskGroupReport] = field(default_factory=list)
+    log: AccessLog = field(default_factory=AccessLog)  # Is set by `Executor.capture_cell`.
 
     def report_tasks(self, report: CellReport) -> None:
         counts = self.tasks.get_counts()
@@ -154,7 +158,8 @@ class Executor:
         earlier_jobs = self.runtime.background_work.list_writers()
         execution = CellExecution(self.runtime, self._engine.state, source)
         view = capture_view(self._session.directory)
-        with contextlib.ExitStack() as scopes:
+        with contextlib.ExitStack() as scopes, contextlib.ExitStack() as file_scope:
+            changes = file_scope.enter_context(CellFileChanges()) if self._session.assumptions else None
             scopes.callback(execution.stop_observing)
             execution.tracker.read_variables(find_history_holders(self.runtime, history_names))
             execution.tracker.read_variables(self._list_transformer_globals())
@@ -168,10 +173,19 @@ class Executor:
             scopes.enter_context(use_idle_work(imports.import_in_cell))
             if history_names:
                 mark_volatile(f"read the history variable {', '.join(history_names)}")
-            return RunningCell(index, source, execution, view, tasks, scopes.pop_all(), imports, earlier_jobs)
+            file_scope.pop_all()
+            return RunningCell(
+                index, source, execution, view, tasks, scopes.pop_all(), imports, earlier_jobs, changes
+            )
 
     def stop_cell(self, cell: RunningCell, timeout: float | None = None) -> bool:
         """Stop observing, and return whether the cell's tasks finished within `timeout`."""
+        with cell.file_changes or contextlib.nullcontext():
+            is_finished = self._stop_and_wait(cell, timeout)
+        self._check_assumed_inputs(cell)
+        return is_finished
+
+    def _stop_and_wait(self, cell: RunningCell, timeout: float | None) -> bool:
         with cell.scopes:
             self.runtime.modules.import_reachable_modules()
             cell.execution.tracker.read_variables(self.runtime.background_work.record_busy_jobs())
@@ -187,7 +201,6 @@ class Executor:
         cell.execution.measure_cost(has_pending_tasks=not is_finished)
         self._session.print_task_output()
         self._shell.flush_outputs()
-        self._check_assumed_inputs(cell)
         return is_finished
 
     def _check_assumed_inputs(self, cell: RunningCell) -> None:
@@ -206,10 +219,17 @@ class Executor:
             if missed or recreated:
                 self._shell.cell_error = error = AbsentInputError(min([*missed.values(), *recreated]))
                 self._shell.showtraceback((type(error), error, None), exception_only=True)
-                remove_new_outputs(log, backups)
         if recreated:  # Also if the cell raised, because the next run would take them for the inputs.
             remove_files(list(filter(os.path.isfile, recreated)), backups)
-        if recreated or backups.paths:
+        if is_invalid := isinstance(self._shell.cell_error, AbsentInputError):
+            cell.tasks.cancel()
+            task_paths = cell.tasks.written_files.list_changed_paths()
+            try:
+                if directory := cell.file_changes and cell.file_changes.undo_changes(log, task_paths):
+                    backups.paths.append(directory)
+            except OSError as failure:
+                self._session.notify(f"Cannot undo the invalid files of the failed cell: {failure}")
+        if recreated or is_invalid:
             self._session.files.invalidate_all()
         if backups.paths:
             self._session.notify(
@@ -218,17 +238,14 @@ class Executor:
 
     def _list_searches(self, cell: RunningCell, log: AccessLog) -> list[Observation]:
         """Return what the stopped `cell` looked for, also through its failed tasks and earlier imports."""
-        names = [note.subject for note in log.notes if note.kind is NoteKind.VARIABLE]
-        if withheld_variables:
-            read_paths = (item.subject for item in log.inputs if item.kind is ObservationKind.FILE)
-            names += call_untraced(find_variable_subjects, log.commands, read_paths)
+        searches = [*log.inputs, *iterate_failed_searches(cell.tasks.batches)]
         records = (
             step.cell.record for step in self._engine.steps if step.cell.record.code == cell.source.digest
         )
-        if names and any(list_unsaved_variables(record.settings.items()) for record in records):
-            names = []  # A kernel repeats the cell that loads the withheld variables.
-        variables = [Observation(ObservationKind.ENVIRONMENT_VARIABLE, name, b"") for name in names]
-        searches = [*log.inputs, *variables, *iterate_failed_searches(cell.tasks.batches)]
+        # A kernel repeats the cell that loads the withheld variables.
+        if withheld_variables and not any(list_unsaved_variables(item.settings.items()) for item in records):
+            subjects = call_untraced(cell.execution.list_library_subjects)
+            searches += call_untraced(list_variable_searches, log, subjects)
         if any(package == "matplotlib" for package, _ in list(monitor.read_options)):
             searches.append(
                 Observation(ObservationKind.PROBE, f"{NOTEBOOK_ROOT}/{MATPLOTLIB_FILE_NAME}", b"")
@@ -254,9 +271,7 @@ class Executor:
             self._session.digests,
         )
         if log:
-            capture.record.updatable_inputs = sorted(
-                {item for path in log.updatable_inputs for item in name_path(path, log, cell.view)}
-            )
+            cell.log = log
         if log and log.import_inputs:
             subjects = {item for path in log.import_inputs for item in name_path(path, log, cell.view)}
             reads = (item for item in capture.trace.observations if item.kind is ObservationKind.FILE)
@@ -311,6 +326,9 @@ class Executor:
         """Wait for the tasks of `cell`, and return `capture` in the form that `Engine.store_cell` takes."""
         record, trees = capture.record, list(capture.variables.trees)
         observations, effects, task_tree = set(capture.trace.observations), capture.effects, NO_CONTENT
+        if cell is not None:
+            cell.tasks.wait()
+            record_existing_files(record, cell.log, cell.tasks, cell.view)
         if cell is not None and cell.tasks.batches:
             summary = cell.tasks.summarize()
             observations = merge_observations(capture.trace, summary.observations, summary.effects, cell.view)

@@ -214,8 +214,9 @@ class CellRecord(msgspec.Struct, omit_defaults=True):
     import_inputs: list[str] = []  # The subjects of the files that local modules read as it imported them.
     # The variables with paths from a module's `__file__`, if only they depend on the notebook's directory.
     module_path_names: list[str] = []
-    updatable_inputs: list[str] = []  # The subjects of `AccessLog.updatable_inputs`.
+    updatable_inputs: list[str] = []  # The subjects of `AccessLog.updatable_inputs`, also of its tasks.
     cell_version: int = 0  # The CELL_VERSION in `code`. Releases before 0.3.0 did not record it.
+    appended_files: list[str] = []  # Those of the existing files that were updated without being read.
 
     def encode(self) -> Payload:
         """Link every content that a reader of the record may load."""

@@ -38,6 +38,7 @@ from recell.notebook.state import State
 from recell.notebook.widget_state import build_widget_metadata
 from recell.tracing.hooks.faults import INTERRUPTED, fault_reasons
 from recell.tracing.locations.paths import format_subject
+from recell.tracing.observations.withheld import get_assumed_subject
 
 if TYPE_CHECKING:
     from recell.client.task_log import TaskLog
@@ -146,7 +147,10 @@ class NotebookRunner:
                 )
             self._metadata |= build_widget_metadata(itertools.chain(*self._messages.values()))
         if subjects := sorted(
-            {format_subject(re.sub("(?<!:)//", "/", item.subject)) for item in engine.index.used_assumptions}
+            {
+                format_subject(re.sub("(?<!:)//", "/", get_assumed_subject(item)))
+                for item in engine.index.used_assumptions
+            }
         ):
             self._handle_notice(
                 f"Absent inputs were taken at their imported digests: {join_phrases(subjects)}"

@@ -197,7 +197,11 @@ class ResultWriter:
         if reasons:
             log = details.log or AccessLog()
             updated_files = details.updated_files + [
-                UpdatedFile(mapper.to_subject(path), *log.versions_before_update.get(path, (b"", b"")))
+                UpdatedFile(
+                    mapper.to_subject(path),
+                    *log.versions_before_update.get(path, (b"", b"")),
+                    path in log.updatable_inputs,
+                )
                 for path in set(log.modified_in_place).intersection(log.opened_for_update)
             ]
             return VolatileResult(task_id, entry, reasons, has_modified_in_place, updated_files, searches)

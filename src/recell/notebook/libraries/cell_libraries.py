@@ -34,7 +34,13 @@ from recell.notebook.runtime import Runtime
 from recell.notebook.variables.access_tracker import AccessTracker
 from recell.notebook.variables.capture import VariableChanges
 from recell.notebook.variables.live_variables import is_tracked_name
-from recell.tracing.environment.library_graph import Usage, find_subpackages, find_usage, take_imports
+from recell.tracing.environment.library_graph import (
+    Subject,
+    Usage,
+    find_subpackages,
+    find_usage,
+    take_imports,
+)
 from recell.tracing.environment.library_inputs import LibraryInputs
 from recell.tracing.environment.variables import get_variable_state
 from recell.tracing.options import monitor
@@ -59,11 +65,13 @@ class CellLibraries:
         changes: LibraryChanges,
         imports: CellImports,
         reads: set[Read],
+        observed_imports: set[str],
     ) -> None:
+        """`observed_imports` collects the results of `take_imports` for all instances of one cell."""
         self._runtime, self._state = runtime, runtime.variables.state
         self._tracker, self._changes, self._imports, self._reads = tracker, changes, imports, reads
         self.unsaved_changes: list[str] = []
-        self._observed_imports: set[str] = set()
+        self._observed_imports = observed_imports
         self._option_groups: set[str] = set()
         self._read_names = set(filter(is_tracked_name, tracker.reads))
         self.modules, self._imported_modules = self._find_used_modules()
@@ -118,6 +126,10 @@ class CellLibraries:
         settings = extend_lineages(self._state.settings, patch_digests)
         self._reads.update(Read(ReadKind.SETTING, name) for name in (*read_settings, *settings))
         return settings | extend_lineages(self._state.settings | settings, record.library_changes)
+
+    def list_subjects(self) -> list[Subject]:
+        """Return what the cell may have read through its libraries."""
+        return list(self._find_library_usage(self.modules).subjects)
 
     def add_observations(self, observations: set[Observation], view: View) -> list[Observation]:
         """Return the cell's traced `observations`, with the inputs that it used through its libraries."""

@@ -34,13 +34,13 @@ class FileJournal:
     @contextlib.contextmanager
     def record_changes(self) -> Iterator[None]:
         """Make the tracer and the publisher capture the entries that they are about to change."""
-        state.captures_previous_entries = True
+        was_capturing, state.captures_previous_entries = state.captures_previous_entries, True
         change_listeners.append(self._capture_destinations)
         try:
             yield
         finally:
             change_listeners.remove(self._capture_destinations)
-            state.captures_previous_entries = False
+            state.captures_previous_entries = was_capturing
 
     def finish_cell(self, index: int, log: AccessLog | None = None) -> None:
         """Attribute the changes of `log`, and those published since the last call, to the cell at `index`."""

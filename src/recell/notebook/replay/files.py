@@ -22,6 +22,7 @@ from recell.notebook.replay.errors import ReplayError, UnavailableInputError
 from recell.notebook.state import Origin
 from recell.notebook.temporary_directories import list_directory_paths
 from recell.tracing.locations.paths import PathMapper, format_subject, is_covered
+from recell.tracing.observations.withheld import get_assumed_subject
 from recell.tracing.outputs.effects import discard_staged
 from recell.tracing.outputs.log_files import mute_log_files
 from recell.tracing.recording.access_log import AccessLog, NoteKind, PausedWork
@@ -52,7 +53,7 @@ def isolate_files(
     observations = step.cell.entry.observations if engine.index.used_assumptions else b""
     for item in load_record(engine.session.store, observations, list[Observation]):
         if item in engine.index.used_assumptions:
-            raise UnavailableInputError(f"{format_subject(item.subject)} is absent", [origin])
+            raise UnavailableInputError(f"{format_subject(get_assumed_subject(item))} is absent", [origin])
     _reject_updates(engine, step)
     # A reused task installs its saved files outside the staging area.
     has_task_outputs = bool(written_paths and origin.record.task_count)

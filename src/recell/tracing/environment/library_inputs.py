@@ -28,6 +28,7 @@ SOURCE_PREFIX = "source "
 # Shell loops export names such as N, and most of the large binaries in these places have such a constant.
 _SYSTEM_BINARY = re.compile(r"/(usr/)?(s?bin|lib)|.*/(site|dist)-packages/")
 
+VARIABLE_DIGEST_SIZE = 16
 VARIABLE_KINDS = frozenset({ObservationKind.LIBRARY_VARIABLES, ObservationKind.BINARY_VARIABLES})
 LIBRARY_KINDS = VARIABLE_KINDS | {
     ObservationKind.CONFIGURATION,
@@ -82,7 +83,9 @@ class LibraryInputs:
             plugins = environment.find_plugins(subject)
             return hash_parts(msgspec.msgpack.encode(plugins)) if plugins else b""
         names = sorted(self.select_read_variables(kind, subject, self._variables.keys()))
-        digests = (hash_parts(f"{name}={self._variables[name]}".encode())[:16] for name in names)
+        digests = (
+            hash_parts(f"{name}={self._variables[name]}".encode())[:VARIABLE_DIGEST_SIZE] for name in names
+        )
         return msgspec.msgpack.encode(dict(zip(names, digests, strict=True)))
 
     def rebase_options(self, item: Observation) -> Observation:

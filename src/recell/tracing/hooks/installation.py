@@ -29,6 +29,7 @@ from recell.tracing.environment.library_graph import (
 from recell.tracing.environment.library_inputs import LIBRARY_PREFIX, PACKAGE_PREFIX, find_conda_dependencies
 from recell.tracing.environment.package_variables import NATIVE_VARIABLES
 from recell.tracing.environment.preimported_modules import check_preimported_modules
+from recell.tracing.hooks.audit_events import set_audit_handler
 from recell.tracing.hooks.callers import find_caller, get_library_prefixes, is_user_call
 from recell.tracing.hooks.imports import check_shadowed_library
 from recell.tracing.hooks.patching import Function, wrap_permanently
@@ -87,7 +88,7 @@ def install_installation_hooks() -> None:
     wrap_permanently("importlib.metadata", "SelectableGroups.get", _select_plugins)
     wrap_permanently("importlib.metadata", "SelectableGroups.__getitem__", _select_plugins)
     wrap_permanently("ctypes", "CDLL.__init__", _load_library)
-    wrap_permanently("ctypes", "CDLL.__getitem__", _find_symbol)
+    set_audit_handler("ctypes.dlsym", _record_symbol)
     wrap_permanently("cffi.api", "FFI.dlopen", _load_library)
     wrap_permanently(_XARRAY_PLUGINS, "get_backend", _get_backend)
     wrap_permanently(_XARRAY_PLUGINS, "guess_engine", _guess_engine)
@@ -206,10 +207,9 @@ def _load_library(original: Function, loader: Any, name: Any, *args: Any, **kwar
     return original(loader, name, *args, **kwargs)
 
 
-def _find_symbol(original: Function, library: Any, name: Any) -> Any:
+def _record_symbol(library: Any, name: Any) -> None:
     if name in ("getenv", "secure_getenv") and is_recording() and is_user_call(("ctypes",)):
         add_note(NoteKind.VARIABLE, "*")
-    return original(library, name)
 
 
 def _get_backend(original: Function, engine: object) -> object:

@@ -14,7 +14,13 @@ from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
-from recell.formats.assumptions import FileLayout, ListingNames, find_zarr_directories
+from recell.formats.assumptions import (
+    FileLayout,
+    ListingNames,
+    UnusedEntries,
+    find_zarr_directories,
+    get_entry_type,
+)
 from recell.formats.content import INLINE_TAG, get_digest
 from recell.formats.errors import RecellError
 from recell.formats.trace import Observation, ObservationKind, View
@@ -37,6 +43,7 @@ from recell.tracing.locations.paths import (
     split_listing_subject,
 )
 from recell.tracing.observations.identity import COPIED_PATH, split_copied_path
+from recell.tracing.observations.withheld import READER_KINDS, find_withheld_variable
 from recell.tracing.scope import suspend_tracing
 
 PATH_KINDS = (ObservationKind.FILE, ObservationKind.PROBE, ObservationKind.LINK, ObservationKind.METADATA)
@@ -168,8 +175,8 @@ class Assumptions:
                         continue
                 elif item.kind is ObservationKind.LISTING and not self._is_assumed(item):
                     path = paths.find_unlisted_input(item, mapper, view)
-                elif item.kind is ObservationKind.ENVIRONMENT_VARIABLE:
-                    path = _find_withheld_variable(item, view)
+                elif item.kind in READER_KINDS and (name := find_withheld_variable(item, view)):
+                    path = _VARIABLE_PREFIX + name
                 if path:
                     missed[item] = path
         return missed
@@ -251,9 +258,9 @@ class _InputPaths:
         for listing in (item for item in layout.listings if item.has_unknown_names):
             path = mapper.to_path(split_listing_subject(listing.observation.subject)[0])
             self._unnamed_listings.setdefault(path, []).append(listing)
-        self._partial_patterns: dict[str | None, list[str]] = {}
-        for directory, pattern, _ in map(split_listing_subject, layout.partial_listings):
-            self._partial_patterns.setdefault(mapper.to_path(directory), []).append(pattern)
+        self._unused_entries: dict[str | None, list[UnusedEntries]] = {}
+        for entries in layout.unused_entries:
+            self._unused_entries.setdefault(mapper.to_path(entries.directory), []).append(entries)
         self._author_patterns: dict[str | None, list[str]] = {}
         all_listings = [*listings, *layout.output_listings, *(layout.empty_listings or ())]
         for directory, pattern, _ in map(split_listing_subject, all_listings):
@@ -319,17 +326,18 @@ class _InputPaths:
 
         A site that has added such a file has chosen its own set of inputs.
         """
-        if pattern == MODULE_SEARCH_PATTERN or directory not in self._partial_patterns:
+        if pattern == MODULE_SEARCH_PATTERN or directory not in self._unused_entries:
             return None
         if any(_is_subpattern(pattern, item) for item in self._author_patterns.get(directory, ())):
             return None
-        ending = re.split(r"[*?\]]", pattern)[-1]
-        for partial_pattern in self._partial_patterns[directory]:
-            if partial_pattern.endswith(ending) or ending.endswith(partial_pattern.removeprefix("*")):
-                names = select_listed_names(list_directory(directory), partial_pattern, ())
-                if names.issubset(self._names.get(directory, ())):
-                    return os.path.join(directory, partial_pattern) + _UNUSED_FILES_SUFFIX
-        return None
+        types = {item.entry_type for item in self._unused_entries[directory] if item.may_match(pattern)}
+        entries = list_directory(directory) if types else {}
+        types -= {
+            get_entry_type(name, entries[name])
+            for name in entries.keys() - self._names.get(directory, ())
+            if name[0] != "."
+        }
+        return os.path.join(directory, f"*{min(types)}") + _UNUSED_FILES_SUFFIX if types else None
 
     def _find_absent_directory(self, directory: str, pattern: str) -> str | None:
         """Return the absent input that is or holds `directory`, unless the author's listing was empty."""
@@ -403,22 +411,10 @@ def select_searches(observations: Iterable[Observation]) -> list[Observation]:
     return [
         item
         for item in observations
-        if item.kind in (ObservationKind.LISTING, ObservationKind.ENVIRONMENT_VARIABLE)
+        if item.kind is ObservationKind.LISTING
+        or item.kind in READER_KINDS
         or (item.kind is ObservationKind.PROBE and item.state == ABSENT)
     ]
-
-
-def _find_withheld_variable(observation: Observation, view: View) -> str | None:
-    """Describe a variable that `observation` found unset, although a restored cell had set it."""
-    subject = observation.subject
-    for name in sorted(withheld_variables.keys() - view.environ.keys()):
-        if (
-            name.startswith(subject[:-1])
-            if subject.endswith("*")
-            else (name, ABSENT) == (subject, observation.state)
-        ):
-            return _VARIABLE_PREFIX + name
-    return None
 
 
 def group_by_directory(paths: Iterable[str]) -> dict[str, set[str]]:

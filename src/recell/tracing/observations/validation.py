@@ -22,7 +22,7 @@ from recell.tracing.environment.library_inputs import (
     unpack_observations,
 )
 from recell.tracing.environment.programs import find_program
-from recell.tracing.environment.variables import get_variable_state
+from recell.tracing.environment.variables import get_variable_state, withheld_variables
 from recell.tracing.files.checks import UNAVAILABLE, convert_to_probe_state, make_listing_path
 from recell.tracing.files.delegation import MIN_SHARD_LENGTH
 from recell.tracing.files.digests import FileDigests
@@ -54,6 +54,7 @@ from recell.tracing.locations.paths import (
 from recell.tracing.observations.assumptions import Assumptions
 from recell.tracing.observations.identity import hash_location, observe_identity
 from recell.tracing.observations.urls import VersionUnavailableError, fetch_version, get_url
+from recell.tracing.observations.withheld import LIBRARY_READER_KINDS, add_withheld_variables
 from recell.tracing.outputs.accounts import AccountError, find_denied_input, is_foreign
 from recell.tracing.recording.access_log import NoteKind
 from recell.tracing.scope import add_note, suspend_tracing
@@ -117,7 +118,7 @@ class Validator:
         states, present = self._find_changed_states(changes), []
         for item in changes:
             state = states.get(item, item.state)
-            assumed = self._assumptions.list_states(item, state, self._mapper)
+            assumed = self._list_assumed_states(item, state)
             present.append(Observation(item.kind, item.subject, assumed[0] if assumed else state))
         return present
 
@@ -313,8 +314,23 @@ class Validator:
         except (OSError, InvalidInputError, VersionUnavailableError):
             return UNAVAILABLE
 
+    def _list_assumed_states(self, observation: Observation, state: bytes) -> list[bytes]:
+        if (
+            self._assumptions
+            and withheld_variables
+            and observation.kind in LIBRARY_READER_KINDS
+            and state != UNAVAILABLE
+        ):
+            with suspend_tracing():
+                return [
+                    add_withheld_variables(
+                        Observation(observation.kind, observation.subject, state), self._view
+                    ).state
+                ]
+        return self._assumptions.list_states(observation, state, self._mapper)
+
     def _apply_assumption(self, observation: Observation, state: bytes) -> bool:
-        if observation.state in self._assumptions.list_states(observation, state, self._mapper):
+        if observation.state in self._list_assumed_states(observation, state):
             self.used_assumptions.add(observation)
             return True
         return self._assumptions.is_absent_output(observation, state)

@@ -3,8 +3,6 @@
 import contextlib
 import os
 
-from recell.formats.trace import EffectKind
-from recell.tracing.locations.paths import is_covered
 from recell.tracing.outputs.backups import Backups
 from recell.tracing.recording.access_log import AccessLog
 
@@ -21,16 +19,3 @@ def remove_files(paths: list[str], backups: Backups) -> None:
     for path in paths:
         with contextlib.suppress(OSError):
             os.unlink(path)
-
-
-def remove_new_outputs(log: AccessLog, backups: Backups) -> None:
-    """Move the files that `log` created to `backups`. If it deleted any, they may be moved ones, and stay."""
-    new_paths = set(log.new_paths)
-    if any(item.kind is EffectKind.DELETE and not is_covered(item.path, new_paths) for item in log.writes):
-        return
-    writes = [item for item in log.writes if is_covered(item.path, new_paths)]
-    remove_files([item.path for item in writes if item.kind is EffectKind.WRITE], backups)
-    directories = [item.path for item in writes if item.kind is EffectKind.MAKE_DIRECTORY]
-    for path in sorted(directories, reverse=True):
-        with contextlib.suppress(OSError):
-            os.rmdir(path)

@@ -107,7 +107,7 @@ class AccessLog(msgspec.Struct, omit_defaults=True):
     `previous_entries` has what the outputs of a cell replaced, by physical path, if the policy asks for it.
     `transient_paths` may be locks: they were opened with O_CREAT and no data, or created and removed again.
     `logged_texts` were written to log files that earlier work left open (outputs/log_files.py).
-    `updatable_inputs` existed, and were opened with O_RDWR and without O_APPEND.
+    `updatable_inputs` existed, and were opened both for an update and for reading.
     `import_inputs` were read while a local module was imported.
     `literal_paths` are in the notebook's directory, and were not seen to be derived from its location.
     If `knows_location`, they may have been. `derived_paths` has the roots of those that were.
@@ -132,7 +132,7 @@ class AccessLog(msgspec.Struct, omit_defaults=True):
     writes: list[Write] = []
     notes: set[Note] = set()
     anchors: dict[str, str] = {}
-    updatable_inputs: list[str] = []
+    updatable_inputs: set[str] = set()
     import_inputs: set[str] = set()
     literal_paths: set[str] = set()
     dual_paths: set[str] = set()

@@ -260,8 +260,6 @@ class Recorder:
             if self._last_request is None or self._last_request < request:
                 self.request_permission(request)
             if status and path not in self.log.versions_before_update and not self.is_created_in_place(path):
-                if status.st_size and not is_write_only_update(flags):
-                    self.log.updatable_inputs.append(path)
                 is_hashed = not self.overlay.directory or flags & os.O_APPEND
                 self.log.versions_before_update[path] = (
                     get_signature(status),
@@ -601,6 +599,7 @@ class Recorder:
             raise AccountError(errno.EACCES, os.strerror(errno.EACCES), path)
 
     def _classify_updates(self) -> None:
+        self.log.updatable_inputs = set(filter(self.inputs.has_read, self.log.versions_before_update))
         for path, signature in self.signatures_before_update.items():
             status = self.inputs.get_status(path)
             if status is None or self.outputs.is_determined(path):

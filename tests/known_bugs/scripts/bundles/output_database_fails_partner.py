@@ -3,6 +3,7 @@
 Promise: BRIEF-4.
 Trigger: the author's run that created the database failed later in that cell. With `--prune`, that run was pruned.
 Cause: `find_updated_inputs` takes a database for an input unless a saved checkpoint shows its creation.
+A bundle with inputs holds the database, so only `--without-inputs` shows the bug.
 Control: the author runs the notebook only once.
 """
 
@@ -27,7 +28,8 @@ def run_scenario(workspace, is_control):
     author.require_output(write_notebook(path, ["import sqlite3", "threshold = 1", WRITER]), "--name", "analysis")
     if "--prune" in sys.argv:
         author.require_command("prune", "analysis", "--keep", 1)
-    author.require_command("export", "analysis", workspace.root / "bundle", "--with-inputs")
+    options = [] if "--without-inputs" in sys.argv else ["--with-inputs"]
+    author.require_command("export", "analysis", workspace.root / "bundle", *options)
     partner.require_command("import", workspace.root / "bundle", "-o", partner.directory)
     run = partner.run_notebook(partner.directory / "analysis.ipynb")
     expected, actual = (0, "1"), (run.returncode, run.stdout.strip())

@@ -14,4 +14,8 @@ input of the cell. A small text without a possible secret is [an exception](hidd
 
 **Cost.** The cell executes again if the file is changed or lost, also by a later cell.
 
-**Left.** A task's files reach its client through the store (`known_secret_is_exported.py --task-file`).
+**Left.** A task's files reach its client through the store (`known_secret_is_exported.py --task-file`). No bundle holds this one.
+
+**Failed attempt.** A task stopped staging when it opened such a file, so that nothing was saved. The script passed. But four tasks that write
+`~/.modelrc` then all ran again after an edit of the next cell, and their files would stay on a worker that does not share the home directory.
+It was undone.

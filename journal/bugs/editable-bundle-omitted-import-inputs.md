@@ -13,3 +13,6 @@
 **Test.** `test_editable_bundle_omits_what_an_earlier_module_read_at_import`.
 
 **Cost.** An optional field, which cells saved earlier lack.
+
+**Why no rule can include it.** The edit's result depends on the file's content, so the bundle would have to hold that. A module that loads a
+token makes the same accesses as one that loads a setting. Only the author can tell them apart, with `--with-inputs` and `--exclude-file`.

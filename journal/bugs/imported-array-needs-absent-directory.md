@@ -4,6 +4,13 @@
 
 **Cause.** A user function in the graph may list any directory that a Dask cell listed, and the record does not say which did.
 
-**Open.** No fix was attempted. The check stays: without it, a function that globs the absent directory silently computes on no files.
+**Failed attempt.** Counting an absent directory as unchanged passed the script. A function that globs it then returned 0 instead of 6.
 
-**Test.** `bundles/imported_array_needs_absent_directory.py`, which is expected to fail.
+**Fix.** `client/dask/array_functions.py` exempts a graph whose constants are all numeric, and whose user functions name only numbers,
+pure built-ins and listed numpy functions. It cannot reach a file.
+
+**Test.** `test_loaded_array_needs_a_listed_directory_only_if_it_can_reach_files`.
+
+**Cost.** None.
+
+**Left.** Any other function is still refused (`bundles/imported_array_needs_absent_directory.py --library`).

@@ -15,3 +15,6 @@ setting, and ignoring it again would give stale results.
 `known/library_inputs_prevent_reuse_at_partner.py --api-key` is expected to fail.
 
 **Cost.** The times that such a dependency compares are no inputs.
+
+**Why the key file cannot be exempted.** Take two libraries that read the same path at both sites. One only authenticates with the content, and
+the other selects a data set by it. Their traces are equal, so a rule that reuses the first cell also reuses the second, with a wrong answer.

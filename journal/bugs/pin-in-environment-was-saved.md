@@ -6,14 +6,15 @@
 
 **Cause.** Short text counted as computed, like a seed.
 
-**Fix.** It counts as computed only if it is in no text file or environment variable that the cell read, and the cell used no
-network. Text that the preview of a read variable shows is saved anyway.
+**Fix.** It counts as computed only if the cell had no unsaved input: a file, an environment variable, a program, the network, or a
+file that a local module read at import. Text that a small variable or `PYTHONHASHSEED` holds is saved anyway.
 
-**Rejected.** Withholding all short text in a cell that reads a file: a training cell that sets a computed seed would run every
-time.
+**Failed attempt.** Searching the cell's text inputs of up to 1 MiB for the digits missed a PIN that the cell decoded.
 
 **Test.** `test_copied_digits_are_neither_saved_nor_exported`.
 
-**Cost.** A cell that loads `YEAR=2020` from `.env` runs every time. Its text inputs are read once more.
+**Cost.** A cell with such an input runs every time if it sets a variable to four or more digits that no small variable holds, such as
+`YEAR=2020` from `.env` or from a function's loop.
 
-**Left.** A decoded PIN is saved (`known_secret_is_exported.py --encoded-pin`). Any PIN can be guessed from its hash.
+**Left.** Any PIN can be guessed from its hash (`test_pin_cannot_be_guessed_from_the_bundle`). A partner reuses a result by testing its own
+value against the record. Whoever holds the record can repeat that test for each PIN, with any salt.

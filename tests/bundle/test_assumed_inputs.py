@@ -225,3 +225,44 @@ def test_failed_cell_keeps_no_file_of_its_tasks(author, partner, argument):
     assert not (partner.directory / "totals").exists()
     shutil.copytree(author.directory / "data", partner.directory / "data")
     assert partner.run().texts[-1] == expected
+
+
+BLOCK_FUNCTIONS = """
+import glob, dask.array as da, numpy as np
+def shift_block(block):
+    for _ in range(2):
+        block = np.sort(block) + 1
+    return block
+def add_file_count(block):
+    return block + len(glob.glob('data/*.bin'))
+class FileCounter:
+    def sum(self):
+        return len(glob.glob('data/*.bin'))
+def add_sum(block, source):
+    return block[:] + source.sum()
+"""
+
+
+def test_loaded_array_needs_a_listed_directory_only_if_it_can_reach_files(author, partner):
+    source = (
+        "sizes = [len(open(path, 'rb').read(1)) for path in glob.glob('data/*')]\n"
+        "sizes = da.from_array(np.array(sizes), 1)\n"
+        "shifted, counted = sizes.map_blocks(shift_block), sizes.map_blocks(add_file_count)\n"
+        "summed = sizes.map_blocks(add_sum, FileCounter())"
+    )
+    author.run([BLOCK_FUNCTIONS, source])
+    share_notebook(author, partner)
+    reader = f"import recell, sys; print(recell.load_checkpoint({partner.name!r})[sys.argv[1]].compute())"
+    assert partner.run_python("-c", reader, "shifted").stdout == "[3 3 3 3 3 3]\n"
+    for name in ("counted", "summed"):
+        assert "InputChangedError" in partner.run_python("-c", reader, name, exit_code=1).stderr
+
+
+@pytest.mark.xfail(strict=True, reason="the bundle has only the digest of the author's listing")
+def test_partner_adds_many_files_to_a_listing_without_names(author, partner):
+    author.run(["import glob\nprint(len(glob.glob('data/*.bin')))"])
+    shutil.move(author.directory / "data", partner.directory / "data")
+    share_notebook(author, partner)
+    for index in range(65):
+        partner.write_file(f"data/new-{index}.bin", "")
+    assert partner.run().texts[-1] == "71\n"

@@ -30,6 +30,15 @@ def test_store_node_refuses_the_marker_of_an_earlier_attempt(bundle_path):
         asyncio.run(export_pack(None, request))
 
 
+@pytest.mark.xfail(strict=True, reason="an object store cannot revoke an upload that has passed its check")
+def test_delayed_upload_does_not_reach_a_later_bundle(tmp_path):
+    location = BundleLocation(f"memory://{tmp_path}")
+    BundleWriter(location, "0" * 16)
+    # The later export starts while the writer is paused at the end of its check.
+    location.write_file("packs/excluded.pack", [b"excluded"], lambda: BundleWriter(location, "1" * 16))
+    assert location.list_files("packs") == {}
+
+
 def test_refused_export_does_not_pin_its_checkpoint(author, partner, bundle_path):
     author.write_file("station.txt", "999")
     author.run(["print(open('station.txt').read())"])

@@ -100,3 +100,14 @@ def test_checkpoint_stays_uncommitted_until_its_bundle_returns(author, create_cl
     assert "pending" not in partner.run_command("log", partner.name).stdout
     result = partner.run([*CELLS, "print(sum(map(len, blocks.result())))"])
     assert (result.texts[-1], result.counts) == (f"{3 * 2**22}\n", {})
+
+
+@pytest.mark.xfail(strict=True, reason="an import shares the namespace of one that is not durable yet")
+def test_second_import_is_independent_of_a_pending_one(attach_damaged_bundle, author, tmp_path):
+    partner = attach_damaged_bundle(cells := [*CELLS, "import os\nprint(os.urandom(8).hex())"])
+    author.run_command("export", author.name, tmp_path / "intact")
+    partner.run_command("import", tmp_path / "intact", "--name", second_name := f"{partner.name}-second")
+    partner.run_command("invalidate", partner.name, "--cell", 3)
+    partner.run(cells)
+    partner.name = second_name
+    assert partner.run(cells).texts[-1] == author.run().texts[-1]

@@ -11,6 +11,7 @@ from recell.formats.blob import decode_blob
 from recell.formats.errors import CorruptDataError
 from recell.formats.pack import PACK_HEADER, read_pack
 from recell.storage.log import GROUP_HEADER_SIZE
+from recell.tracing.environment.variables import get_variable_state
 from tests.support.bundles import start_saving_kernel
 from tests.support.http_server import run_http_server
 from tests.support.notebooks import Project
@@ -22,6 +23,11 @@ SOURCES = {
     "dask_option": "import dask\ndask.config.set({'archive.access': os.environ['API_TOKEN']});",
     "credential_file": "open(os.environ['XDG_CONFIG_HOME'] + '/credentials', 'w').write(open('.env').read())",
     "hidden_home_file": "open(os.path.expanduser('~/.archive-login'), 'w').write(open('.env').read())",
+    "hidden_home_file_of_a_task": (
+        "import shutil\npath = os.path.expanduser('~/.archive-login')\n"
+        "recell.task(lambda: COUNT('') and shutil.copyfile('.env', path)).submit().result()"
+    ),
+    "url_path": "len(fsspec.filesystem('http').cat_file(URL + '/' + os.environ['API_TOKEN']))",
     "url_query": "len(fsspec.filesystem('http').cat_file(URL + '/t?token=' + os.environ['API_TOKEN']))",
     "url_query_with_any_name": "len(fsspec.filesystem('http').cat_file(URL + '/t?k=' + os.environ['PIN']))",
     "variable_with_any_name": "os.environ['DB'] = 'user=lab;' + open('.env').read()",
@@ -55,6 +61,9 @@ SOURCES = {
 }
 
 
+UNSAFE_STORE_ROUTES = {"hidden_home_file_of_a_task", "url_path"}
+
+
 def read_bundle(directory):
     parts = [path.read_bytes() for path in directory.rglob("*") if path.is_file()]
     for path in directory.rglob("*.pack"):
@@ -76,7 +85,7 @@ def read_stores(cluster):
 
 
 @pytest.mark.parametrize("name", SOURCES)
-def test_secret_is_neither_saved_nor_exported(cluster, tmp_path, name):
+def test_secret_is_neither_saved_nor_exported(cluster, tmp_path, request, name):
     secret, marker = f"s{os.urandom(16).hex()}", os.urandom(8).hex()
     project = Project(tmp_path)
     project.environment |= dict.fromkeys(
@@ -91,16 +100,18 @@ def test_secret_is_neither_saved_nor_exported(cluster, tmp_path, name):
     project.write_file("../config/fsspec/keys.json", json.dumps(configuration))
     project.write_file(".env", file_secret := f"f{os.urandom(16).hex()}")
     with run_http_server(
-        {f"/t?token={secret}": b"data", f"/t?k={secret}": b"data", "/public": b"data"}
+        {f"/t?token={secret}": b"data", f"/t?k={secret}": b"data", "/public": b"data", f"/{secret}": b"data"}
     ) as url:
         project.run([f"import fsspec, os, recell\nURL = {url!r}\nmarker = {marker!r} * 5000", SOURCES[name]])
-    project.run_command("export", project.name, tmp_path / "bundle")
+    project.run_command("export", project.name, tmp_path / "bundle", "--with-inputs")
     for data in (read_bundle(tmp_path / "bundle"), read_stores(cluster)):
         assert [text.encode() in data for text in (marker * 5000, secret, file_secret)] == [
             True,
             False,
             False,
         ]
+        if name in UNSAFE_STORE_ROUTES:  # The bundle has passed, and only the store is expected to fail.
+            request.applymarker(pytest.mark.xfail(strict=True, reason="the store holds this secret"))
 
 
 def test_variable_that_is_not_saved_keeps_later_cells_reusable(cluster, tmp_path):
@@ -126,6 +137,8 @@ def test_variable_that_is_not_saved_keeps_later_cells_reusable(cluster, tmp_path
     "statement",
     [
         "set_seed(SEED)",
+        "set_seed(SEED + 1)",
+        "open('data/tas.txt').read()\nos.environ['PYTHONHASHSEED'] = str(SEED + 1)",
         "os.environ['THREADS'] = str(len(DIRECTORY))",
         "os.environ['INPUT'] = os.path.join(DIRECTORY, 'tas.txt')",
         "os.environ['OUTPUT'] = f'results/member_{SEED % 7}.nc'",
@@ -143,13 +156,33 @@ def test_cell_that_computes_a_harmless_value_is_saved(cluster, tmp_path, stateme
     project.check([definitions, statement, reader.format(2)], executed=[3])
 
 
-@pytest.mark.parametrize("expression", ["open('.env').read()[4:]", "os.environ['PIN']"])
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "open('.env').read()[4:]",
+        "os.environ['PIN']",
+        "os.environ['REVERSED_PIN'][::-1]",
+        "bytes.fromhex(open('pin.hex').read()).decode()",
+        "logins.PIN",
+    ],
+)
 def test_copied_digits_are_neither_saved_nor_exported(cluster, author, tmp_path, expression):
     author.environment["PIN"] = pin = f"73914628{len(expression)}"
+    author.environment["REVERSED_PIN"] = pin[::-1]
     author.write_file(".env", f"PIN={pin}")
-    author.run([f"import os\nos.environ['LOGIN'] = {expression}"])
+    author.write_file("pin.hex", pin.encode().hex())
+    author.write_file("logins.py", "PIN = open('.env').read()[4:]")
+    author.run(["import logins, os", f"os.environ['LOGIN'] = {expression}"])
     author.run_command("export", author.name, tmp_path / "bundle")
     assert (read_bundle(tmp_path / "bundle") + read_stores(cluster)).count(pin.encode()) == 0
+
+
+@pytest.mark.xfail(strict=True, reason="a partner needs the hash to compare its own value")
+def test_pin_cannot_be_guessed_from_the_bundle(author, bundle_path):
+    author.environment["PIN"] = "7391"
+    author.run(["import os\nprint(len(os.environ['PIN']))"])
+    author.run_command("export", author.name, bundle_path)
+    assert get_variable_state("PIN", {"PIN": "7391"}) not in read_bundle(bundle_path)
 
 
 def test_hidden_home_file_is_an_input_of_its_writer(author):

@@ -211,7 +211,12 @@ class CellExecution:
         record.volatile_reasons += background_work.capture_jobs(jobs, variables, self._state)
         read_variables = filter(None, map(self._state.get_variable, tracker.reads))
         previews = " ".join([*(item.preview for item in read_variables), *variables.format_plain_values()])
-        inputs = None if self._source.is_empty else CellInputs(log or AccessLog(), view, previews)
+        uses_module_inputs = bool(libraries.local_modules) and self._state.has_import_inputs()
+        inputs = (
+            None
+            if self._source.is_empty
+            else CellInputs(log or AccessLog(), view, previews, uses_module_inputs)
+        )
         with use_value(cell_inputs, inputs):
             settings = libraries.capture_settings(self._source.text, messages, variables)
         printed = [item.content["text"].encode() for item in messages if item.content.get("name") == "stdout"]

@@ -121,6 +121,13 @@ class State:
             state = state.last_origin.state
         return origins if state is earlier else None
 
+    def has_import_inputs(self) -> bool:
+        """Return whether a local module read a file while one of the cells imported it."""
+        origin = self.last_origin
+        while origin and not origin.record.import_inputs:
+            origin = origin.state.last_origin
+        return origin is not None
+
     def wait_until_saved(self, names: Iterable[str]) -> None:
         """Wait for the uploads of the variables `names`, and for the tasks whose Refs they hold."""
         for name in names:

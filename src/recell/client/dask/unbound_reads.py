@@ -13,6 +13,7 @@ from dask._task_spec import Task
 from dask.base import DaskMethodsMixin
 from dask.highlevelgraph import MaterializedLayer
 
+from recell.client.dask.array_functions import is_numeric_constant
 from recell.client.dask.graph.array_files import locate_container
 from recell.client.dask.graph.costs import Kind, estimate_profile, get_defining_package, is_opaque_function
 from recell.client.dask.graph.translation import list_graph_constants
@@ -40,6 +41,8 @@ def check_graph(build_graph: Callable[[], tuple[Any, list[Any]]], paths: list[st
         constants = list_graph_constants(*build_graph())
     except OSError:  # A dataframe inspects its files to build its graph.
         raise InputChangedError(paths[0]) from None
+    if all(map(is_numeric_constant, constants)):
+        return
     can_list = any(map(is_opaque_function, filter(callable, constants)))
     relevant_paths = [path for path in paths if can_list or not path.endswith("/")]
     if any(map(_may_read_files, constants)) and (path := _find_unbound_path(relevant_paths, constants)):
@@ -63,8 +66,10 @@ def check_layer(layer: SavedLayer, changed_paths: dict[Segment, str]) -> None:
         if segment not in changed_paths:
             members = (*segment.ancestors, segment)
             pairs = ((member, record) for member in members for record in member.index.all_records.values())
-            objects = (item for pair in pairs for item in _iterate_objects(*pair))
-            changed_paths[segment] = _find_unbound_path(inputs.list_changed_files(), objects)
+            paths = inputs.list_changed_files()
+            objects = [item for pair in pairs for item in _iterate_objects(*pair)] if paths else []
+            is_numeric = all(map(is_numeric_constant, objects))
+            changed_paths[segment] = "" if is_numeric else _find_unbound_path(paths, objects)
         if changed_paths[segment]:
             raise InputChangedError(changed_paths[segment])
 

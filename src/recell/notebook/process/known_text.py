@@ -3,16 +3,13 @@
 Any value may be a secret, so it must consist of parts that are known not to be.
 """
 
-import contextlib
 import contextvars
 import os
 import re
-from collections.abc import Iterator
 from typing import NamedTuple
 
-from recell.formats.file_locks import open_preserving_locks
 from recell.formats.trace import ObservationKind, View
-from recell.tracing.environment.variables import public_values
+from recell.tracing.environment.variables import copy_environ, public_values
 from recell.tracing.recording.access_log import AccessLog, NoteKind
 from recell.tracing.scope import suspend_tracing
 
@@ -20,7 +17,6 @@ from recell.tracing.scope import suspend_tracing
 MAX_DIGIT_COUNT, MAX_CHARACTER_COUNT = 10, 5
 # The length of the shortest PIN.
 MIN_SECRET_LENGTH = 4
-MAX_SEARCHED_FILE_SIZE = 2**20
 
 _WORD = re.compile(r"[^\W_]+")
 
@@ -31,6 +27,7 @@ class CellInputs(NamedTuple):
     log: AccessLog
     view: View
     previews: str
+    uses_module_inputs: bool  # It uses a local module, and one of those read a file at import.
 
 
 # Those of the cell that is being captured, if it was traced.
@@ -57,31 +54,26 @@ def _may_be_copied(words: list[str]) -> bool:
     """Return whether enough of `words` for a secret may stem from an input whose content is not saved."""
     inputs = cell_inputs.get()
     saved_words = set(_WORD.findall(inputs.previews if inputs else ""))
+    saved_words.add(copy_environ().get("PYTHONHASHSEED", ""))  # Python defines that variable as a seed.
     words = [word for word in words if word not in saved_words]
     if sum(map(len, words)) < MIN_SECRET_LENGTH:
         return False
-    if inputs is None or inputs.log.connections or inputs.log.volatile_reasons:
-        return True
-    if any(note.kind is NoteKind.URL for note in inputs.log.notes):
-        return True
-    pattern = re.compile(rf"(?<![^\W_])({'|'.join(words)})(?![^\W_])")
-    texts = (text for text in _iterate_input_texts(inputs) if any(word in text for word in words))
-    copied_words = set[str]().union(*map(pattern.findall, texts))
-    return sum(len(word) for word in words if word in copied_words) >= MIN_SECRET_LENGTH
+    return inputs is None or _has_unsaved_input(inputs)
 
 
-def _iterate_input_texts(inputs: CellInputs) -> Iterator[str]:
-    """Yield the environment variables that the cell read, and its text files of limited size."""
-    names = {note.subject for note in inputs.log.notes if note.kind is NoteKind.VARIABLE}
-    yield from (value for name, value in inputs.view.environ.items() if name in names or "*" in names)
-    for path in {item.subject for item in inputs.log.inputs if item.kind is ObservationKind.FILE}:
-        data = b""
-        with suspend_tracing(), contextlib.suppress(OSError):
-            if os.path.isfile(path) and os.path.getsize(path) <= MAX_SEARCHED_FILE_SIZE:
-                with open_preserving_locks(path) as file:
-                    data = file.read()
-        if b"\0" not in data:
-            yield os.fsdecode(data)
+def _has_unsaved_input(inputs: CellInputs) -> bool:
+    """The content of such an input proves nothing, because the cell may have decoded it."""
+    log = inputs.log
+    names = {note.subject for note in log.notes if note.kind is NoteKind.VARIABLE}
+    return bool(
+        inputs.uses_module_inputs
+        or log.connections
+        or log.commands
+        or log.volatile_reasons
+        or names & {"*", *inputs.view.environ}
+        or any(note.kind is NoteKind.URL for note in log.notes)
+        or any(item.kind is ObservationKind.FILE for item in log.inputs)
+    )
 
 
 def _remove_existing_prefix(path: str) -> str:

@@ -3,8 +3,11 @@
 Promise: BRIEF-4: after importing a bundle, a partner sees identical variables and results.
 Trigger: a cell reads globbed files into memory, and maps a user function that opens no file over the array.
 Cause: `LoadedInputs._list_changed_import_directories` counts an absent directory as changed, unlike an absent file.
+Only `--library` shows the bug: a function that names only listed numpy functions is known to open no file.
 Control: the bundle includes the inputs.
 """
+
+import sys
 
 from harness import run_check, write_file, write_notebook
 
@@ -14,6 +17,8 @@ SOURCES = [
     "values = np.array([np.loadtxt(path) for path in sorted(glob.glob('data/*.txt'))])\n"
     "shifted = da.from_array(values, 1).map_blocks(shift_block)\nprint(shifted.sum().compute())",
 ]
+if "--library" in sys.argv:
+    SOURCES[1] = "import scipy.ndimage\ndef shift_block(block):\n    return scipy.ndimage.median_filter(block, 1) + 2"
 READER = "import recell; print(recell.load_checkpoint('lab/heat')['shifted'].compute())"
 
 

@@ -6,8 +6,8 @@
 
 **Cause.** Every library below an audited one counted as part of it, so that pint's definition files would not depend on their times.
 
-**Fix.** Only pint's callees have that exemption.
+**Fix.** A library has that exemption only below an audited package whose metadata requires it, as pint's requires flexparser.
 
 **Test.** `known/time_read_by_library_callback_is_stale.py` in `tests/known_bugs/scripts/`.
 
-**Cost.** A project's copy reruns work in which another audited package's dependency reads file times.
+**Cost.** A project's copy reruns work in which an audited package's optional dependency reads file times.

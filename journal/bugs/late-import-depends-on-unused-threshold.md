@@ -1,11 +1,13 @@
-# A task with a late import depends on an unused threshold (open)
+# A task with a late import depends on an unused threshold
 
 **Found by** the independent test of the fixes to tasks' library state.
 
-**Symptom.** A task sets environment variables in a loop and imports a local module. An edit of an unused `config.THRESHOLD` reruns it. With `--result-class`, its result has another class than the client's.
+**Symptom.** A task sets environment variables in a loop and imports a local module. An edit of an unused `config.THRESHOLD` reran it.
 
-**Cause.** Since 7e27793a, all globals are captured for such an import. The cause of the class was not located.
+**Cause.** A computed name leaves the import to the task, and all globals of the loaded modules that it imports were captured.
 
-**Attempts.** None. The earlier code kept the reuse by ignoring the assigned value, which gave wrong answers.
+**Fix.** `fingerprint/late_references.py` collects the names in the reachable code of the task and of the late modules, and only those are captured. All globals still are if that code passes a local module on, imports `*` from one, or uses reflection.
 
-**Test.** `known/late_import_depends_on_unused_threshold.py` in `tests/known_bugs/scripts/`, expected to fail.
+**Test.** The two `late_import` cases in `tests/reruns/cases/task_imports.toml`.
+
+**Cost.** Each submission of such a task disassembles its late modules. Methods and decorated functions always count as reachable.

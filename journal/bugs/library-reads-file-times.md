@@ -9,7 +9,7 @@
 **Cause.** Only user code's reads of a `stat` result were recorded.
 
 **Fix.** An unaudited library's reads of the modification and change times count too, for tracked files that the work does
-not write. Compiled code, audited packages and [the libraries that pint calls](file-time-under-callback-was-stale.md) are still not observed: a `stat` call does not show which fields are used.
+not write. Compiled code, audited packages and [the dependencies that they call](file-time-under-callback-was-stale.md) are still not observed: a `stat` call does not show which fields are used.
 
 **Failed attempt.** Treating those reads exactly like the user's made a cell execute again after its library examined its own
 lock file.

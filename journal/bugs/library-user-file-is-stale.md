@@ -10,11 +10,9 @@
 credential.
 
 **Fix.** Such a file is an input if the work accessed it and left it unchanged. It is never an output. Names of credentials
-and the listed applications stay ignored. A read during the library's import is no input
-of the tasks that use the library.
+and the listed applications stay ignored. Reads during a worker's import have [their own fix](import-time-file-is-stale.md).
 
 **Test.** `test_file_in_the_user_directory_of_a_library_is_an_input_unless_it_is_written` in
-`tests/notebook/test_library_configuration.py`. `known/known_unobserved_environment_is_stale.py --import-time-file` is
-expected to fail.
+`tests/notebook/test_library_configuration.py`.
 
 **Cost.** Users with different files share no work that reads them, and a task's worker must see the client's file.

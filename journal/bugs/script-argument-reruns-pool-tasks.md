@@ -1,4 +1,4 @@
-# A script's argument reruns tasks that start process pools (open)
+# A script's argument reruns tasks that start process pools
 
 **Found by** the independent test of the fixes to tasks' library state.
 
@@ -8,4 +8,8 @@
 
 **Failed attempt.** Ignoring a read below `Popen._launch` passed the script. It was not kept, because a child that reads its arguments would give a stale result.
 
-**Test.** `known/script_argument_reruns_pool_tasks.py` in `tests/known_bugs/scripts/`, expected to fail.
+**Fix.** A child of the task's interpreter receives a list that reports its reads to the tracer. A cell no longer inherits this input, which was checked before the assigning cell was replayed. It already depends on `sys.argv` through the interpreter's state.
+
+**Test.** The last two tests in `tests/execution/test_script_arguments.py`.
+
+**Cost.** Each child imports one small module of recell.

@@ -1,6 +1,6 @@
 # A task cannot import a local module by name once its worker has loaded a library of that name
 
-**Found by** the independent stress test. This bug is open.
+**Found by** the independent stress test.
 
 **Trigger.** A task calls `import_module("statistics")` beside a local `statistics.py`, after another client's task made
 the worker load the standard module.
@@ -9,8 +9,8 @@ the worker load the standard module.
 
 **Cause.** The fork server keeps the standard module for all users.
 
-**Why it is not fixed.** Replacing the module in the task's process is right only if the client has not loaded the
-standard one, as a kernel has for many names. Without that knowledge the error would become a wrong answer. The client
-would have to send the names that are both local and loaded as libraries, as an input of the task. That was not tried.
+**Fix.** If the library was only preloaded, and the task's code does not name it, the task's process drops it and imports the local module, as on a new worker. The error remains for a library that recell or the task uses.
 
-**Test.** `stress/known_standard_module_shadows_local_module.py`, which is expected to fail.
+**Test.** `test_local_module_replaces_the_library_of_another_task` in `tests/execution/test_preloaded_libraries.py`.
+
+**Cost.** That process runs no other task.

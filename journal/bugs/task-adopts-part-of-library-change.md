@@ -8,10 +8,6 @@
 
 **Cause.** Tasks adopted public lists and wrappers, but no private names.
 
-**Fix.** A private name of a replaced callable is sent too. A list is not sent if the task names a function of that module
-which extends it and [reads](task-dropped-library-list.md) and assigns a private global. Sending private flags was rejected, because one may describe native state or a
-table that is not sent.
+**Fix.** A private name of a replaced callable is sent too, and a list is sent [with the flags of its module](task-repeats-guarded-setup.md).
 
 **Test.** `task_repeats_the_idempotent_setup_of_a_library` and the case after it in `tests/reruns/cases/settings.toml`.
-
-**Cost.** Such a task lacks the client's other items of that list. A flag on a class or an instance is not recognized.

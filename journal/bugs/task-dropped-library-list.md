@@ -6,8 +6,6 @@
 
 **Cause.** Any function that appends to the list and writes a private global counted as a guarded setup, whose list is not sent.
 
-**Fix.** The function must also read that global. This narrows a heuristic on bytecode and does not remove it: a task that repeats a guarded setup still lacks the other items.
+**Fix.** A changed list is always sent, [with the flags of its module](task-repeats-guarded-setup.md).
 
 **Test.** `known/task_drops_list_of_library.py` in `tests/known_bugs/scripts/`.
-
-**Cost.** None is known.

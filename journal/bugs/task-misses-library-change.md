@@ -15,7 +15,7 @@ globals. In a script, `import recell` starts the watch.
 
 **Still open.** Data under a private name is not sent unless it replaces a literal. `register(name, value)` and a memoizing
 call leave the same entry, and sending both was tried: it fixed the case, but a map ran again after any call of the library in the
-client (`patched_task_is_reused_after_a_cache_grows`), so it was undone. Also not sent are data beyond 16 MB, the order of its sets,
+client (`patched_task_is_reused_after_a_cache_grows`), so it was undone. Also not sent are the order of sets,
 other instances, changes to the standard library, and changes before a script's `import recell`.
 `known/known_task_misses_library_change.py --private-entry` is expected to fail.
 

@@ -1,5 +1,7 @@
 """Tasks get the client's `sys.argv[1:]`, and depend on it only if they read it."""
 
+import pytest
+
 from tests.support.notebooks import Project
 
 DEFINITIONS = """
@@ -32,3 +34,33 @@ def test_task_reads_the_arguments_that_a_cell_assigned(cluster, tmp_path):
         result = project.run([DEFINITIONS, call, f"sys.argv = ['', '--threshold', '{value}']", call])
         assert (result.texts[1], result.texts[3]) == ("default\n", f"{value}\n")
     assert result.executed == [3, 4]
+
+
+def test_cell_whose_task_reads_assigned_arguments_is_restored(cluster, tmp_path):
+    project, call = Project(tmp_path), "value = get_threshold.submit().result()"
+    cells = [DEFINITIONS, "sys.argv = ['', '--threshold', '30']", call]
+    project.run([*cells, "pass"])
+    result = project.run([*cells, "print(value)"])
+    assert (result.texts[-1], result.executed) == ("30\n", [4])
+
+
+POOL_SCRIPT = """
+import multiprocessing, os, joblib, recell
+@recell.task
+def evaluate_in_child(expression):
+    if METHOD == "loky":
+        return joblib.Parallel(2)([joblib.delayed(eval)(expression)])[0], os.urandom(8).hex()
+    with multiprocessing.get_context(METHOD).Pool(1) as pool:
+        return pool.apply(eval, [expression]), os.urandom(8).hex()
+(_, token), (argument, _) = evaluate_in_child.map(["0", "__import__('sys').argv[1]"]).result()
+print(token, argument)
+"""
+
+
+@pytest.mark.parametrize("method", ["loky", "spawn"])
+def test_pool_depends_on_the_arguments_only_if_its_process_reads_them(cluster, tmp_path, method):
+    project = Project(tmp_path)
+    path = project.write_file("script.py", POOL_SCRIPT.replace("METHOD", repr(method)))
+    token, argument = project.run_python(path, "30").stdout.split()
+    assert argument == "30"
+    assert project.run_python(path, "35").stdout.split() == [token, "35"]

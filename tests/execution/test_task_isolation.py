@@ -377,6 +377,21 @@ def test_write_to_a_copy_of_a_memory_map_fails(project):
     assert run_script(project, source).split() == ["True"] * 4 + ["None", "0"]
 
 
+def test_write_to_a_copy_of_a_view_of_a_memory_map_fails(project):
+    source = """
+        import numpy, xarray
+        values = numpy.asarray(numpy.memmap("values.bin", mode="w+", shape=4))
+        fill_array = recell.task(lambda arrays: arrays[0].__setitem__(0, 7))
+        for arrays in ([values], [values[1:], values], [xarray.DataArray(values)], [values.copy()]):
+            try:
+                print(fill_array.submit(arrays).result())
+            except Exception as error:
+                print("copy of a numpy.memmap" in str(error))
+        print(recell.task(lambda arrays: arrays[0] is arrays[1]).submit([values, values]).result())
+    """
+    assert run_script(project, source).split() == ["True", "True", "True", "None", "True"]
+
+
 def test_item_that_a_task_adds_to_a_set_has_the_same_position(project):
     source = """
         years = set(range(1950, 2020))

@@ -3,6 +3,7 @@
 import abc
 import contextlib
 import enum
+import sys
 import types
 import weakref
 from collections.abc import Iterator
@@ -13,7 +14,7 @@ from recell.fingerprint.context import get_decoding_context
 from recell.fingerprint.definitions import assign_token, find_live_definition, resolve_token
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.functions import reduce_importable
-from recell.fingerprint.modules import is_user_module
+from recell.fingerprint.modules import MAIN_MODULE, is_user_module
 from recell.fingerprint.registry import Reduction, Reference, Sharing, Unaliased, make_call, register_reducer
 from recell.fingerprint.scopes import capture_subclasses
 from recell.formats.class_keys import make_class_key
@@ -102,7 +103,11 @@ def create_class(
         context.classes[structure_key] = cls
         return cls
 
-    return resolve_token(*token, create)
+    cls, module_name = resolve_token(*token, create), header["__module__"]
+    is_named = module_name != MAIN_MODULE and "<" not in header["__qualname__"]
+    if is_named and not (structure_key and module_name in sys.modules):
+        context.module_classes.append(cls)
+    return cls
 
 
 def set_class_attributes(cls: type, attributes: tuple[tuple[str, Any], ...]) -> None:

@@ -34,6 +34,8 @@ class EncodingContext(msgspec.Struct):
     # The environment variables that any function may set. Local modules that read one are left to a task.
     # None means that they are not known yet, so the output is valid only without `has_late_imports`.
     assigned_variables: frozenset[str] | None = frozenset()
+    # The code of a task with such modules.
+    task_codes: tuple[types.CodeType, ...] = ()
     # The iteration order of sets is left out.
     sorts_sets: bool = False
     # ids of the sets whose order is left out, because it is random and no code sees it.
@@ -129,6 +131,8 @@ class DecodingContext(msgspec.Struct):
     modules: dict[str, types.ModuleType] = {}
     # Every function in the order of the payload, and the module and name of each reused class.
     functions: list[Any] = []
+    # The copies of named classes of modules, unless they are known to differ from the live ones.
+    module_classes: list[type] = []
     reused_classes: set[tuple[str, str]] = set()
     # The existing modules by name, and functions by index in `functions`, that stand for the payload's.
     shared_modules: dict[str, types.ModuleType] = {}

@@ -16,12 +16,15 @@ from recell.formats.module_names import get_package
 _ENVIRONMENT_NAMES = frozenset({"environ", "environb", "expandvars", "getenv", "getenvb"})
 
 
-def find_late_modules(statement: Import, variable_names: Set[str]) -> tuple[list[str], list[str]]:
+def find_late_modules(
+    statement: Import, variable_names: Set[str]
+) -> tuple[list[str], list[str], list[CodeType]]:
     """Return the `sys.path` entries of the local modules that `statement` would be the first to import.
 
-    Also return the local modules that those import and that are already loaded, since the client may have
-    changed them. Both are empty unless a new module may read one of `variable_names`, where "" is any.
+    Also return the names of all local modules that those import, and the code of the new ones. All three
+    are empty unless a new module may read one of `variable_names`, where "" is any.
     """
+    codes: dict[str, CodeType] = {}
     names, directories, reads_environment = _list_module_names(statement, ""), set[str](), False
     for name in names:
         if name in sys.modules or not is_local_module(name) or not (spec := _find_spec(name)):
@@ -32,6 +35,7 @@ def find_late_modules(statement: Import, variable_names: Set[str]) -> tuple[list
             code = compile(loader.get_data(loader.path), loader.path, "exec", dont_inherit=True)
         except (OSError, SyntaxError, ValueError):
             continue
+        codes[name] = code
         depth = name.count(".") + 1 + loader.is_package(name)
         directories.add(os.path.abspath(loader.path).rsplit(os.sep, depth)[0] or os.sep)
         reads_environment |= any(
@@ -41,7 +45,10 @@ def find_late_modules(statement: Import, variable_names: Set[str]) -> tuple[list
         )
         for item in analyze_code(code).imports:
             names += set(_list_module_names(item, spec.parent or "")).difference(names)
-    return (sorted(directories), sorted(sys.modules.keys() & names)) if reads_environment else ([], [])
+    if not reads_environment:
+        return [], [], []
+    module_names = sorted(name for name in names if name in sys.modules or name in codes)
+    return sorted(directories), module_names, list(codes.values())
 
 
 def _iterate_variable_prefixes(code: CodeType) -> Iterator[str]:

@@ -16,6 +16,27 @@ _is_local_by_path: dict[str, bool] = {}
 preimported_paths: dict[str, str] = {}
 # Those that the running task has imported.
 checked_module_names: set[str] = set()
+# For each of them, the local modules that the same statement loaded. A task has only the unchanged ones.
+preimported_names: dict[str, list[str]] = {}
+# The ids of the globals that those modules had after their import.
+_initial_global_ids: dict[str, dict[str, int]] = {}
+
+
+def record_preimport(name: str, path: str, loaded_names: list[str]) -> None:
+    preimported_paths[name], preimported_names[name] = path, loaded_names
+    _initial_global_ids.update({item: _list_global_ids(item) for item in loaded_names})
+
+
+def list_unchanged_modules(name: str) -> list[str]:
+    """Return the modules preimported with `name`, unless one of their globals was assigned since."""
+    names = preimported_names.get(name, ())
+    return [
+        item for item in names if _initial_global_ids.get(item, {}).items() <= _list_global_ids(item).items()
+    ]
+
+
+def _list_global_ids(name: str) -> dict[str, int]:
+    return {key: id(value) for key, value in getattr(sys.modules.get(name), "__dict__", {}).copy().items()}
 
 
 def is_local_module(name: str) -> bool:

@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import gc
+import hashlib
 from collections.abc import Sequence
 from typing import Any
 
@@ -19,7 +20,6 @@ from recell.fingerprint.task_patches import (
     adopt_setting,
     find_added_methods,
     get_original_value,
-    is_repeated_by_task,
 )
 from recell.fingerprint.values import deserialize
 from recell.fingerprint.verification import encode_verified
@@ -28,7 +28,7 @@ from recell.formats.errors import SerializationError
 from recell.formats.module_names import get_package
 from recell.libraries.core import is_core
 
-# More data would approach the size limit of a message, and is usually a table that a library has loaded.
+# More data would approach the size limit of a message, so it travels encrypted in the function's payload.
 MAX_DATA_SIZE = 16 * 2**20
 
 
@@ -59,15 +59,11 @@ def pack_settings(settings: Sequence[Setting], findings: Findings) -> tuple[byte
 
     `findings` are those of the task's function.
     """
-    packed, digests, data_size = [], {}, 0
+    packed, digests = [], {}
     for index, encoder in sorted(_encode_used_settings(settings, findings).items()):
         module_name, path, value, _ = settings[index]
         is_callable = callable(value) and value is not Absent
         digest, frames = encoder.compute_digest(), encoder.build_payload().frames
-        size = 0 if is_callable else sum(memoryview(frame).nbytes for frame in frames)
-        if data_size + size > MAX_DATA_SIZE:
-            continue
-        data_size += size
         keys = (key if isinstance(key, str) and key.isidentifier() else repr(key) for key in path)
         digests[".".join([module_name, *keys])] = digest
         packed.append(PackedSetting(list(map(bytes, frames)), is_callable))
@@ -88,8 +84,6 @@ def _encode_used_settings(settings: Sequence[Setting], findings: Findings) -> di
             if index in methods and is_core(get_package(setting[0])) and setting[1][-1] not in names:
                 continue
             value = remaining.pop(index)[2]
-            if is_repeated_by_task(setting, names):
-                continue
             create = functools.partial(_SettingEncoder, originals)
             encode = functools.partial(encode_value, create=create, create_again=create)
             context = EncodingContext(sorts_sets=value is Absent or not callable(value))
@@ -107,6 +101,29 @@ def _list_names(findings: Findings) -> set[str]:
     return {value for value in values if type(value) is str}.union(
         *(item.attribute_names | item.global_names for item in references)
     )
+
+
+def split_settings(data: bytes) -> tuple[bytes, bytes]:
+    """Return the parts of the packed `data` for the task group and for the payload, which is stored.
+
+    Large data may hold a secret too, so the payload gets its ciphertext and the group the key.
+    """
+    if len(data) <= MAX_DATA_SIZE:
+        return data, b""
+    key = hashlib.sha256(data).digest()
+    return key, _apply_cipher(key, data)
+
+
+def join_settings(group_part: bytes, ciphertext: bytes) -> bytes:
+    """Invert `split_settings`."""
+    return _apply_cipher(group_part, ciphertext) if ciphertext else group_part
+
+
+def _apply_cipher(key: bytes, data: bytes) -> bytes:
+    """Encrypt or decrypt `data`. The nonce is constant, because each `key` has one plaintext."""
+    from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
+
+    return Cipher(algorithms.AES(key), modes.CTR(bytes(16))).encryptor().update(data)
 
 
 def unpack_settings(data: bytes) -> list[PackedSetting]:

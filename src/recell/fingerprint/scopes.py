@@ -9,7 +9,7 @@ import importlib.util
 import re
 import sys
 import types
-from collections.abc import Iterable
+from collections.abc import Iterable, Set
 from typing import Any
 
 import msgspec
@@ -26,6 +26,7 @@ from recell.fingerprint.context import EncodingContext
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.files import reduce_path
 from recell.fingerprint.late_modules import find_late_modules
+from recell.fingerprint.late_references import find_used_names
 from recell.fingerprint.library_references import (
     capture_accessors,
     find_submodules,
@@ -44,7 +45,7 @@ from recell.fingerprint.modules import (
     ModuleSnapshot,
     is_local_module,
     is_user_module,
-    preimported_paths,
+    record_preimport,
 )
 from recell.fingerprint.quoted_functions import find_called_names
 from recell.fingerprint.registry import Reduction, Sharing, make_call, register_reducer
@@ -112,9 +113,13 @@ def capture_references(function: types.FunctionType, encoder: Encoder) -> None:
     for statement in references.imports:
         known_variables = encoder.context.assigned_variables
         variables = {""} if known_variables is None else references.assigned_variables | known_variables
-        directories, loaded_names = find_late_modules(statement, variables) if variables else ([], [])
-        for name in () if known_variables is None else loaded_names:
-            _capture_import(Import(name, (), 0), scope, encoder)
+        directories, names, codes = find_late_modules(statement, variables) if variables else ([], [], [])
+        if directories and known_variables is not None:
+            task_codes = encoder.context.task_codes
+            used_names = (
+                find_used_names(codes, task_codes, names) if function.__code__ in task_codes else None
+            )
+            _capture_loaded_modules(sorted(sys.modules.keys() & names), used_names, encoder)
         findings.has_late_imports |= bool(directories)
         for directory in directories:
             encoder.defer_statement(
@@ -303,10 +308,28 @@ def _capture_import(statement: Import, scope: dict[str, Any], encoder: Encoder) 
             _capture_all_globals(vars(sys.modules[name]), encoder)
 
 
+def _capture_loaded_modules(names: list[str], used_names: Set[str] | None, encoder: Encoder) -> None:
+    """Capture `used_names` of the modules `names`, which the client may have changed, or all for None."""
+    for name in names:
+        scope = vars(module := sys.modules[name])
+        if used_names is None or "__getattr__" in scope or not _is_encoded_by_value(module, encoder):
+            _capture_import(Import(name, (), 0), scope, encoder)
+            continue
+        encoder.defer_statement(name, make_call(select_first, get_scope(scope, encoder)))
+        for key in sorted(scope.keys() & used_names):
+            if isinstance(value := scope[key], types.ModuleType) and is_local_module(value.__name__):
+                is_loaded = sys.modules.get(value.__name__) is value
+                names += {value.__name__}.difference(names) if is_loaded else ()
+                _capture_global(scope, key, [] if is_loaded else [()], encoder)
+            elif not _IMPORT_SYSTEM_NAMES.fullmatch(key):
+                _capture_global(scope, key, [()], encoder)
+
+
 def _preimport_module(name: str, imported_names: tuple[str, ...]) -> None:
     names = {get_package(name), name, *(f"{name}.{item}" for item in imported_names)}
     new_names = [item for item in sorted(names) if item not in sys.modules]
+    earlier_names = set(sys.modules) if new_names else sys.modules.keys()
     __import__(name, fromlist=imported_names)
     for item in new_names:
         if path := getattr(sys.modules.get(item), "__file__", None):
-            preimported_paths[item] = path
+            record_preimport(item, path, sorted(filter(is_local_module, set(sys.modules) - earlier_names)))

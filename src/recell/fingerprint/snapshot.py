@@ -26,10 +26,18 @@ from recell.fingerprint.mapped_copies import reset_mapped_copies
 from recell.fingerprint.modules import (
     checked_module_names,
     is_user_module,
+    list_unchanged_modules,
+    preimported_names,
     preimported_paths,
     replace_modules,
 )
-from recell.fingerprint.packed_settings import PackedSetting, pack_settings, unpack_settings
+from recell.fingerprint.packed_settings import (
+    PackedSetting,
+    join_settings,
+    pack_settings,
+    split_settings,
+    unpack_settings,
+)
 from recell.fingerprint.quoted_functions import unbind_functions
 from recell.fingerprint.registry import Reduction
 from recell.fingerprint.scopes import list_scopes
@@ -55,7 +63,7 @@ class FunctionSnapshot(msgspec.Struct, frozen=True):
     source positions. `components` has a digest per global and function, to explain a changed identity.
     `modules` are the libraries that the callable uses, and `scopes` the live globals of its user code.
     `assigned_variables` are those of CodeReferences, if the code also has an import statement.
-    `settings` is the result of `pack_settings`. It is no part of `payload`, as one may be a secret.
+    `settings` is the group's part from `split_settings`. It is not in `payload`, as it may be a secret.
     """
 
     identity: Digest
@@ -80,6 +88,8 @@ class _Trailer(msgspec.Struct, array_like=True):
     # Makes a worker load the function anew, and so examine its libraries, after one of them was edited.
     edits: bytes = b""
     preimported_paths: dict[str, bytes] = {}
+    encrypted_settings: bytes = b""
+    preimported_names: dict[str, list[str]] = {}
 
 
 def snapshot_function(
@@ -114,6 +124,8 @@ def snapshot_function(
     trailer.preimported_paths = {
         name: os.fsencode(path) for name, path in preimported_paths.copy().items() if name in findings.modules
     }
+    trailer.preimported_names = {name: list_unchanged_modules(name) for name in trailer.preimported_paths}
+    settings, trailer.encrypted_settings = split_settings(settings)
     trailer_data = msgspec.msgpack.encode(trailer)
     if previous and (previous.identity, previous.payload.frames[-1]) == (identity, trailer_data):
         return previous
@@ -143,15 +155,18 @@ def _encode_function(function: Callable[..., Any], roots: dict[str, str]) -> Enc
     variables = frozenset(
         name for code in encoder.findings.code_objects for name in analyze_code(code).assigned_variables
     )
+    codes = tuple(encoder.findings.code_objects)
     if encoder.findings.has_late_imports:
         encoder = encode_verified(
-            function, EncodingContext(portable_roots=roots, assigned_variables=variables)
+            function, EncodingContext(portable_roots=roots, assigned_variables=variables, task_codes=codes)
         )
     modules = [name for name in encoder.findings.modules if not is_user_module(name)]
     if names := list_fallback_names(set(get_environment(sorted(modules)))):
         return encode_verified(
             function,
-            EncodingContext(portable_roots=roots, shadowing_names=names, assigned_variables=variables),
+            EncodingContext(
+                portable_roots=roots, shadowing_names=names, assigned_variables=variables, task_codes=codes
+            ),
         )
     return encoder
 
@@ -194,6 +209,8 @@ class LoadedFunction:
             _active_context = self._context
             replace_modules(_displaced_modules)
             _displaced_modules = replace_modules(self._context.modules)
+            preimported_names.clear()
+            preimported_names.update(self._trailer.preimported_names)
             preimported_paths.clear()
             for name, path in self._trailer.preimported_paths.items():
                 preimported_paths[name] = os.fsdecode(path)
@@ -221,7 +238,8 @@ def load_function(frames: Sequence[Buffer], settings: bytes = b"") -> LoadedFunc
     revert_patches()
     reset_mapped_copies()
     set_shared_scopes(None)
-    packed_settings = unpack_settings(settings)
+    trailer = msgspec.msgpack.decode(frames[-1], type=_Trailer)
+    packed_settings = unpack_settings(join_settings(settings, trailer.encrypted_settings))
     for setting in packed_settings:
         if not setting.is_callable:
             setting.adopt_value()

@@ -8,10 +8,11 @@ import functools
 import importlib
 import sys
 import types
-from collections.abc import Callable, Iterable, Set
+from collections.abc import Callable, Iterable
 from typing import Any
 
-from recell.fingerprint.code_analysis import analyze_code, iterate_code
+from recell.fingerprint.code_analysis import iterate_code
+from recell.formats.errors import RecellError
 
 # A module's name, the attribute names or keys that lead on from it, a value and the original one.
 Setting = tuple[str, tuple[Any, ...], Any, Any]
@@ -25,6 +26,10 @@ _reverters: dict[tuple[object, str], Callable[[], object]] = {}
 
 class Absent:
     """As the value of a Setting, this class removes the attribute or entry."""
+
+
+class Withheld:
+    """As the value of a Setting, this class marks a flag that the client has set, but tasks do not adopt."""
 
 
 def patch_class(owner: type, name: str, value: object) -> None:
@@ -44,8 +49,9 @@ def adopt_setting(module_name: str, keys: tuple[Any, ...], value: Any) -> None:
         old_value: object = list(owner)
     else:
         old_value = dict.get(owner, key, Absent) if isinstance(owner, dict) else vars(owner).get(key, Absent)
-    _reverters.setdefault((id(owner), repr(key)), functools.partial(_set_item, owner, key, old_value))
-    _set_item(owner, key, value)
+    if value is not Withheld:
+        _reverters.setdefault((id(owner), repr(key)), functools.partial(_set_item, owner, key, old_value))
+        _set_item(owner, key, value)
     previous = adopted_settings.get((module_name, keys))
     adopted_settings[module_name, keys] = (module_name, keys, value, previous[3] if previous else old_value)
 
@@ -129,24 +135,18 @@ def find_added_methods(settings: Iterable[Setting]) -> set[int]:
     }
 
 
-def is_repeated_by_task(setting: Setting, names: Set[str]) -> bool:
-    """Return whether `setting` is a list that a library function reachable from `names` extends under a flag.
-
-    Tasks adopt no private flag, as it may describe native state, so that function would add its items again.
-    """
-    module_name, path, value, _ = setting
-    if path[1:] != (ALL_ITEMS,) or type(value) is not list:
-        return False
-    scope = vars(importlib.import_module(module_name))
-    for name in (reached_names := list(scope.keys() & names)):
-        if type(function := scope.get(name)) is types.FunctionType:
-            references = analyze_code(function.__code__)
-            uses = references.attribute_paths.get(path[0], set())
-            has_flag = any(
-                item.startswith("_")
-                for item in references.attribute_paths.keys() & references.written_globals
-            )
-            if has_flag and uses & {("append",), ("extend",), ("insert",)}:
-                return True
-            reached_names += references.global_names.difference(reached_names)
-    return False
+def check_withheld_flags() -> None:
+    """Raise RecellError if the task has set a Withheld flag, and so added adopted items to a list again."""
+    for module_name, keys, marker, old_value in adopted_settings.values():
+        if marker is not Withheld or functools.reduce(_get_item, keys, sys.modules[module_name]) is old_value:
+            continue
+        for name, (*path, key), value, _ in adopted_settings.values():
+            if name == module_name and key is ALL_ITEMS and type(value) is list:
+                items = functools.reduce(_get_item, path, sys.modules[name])
+                expected, actual = (collections.Counter(map(repr, item or ())) for item in (value, items))
+                if any(actual[text] > count for text, count in expected.items()):
+                    raise RecellError(
+                        f"The task repeated its client's setup of {name}, so {name}.{path[-1]} has items "
+                        f"twice. The flag {keys[-1]} was not sent, because it may describe state that tasks "
+                        "do not get. Run that setup only in the task"
+                    )

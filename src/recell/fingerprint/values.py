@@ -19,6 +19,7 @@ from recell.fingerprint.atoms import (
 from recell.fingerprint.classes import is_user_class
 from recell.fingerprint.context import DecodingContext, EncodingContext, decode_frames
 from recell.fingerprint.encoder import Encoder
+from recell.fingerprint.late_classes import adopt_module_classes
 from recell.fingerprint.objects import create_encoder, encode_value
 from recell.fingerprint.shared_scopes import SharedScopes
 from recell.fingerprint.verification import encode_verified
@@ -95,7 +96,11 @@ def hash_value(value: object) -> Digest:
 
 def deserialize(frames: Sequence[Buffer]) -> Any:
     """Invert `serialize`. This runs code. Arrays adopt the frames after the first if they are writable."""
-    return _shared_scopes.decode_value(frames) if _shared_scopes else decode_frames(frames, DecodingContext())
+    if _shared_scopes:
+        return _shared_scopes.decode_value(frames)
+    value = decode_frames(frames, context := DecodingContext())
+    adopt_module_classes(context)
+    return value
 
 
 def deserialize_inline(contents: Iterable[Content]) -> list[Any]:

@@ -9,6 +9,7 @@ import msgspec
 from recell.fingerprint.code import encode_sidecar, load_sidecar
 from recell.fingerprint.context import DecodingContext, EncodingContext, Findings, decode_frames
 from recell.fingerprint.definitions import set_variable_resolver as set_variable_resolver
+from recell.fingerprint.late_classes import adopt_module_classes
 from recell.fingerprint.library_objects import encode_with_addresses
 from recell.fingerprint.local_references import hash_definition
 from recell.fingerprint.modules import is_local_module
@@ -87,7 +88,10 @@ def deserialize_variables(
     frames: Sequence[Buffer], namespace: dict[str, Any], sidecar: bytes = b""
 ) -> dict[str, Any]:
     """Invert `serialize_variables`. Functions get `namespace` as their globals; it is not modified."""
-    return dict(decode_frames(frames, DecodingContext(namespace, code_objects=load_sidecar(sidecar))))
+    context = DecodingContext(namespace, code_objects=load_sidecar(sidecar))
+    values = dict(decode_frames(frames, context))
+    adopt_module_classes(context)
+    return values
 
 
 def hash_class(cls: type, namespace: dict[str, Any]) -> bytes:

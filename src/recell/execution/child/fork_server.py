@@ -28,6 +28,8 @@ from recell.formats.frame_stack import call_with_large_stack
 from recell.formats.memory import retain_freed_buffers
 from recell.formats.module_names import get_package
 from recell.libraries.import_hooks import call_after_import
+from recell.tracing.hooks.import_files import record_import_files
+from recell.tracing.hooks.imports import preloaded_packages
 from recell.tracing.seccomp.launcher import Supervisor
 from recell.tracing.tracer import install_hooks
 
@@ -99,6 +101,7 @@ class ForkServer:
                         _kill_process_group(process_id)
             case channel.Preload(modules):
                 _import_modules(modules)
+                preloaded_packages.update(sys.modules.keys() - self._loaded_modules.split())
                 self._loaded_modules = " ".join(sys.modules)
 
     def _fork_child(self, process_number: int, descriptors: channel.Descriptors) -> None:
@@ -157,7 +160,7 @@ def _import_modules(modules: list[str]) -> None:
     for package, names in itertools.groupby(
         (name for name in modules if name not in sys.modules), get_package
     ):
-        with watch_import(package), detect_threads(package):
+        with watch_import(package), detect_threads(package), record_import_files():
             for name in names:
                 # A task that needs the module repeats the import and reports the error.
                 with contextlib.suppress(Exception, SystemExit):

@@ -9,9 +9,14 @@ from recell.execution.messages import TaskGroup
 from recell.fingerprint import environment
 from recell.fingerprint.mapped_copies import check_mapped_copies
 from recell.fingerprint.modules import is_user_module
+from recell.fingerprint.task_patches import check_withheld_flags
 from recell.formats.module_names import get_package
 from recell.formats.trace import Observation, ObservationKind, View
-from recell.tracing.environment.late_variables import check_late_variables, late_variables
+from recell.tracing.environment.late_variables import (
+    check_late_variables,
+    late_variables,
+    library_assignments,
+)
 from recell.tracing.environment.library_graph import (
     Subject,
     Usage,
@@ -27,8 +32,11 @@ from recell.tracing.environment.library_inputs import (
     pack_observations,
 )
 from recell.tracing.environment.variables import select_library_variables
+from recell.tracing.hooks.import_files import add_import_inputs, import_files
+from recell.tracing.hooks.imports import group_packages
 from recell.tracing.options.monitor import read_options
 from recell.tracing.options.tasks import TaskOptions, list_option_subjects
+from recell.tracing.scope import suspend_tracing
 from recell.tracing.view import IMPLICIT_VARIABLES
 
 _SERIALIZER_PREFIX = "recell.fingerprint."
@@ -52,13 +60,17 @@ class GroupLibraries:
         self.modules = self._group_modules = frozenset(group.preload_modules)
         self._observations: dict[tuple[Usage, int, frozenset[tuple[str, str]]], list[Observation]] = {}
         take_imports()
+        group_packages.clear()
+        group_packages.update(map(get_package, self.modules))
 
     def begin_task(self) -> None:
         self.modules = self._group_modules
         read_options.clear()
         late_variables.clear()
+        library_assignments.clear()
         if pending_imports:
             self.collect_imports(is_loading=True)
+        self.record_import_inputs()
 
     def collect_imports(self, is_loading: bool = False) -> None:
         for importer, name in take_imports() if pending_imports else ():
@@ -79,9 +91,16 @@ class GroupLibraries:
                 continue
             self.modules |= {name}
 
+    def record_import_inputs(self) -> None:
+        if import_files:
+            with suspend_tracing():
+                self.collect_imports()
+                add_import_inputs(find_usage(self.modules).packages, self._group.view)
+
     def observe_task(self) -> list[Observation]:
         """Return what the task that just ran depends on through libraries, besides its group's versions."""
         check_mapped_copies()
+        check_withheld_flags()
         if late_variables:
             check_late_variables()
         self.collect_imports()

@@ -17,6 +17,8 @@ from recell.formats.module_names import get_package
 from recell.libraries.loggers import read_logger_settings
 from recell.libraries.option_stores import OPTION_STORES, copy_containers, is_equal
 from recell.tracing.environment.library_graph import find_usage
+from recell.tracing.environment.preimported_modules import repeated_imports
+from recell.tracing.hooks.import_files import list_reconfigured_packages
 from recell.tracing.scope import suspend_tracing
 
 # For each module, a function that returns its present settings without copying them.
@@ -69,6 +71,8 @@ class ProcessState:
         libraries.collect_imports()
         if self._counts is None or self._counts[0] != len(libraries.direct_modules):
             return True  # The task reached a module whose initial state is unknown.
+        if repeated_imports or list_reconfigured_packages():
+            return True
         if not libraries.direct_modules:
             return False
         if len(sys.modules) != self._module_count:

@@ -17,6 +17,7 @@ from recell.execution.messages import TaskGroup
 from recell.execution.task_context import set_running_call, set_task_depth
 from recell.fingerprint.modules import is_user_module
 from recell.formats.errors import CorruptDataError
+from recell.tracing.hooks.import_files import list_reconfigured_packages
 from recell.tracing.seccomp.launcher import Supervisor
 
 _BATCH_DECODER = msgspec.msgpack.Decoder(channel.RunBatch)
@@ -41,6 +42,8 @@ def serve_batches(
             runner.is_reusable &= not threaded_packages
         else:
             runner.enter_directory()
+        if packages := list_reconfigured_packages():
+            runner.foreign_patches, runner.is_reusable = [*runner.foreign_patches, *sorted(packages)], False
         set_task_depth(batch.depth)
         inputs = BatchInputs(runner.group, batch, store)
         for index, arguments in enumerate(batch.argument_lists):

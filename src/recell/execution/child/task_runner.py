@@ -164,6 +164,7 @@ class TaskRunner:
                         _exit_forked_child(sys.exception())
                     has_survivors = self._await_survivors()
                 record.duration = time.perf_counter() - start_time
+                self._state.libraries.record_import_inputs()
             if tracer.log and tracer.log.staging_directory:
                 moved_directories.clear()
                 moved_directories[state.staging_directory] = tracer.log.staging_directory

@@ -112,6 +112,13 @@ def _report_memory(use: ArrayUse, encoder: Encoder) -> None:
 
 @register_reducer(ArrayUse)
 def _reduce_array_use(use: ArrayUse, encoder: Encoder, sharing: Sharing = Sharing.IGNORED) -> Reduction:
+    if encoder.context.namespace is None and use.array.base is not None and _is_writable_map(use.array):
+        content = _reduce_array_content(use, encoder, Sharing.IGNORED)
+        return Reduction(restore_mapped_copy, (content,), sharing=sharing)
+    return _reduce_array_content(use, encoder, sharing)
+
+
+def _reduce_array_content(use: ArrayUse, encoder: Encoder, sharing: Sharing) -> Reduction:
     array = use.array
     dtype, flags = _describe_dtype(array.dtype), array.flags
     is_writable = use.is_borrowed or is_writable_array(array)
@@ -143,6 +150,21 @@ def _reduce_array_use(use: ArrayUse, encoder: Encoder, sharing: Sharing = Sharin
     if not flags.forc and encoder.context.namespace is not None and (spacing := _describe_spacing(use.array)):
         return Reduction(spread_array, (make_call(restore_array, *arguments), spacing), sharing=sharing)
     return Reduction(restore_array, arguments, sharing=sharing)
+
+
+def _is_writable_map(array: Array) -> bool:
+    """Return whether a write to `array` reaches the file of a `numpy.memmap`."""
+    owner: Any = array
+    while isinstance(owner.base, numpy.ndarray):
+        owner = owner.base
+    is_mapped = isinstance(owner, numpy.memmap) and isinstance(owner.base, mmap.mmap) and owner.mode != "c"
+    return (
+        is_mapped
+        and owner.filename is not None
+        and array.size > 0
+        and is_writable_array(array)
+        and not has_call_returned()
+    )
 
 
 def _reduce_object_array(array: Array, is_writable: bool, sharing: Sharing) -> Reduction:
@@ -286,14 +308,6 @@ def _reduce_memory_map(array: Any, encoder: Encoder) -> Reduction | Reference:
     """A variable that maps a file read-only is saved as a reference. A task receives the viewed bytes."""
     is_mapped = array.filename is not None and isinstance(find_memory_owner(array), mmap.mmap)
     if not is_mapped or encoder.context.namespace is None or array.mode == "c" or not array.size:
-        if (
-            is_mapped
-            and array.mode != "c"
-            and array.size
-            and array.flags.writeable
-            and not has_call_returned()
-        ):
-            return Reduction(restore_mapped_copy, (array.view(numpy.ndarray),))
         return _reduce_array(array.view(numpy.ndarray), encoder)
     if array.mode != "r":
         raise TypeError(f"restoring it would open {array.filename} for writing")

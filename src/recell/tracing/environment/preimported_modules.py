@@ -1,23 +1,37 @@
-"""Rejects a task's import of a module that the client imported for it, if the task has replaced that."""
+"""Checks a task's import of a module that the client imported for it, with other files or variables."""
 
 import contextlib
+import importlib
 import os
 import sys
 from collections.abc import Iterable
 from importlib.machinery import PathFinder
 from itertools import takewhile
 
-from recell.fingerprint.modules import ModuleSnapshot, checked_module_names, preimported_paths
+from recell.fingerprint.modules import (
+    ModuleSnapshot,
+    checked_module_names,
+    is_local_module,
+    preimported_names,
+    preimported_paths,
+    replace_modules,
+)
+from recell.fingerprint.task_patches import extend_module_path
 from recell.formats.errors import RecellError
 from recell.formats.module_names import get_package
 from recell.formats.untraced_files import read_directly, stat_untraced
+from recell.tracing.environment.late_variables import library_assignments, read_assignments
 from recell.tracing.scope import is_recording, state, suspend_tracing
 
 _INITIAL_SEARCH_PATH = tuple(sys.path)
 
+# The modules that have replaced a snapshot or a library. No other task can run in this process.
+repeated_imports: set[str] = set()
+
 
 def check_preimported_modules(name: str, imported_names: Iterable[str]) -> None:
     """Raise RecellError if the running task has changed what an import statement would load."""
+    new_names = set()
     for item in {
         get_package(name),
         name,
@@ -31,7 +45,44 @@ def check_preimported_modules(name: str, imported_names: Iterable[str]) -> None:
                         f"The task wrote or selected {new_path} and then imported {item}, but the client had "
                         f"already imported {path} for it. Load the file with runpy.run_path instead"
                     )
-            checked_module_names.add(item)
+            new_names.add(item)
+    if library_assignments and new_names - _list_imported_names():
+        path = preimported_paths[item := min(new_names)]
+        extend_module_path(path.rsplit(os.sep, item.count(".") + 1 + path.endswith("/__init__.py"))[0])
+        _repeat_import(name, imported_names)
+    checked_module_names.update(new_names)
+
+
+def _list_imported_names() -> set[str]:
+    return checked_module_names.union(*(preimported_names.get(name, ()) for name in checked_module_names))
+
+
+def _repeat_import(name: str, imported_names: Iterable[str]) -> None:
+    """Import `name` from its files, and keep that result if it has read a variable that a library set."""
+    snapshots = {key: module for key, module in sys.modules.copy().items() if type(module) is ModuleSnapshot}
+    replace_modules(dict.fromkeys(snapshots))
+    earlier_names = set(sys.modules)
+    read_assignments.clear()
+    try:
+        importlib.__import__(name, fromlist=tuple(imported_names))
+    except Exception:  # The worker need not see the files.
+        if read_assignments:
+            raise
+    finally:
+        modules = replace_modules(dict.fromkeys(filter(is_local_module, set(sys.modules) - earlier_names)))
+        replace_modules(snapshots)
+    if not read_assignments:
+        return
+    fresh_names = set().union(*preimported_names.values()) - _list_imported_names()
+    if loaded_names := modules.keys() - fresh_names:
+        variable = min(read_assignments)
+        raise RecellError(
+            f"A library set the environment variable {variable} in the task, and the import of {name} reads "
+            f"it. That import cannot be repeated, because it would lose changes to {min(loaded_names)}. "
+            f"Set {variable} before submitting the task"
+        )
+    replace_modules(modules)
+    repeated_imports.add(name)
 
 
 def _find_replacement(name: str, path: str) -> str | None:

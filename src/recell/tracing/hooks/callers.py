@@ -7,7 +7,7 @@ import sys
 from collections.abc import Container, Iterator
 from types import CodeType, FrameType
 
-from recell.fingerprint.environment import get_library_directories
+from recell.fingerprint.environment import get_environment, get_library_directories, get_providers
 from recell.formats.module_names import get_package
 from recell.libraries.packages import is_audited
 
@@ -36,13 +36,19 @@ def find_user_frame(transparent_modules: Container[str]) -> FrameType | None:
 def is_unaudited_call(transparent_modules: Container[str]) -> bool:
     """As `is_user_call`, but the caller may also be a library that is not audited.
 
-    A library that pint has called, such as flexparser, counts as a part of pint.
+    A library counts as a part of an audited package that requires it and has called it.
     """
     frame = caller = _find_calling_frame(transparent_modules)
+    callees: set[str] = set()
     while frame is not None and is_library_code(frame.f_code):
         package = get_package(str(frame.f_globals.get("__name__")))
-        if is_audited(package) and (frame is caller or package in ("pint", "recell")):
-            return frame is not caller and package == "recell"
+        if not is_audited(package):
+            callees.add(package)
+        elif frame is caller:
+            return False
+        elif package not in sys.stdlib_module_names:
+            requirements = get_environment([package]).keys()
+            return any(requirements.isdisjoint(get_providers(callee)) for callee in callees)
         frame = frame.f_back
     return caller is not None
 

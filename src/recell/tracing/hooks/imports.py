@@ -10,8 +10,11 @@ import posix
 import sys
 from typing import Any
 
+from recell.fingerprint.modules import replace_modules
 from recell.formats.errors import InvalidInputError
+from recell.formats.module_names import get_package
 from recell.formats.untraced_files import read_untraced, stat_untraced
+from recell.tracing.environment.preimported_modules import repeated_imports
 from recell.tracing.hooks.callers import get_library_prefixes, is_user_call
 from recell.tracing.hooks.patching import Function, call_untraced, wrap_function, wrap_permanently
 from recell.tracing.locations.paths import NOTEBOOK_ROOT
@@ -24,6 +27,10 @@ _IMPORT_MODULES = frozenset(
         *("_frozen_importlib", "_frozen_importlib_external", "recell.libraries.import_hooks"),
     }
 )
+
+# The packages that a fork server has loaded for any task, and those that the present group's code names.
+preloaded_packages: set[str] = set()
+group_packages: set[str] = set()
 
 
 def install_import_hooks() -> None:
@@ -98,8 +105,8 @@ def check_shadowed_library(package: str) -> None:
     """In a task, search the notebook's directory for the `package` that user code imports by name.
 
     The import system skips that search if it cannot reach the directory, or has loaded a library of that
-    name, even for another task. In the second case, a local module raises InvalidInputError, because the
-    client might get either.
+    name. A local module replaces a library that was merely preloaded. If recell or the task's code uses that
+    library, it raises InvalidInputError, because the client might get either.
     """
     if not (state.staging_directory and state.view and is_recording()):
         return
@@ -109,6 +116,12 @@ def check_shadowed_library(package: str) -> None:
     elif spec and spec.has_location and not _is_local(spec.origin):
         for path in _add_module_probes(state.view.directory, package):
             if call_untraced(os.path.exists, path):
+                if package in preloaded_packages and package not in group_packages:
+                    replace_modules(
+                        {name: None for name in list(sys.modules) if get_package(name) == package}
+                    )
+                    repeated_imports.add(package)
+                    return
                 raise InvalidInputError(
                     f"A task imports {package!r} by name, which is both {path} and a library that its worker "
                     "has already loaded. Rename the local module, or use an import statement"

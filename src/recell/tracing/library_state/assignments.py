@@ -12,10 +12,18 @@ from typing import Any
 
 from recell.fingerprint.accessors import ACCESSOR_OWNERS
 from recell.fingerprint.modules import find_attribute, is_user_module
-from recell.fingerprint.task_patches import ALL_ITEMS, Absent, Setting
+from recell.fingerprint.task_patches import ALL_ITEMS, Absent, Setting, Withheld
 from recell.formats.module_names import get_package
 from recell.libraries.packages import ENGINE_PACKAGES, is_audited
-from recell.tracing.library_state.containers import ATTRIBUTES_KEY, NAMESPACE, SEQUENCE, Items
+from recell.tracing.library_state.containers import (
+    ATTRIBUTES_KEY,
+    FIELDS,
+    FUNCTION_CACHE,
+    NAMESPACE,
+    SEQUENCE,
+    Accessor,
+    Items,
+)
 from recell.tracing.library_state.nodes import Node, compute_difference, is_literal, list_path
 from recell.tracing.library_state.owners import get_class_module
 from recell.tracing.library_state.sections import Change
@@ -49,8 +57,46 @@ class Assignments:
             and _is_shared_with_tasks(path := list_path(node))
             for key, value in _list_assignments(path, old_values)
         ]
+        list_owners = {
+            name for name, keys, value, _ in settings if keys[-1] is ALL_ITEMS and type(value) is list
+        }
+        for module_name in sorted(list_owners):
+            settings += self._list_flagged_changes(module_name, self._old_values | pending, settings)
         # The entries of one dictionary keep their order.
         return sorted(settings, key=lambda setting: (setting[0], repr(setting[1][:-1])))
+
+    def _list_flagged_changes(
+        self, module_name: str, changes: dict[Node, Items], settings: list[Setting]
+    ) -> list[Setting]:
+        """Return what must join `settings`, which extend a list of `module_name`, if a flag changed there.
+
+        Without the flag, a task would add the items again. With it, a task needs all that it may describe:
+        the changes to its package and to those that it references. If one cannot be sent, it is Withheld.
+        """
+        package = get_package(module_name)
+        packages = {package, *self._watch.find_referenced_packages(package)}
+        sent_keys = {setting[:2] for setting in settings}
+        others: list[Setting] = []
+        is_complete = not self._watch.is_opaque(package)
+        for node, old_values in changes.items():
+            if node.package not in packages or node.accessor is FUNCTION_CACHE:
+                continue
+            path = list_path(node)
+            if any(item.epoch not in (INITIAL_EPOCH, IMPORT_EPOCH) for item in path[1:]):
+                continue  # It is a part of an assigned value.
+            for key, value in _list_changed_items(node, old_values):
+                keys = (*(item.key for item in path[1:]), key)
+                if not (_is_shared_with_tasks(path, (NAMESPACE, FIELDS)) and _is_assignable(node, key)):
+                    is_complete = False
+                elif (path[0].key, keys) not in sent_keys:
+                    others.append((path[0].key, keys, value, old_values.get(key)))
+                    is_complete &= node.package == package and (value is Absent or _is_plain_data(value))
+        flags = [
+            (name, keys, Withheld, old_value)
+            for name, keys, _, old_value in others
+            if name == module_name and keys[-1] is not ALL_ITEMS and isinstance(old_value, int | None)
+        ]
+        return others if flags and is_complete else flags
 
     def _merge_old_values(self, change: Change) -> Items:
         if change.node.accessor is SEQUENCE:
@@ -85,12 +131,27 @@ def _list_assignments(path: list[Node], old_values: Items) -> list[tuple[Any, An
     ]
 
 
-def _is_shared_with_tasks(path: list[Node]) -> bool:
+def _list_changed_items(node: Node, old_values: Items) -> list[tuple[Any, Any]]:
+    items = node.accessor.read(node.value)
+    if node.accessor is SEQUENCE:
+        return [(ALL_ITEMS, node.value)] if compute_difference(node, old_values, items) else []
+    values = dict.fromkeys(sorted(old_values.keys() - items.keys(), key=repr), Absent) | items
+    return [(key, value) for key, value in values.items() if value is not old_values.get(key, value)]
+
+
+def _is_assignable(node: Node, key: object) -> bool:
+    if key is ALL_ITEMS:
+        return type(node.value) in (list, set)
+    has_keys = node.accessor is NAMESPACE or isinstance(node.value, dict)
+    return has_keys and is_literal(key) and key != ATTRIBUTES_KEY
+
+
+def _is_shared_with_tasks(path: list[Node], accessors: tuple[Accessor, ...] = (NAMESPACE,)) -> bool:
     """Return whether a task finds the end of `path` after importing an installed module."""
     return (
         path[0].package not in sys.stdlib_module_names
         and not is_user_module(path[0].key)
-        and all(node.accessor is NAMESPACE or isinstance(node.value, dict) for node in path[:-1])
+        and all(node.accessor in accessors or isinstance(node.value, dict) for node in path[:-1])
         and all(node.epoch in (INITIAL_EPOCH, IMPORT_EPOCH) and is_literal(node.key) for node in path[1:])
         and all(node.key != ATTRIBUTES_KEY for node in path)
         and all(

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from recell.formats.trace import EffectKind, FileEffect, Observation, ObservationKind, View
 from recell.tracing.environment.library_inputs import VARIABLE_KINDS, LibraryInputs, unpack_observations
+from recell.tracing.environment.script_arguments import is_arguments_input
 from recell.tracing.environment.variables import get_variable_state
 from recell.tracing.files.states import ABSENT
 from recell.tracing.locations.path_origins import match_origin
@@ -46,6 +47,8 @@ def merge_observations(
         if item.kind is ObservationKind.LIBRARIES:
             members += map(libraries.rebase_options, unpack_observations(item))
             continue
+        if is_arguments_input(item):
+            continue  # They are a part of the interpreter's state, on which every cell depends.
         # The task saw other values of variables only if the work assigned them.
         if item.kind in VARIABLE_KINDS and item.signature != libraries.signature:
             with suspend_tracing():

@@ -24,7 +24,6 @@ from recell.tracing.scope import ThreadModes
 from recell.tracing.seccomp import kernel
 from recell.tracing.seccomp.launcher import Supervisor
 from recell.tracing.seccomp.protocol import (
-    NOTE_PREFIX,
     SHARED_MEMORY_SIZE,
     SUCCESS,
     TOUCHED,
@@ -35,6 +34,7 @@ from recell.tracing.seccomp.protocol import (
     Pause,
     Request,
     Resume,
+    encode_note_path,
 )
 from recell.tracing.seccomp.syscalls import UNTRACED_MESSAGE_FLAGS
 from recell.tracing.seccomp.transport import TransportKind
@@ -142,7 +142,7 @@ class SeccompBackend:
     def send_note(self, note: Note) -> None:
         if not is_utf8(note.subject + note.detail):
             note = Note(NoteKind.VOLATILE, f"used the name {note.subject!a}, which is not valid UTF-8")
-        if not os.access(NOTE_PREFIX + msgspec.msgpack.encode(note).hex(), os.F_OK):
+        if not os.access(encode_note_path(note), os.F_OK):
             self._undelivered_notes.append(note)
 
     def _send_request(self, request: Request) -> bytes:

@@ -28,6 +28,10 @@ _RECEIVE_SIZE = 1 << 14
 _DESCRIPTOR_CONTROL_SIZE = socket.CMSG_LEN(4)
 
 
+def encode_note_path(note: Note) -> str:
+    return NOTE_PREFIX + msgspec.msgpack.encode(note).hex()
+
+
 class Attach(msgspec.Struct, tag=True):
     """Asks whether `kind` can serve a thread. The reply is SUCCESS or the reason why it cannot.
 

@@ -1,0 +1,15 @@
+# A local module missed a variable that a library set in the task
+
+**Found by** the review of the manual's limits.
+
+**Symptom.** A task called a loader such as python-dotenv and then imported its settings, which had the default value.
+
+**Cause.** The client imports a task's local modules, unless the task's own code assigns to `os.environ`.
+
+**Fix.** After a library has changed a variable, the task imports the module from its file, and keeps that version if it read the variable. If that would lose the client's changes to a local module, the task fails with an error that names both.
+
+**Still open.** A task misses a variable that the module's own import sets: `known/known_task_state_differs_from_plain_call.py --module-variable`.
+
+**Test.** `test_local_module_gets_the_variable_that_a_library_set_in_the_task` in `tests/execution/test_task_imports.py`.
+
+**Cost.** Each such task executes the module's body and depends on its whole file, even if it reads no variable.

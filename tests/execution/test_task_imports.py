@@ -1,0 +1,87 @@
+"""Imports and library setup in tasks, where each task differs from a call in the client's process."""
+
+import os
+
+import pytest
+
+from tests.support.notebooks import Project
+
+
+@pytest.fixture
+def project(tmp_path, create_cluster, monkeypatch):
+    (site_directory := tmp_path / "project/site-packages").mkdir(parents=True)
+    monkeypatch.setenv("PYTHONPATH", str(site_directory), prepend=os.pathsep)
+    monkeypatch.setenv("RECELL_CLUSTER", str(create_cluster(stores=1, workers=1).cluster_file))
+    return Project(tmp_path, "project")
+
+
+def test_result_of_a_late_import_has_the_class_of_the_client(project):
+    project.write_file(
+        "core.py",
+        "import os\nDEBUG = os.environ.get('MODEL_DEBUG')\nclass Result:\n  def get_mode(self): return DEBUG",
+    )
+    cells = [
+        "import os, recell",
+        "@recell.task\n"
+        "def get_result(variables):\n"
+        "  os.environ.update(variables)\n"
+        "  import core\n"
+        "  return core.Result()",
+        "result, other = get_result.map([{'UNIT': 'K'}, {'MODEL_DEBUG': 'on'}]).result()",
+        "import core\nprint(isinstance(result, core.Result) and other.get_mode() == 'on')",
+    ]
+    assert project.run(cells).texts[-1] == "True\n"
+    assert project.run([*cells[:-1], cells[-1] + "\npass"]).texts[-1] == "True\n"
+
+
+def test_local_module_gets_the_variable_that_a_library_set_in_the_task(project):
+    project.write_file(
+        "site-packages/loader.py", "import os\ndef set_scale(value): os.environ['SCALE'] = value"
+    )
+    project.write_file("settings.py", "import os\nSCALE = os.environ.get('SCALE', '1')")
+    project.write_file("model.py", "import settings\nSCALE = settings.SCALE")
+    project.write_file("config.py", "THRESHOLD = 0")
+    project.write_file("report.py", "import config\ndef get_threshold(): return config.THRESHOLD")
+    project.write_file("mixed.py", "import os, config\nLABEL = config.THRESHOLD, os.environ.get('SCALE')")
+    cells = [
+        "import config, loader, recell\nconfig.THRESHOLD = 3",
+        "@recell.task\n"
+        "def get_scale(value):\n"
+        "  value and loader.set_scale(value)\n"
+        "  import model\n"
+        "  return model.SCALE",
+        "assert get_scale.map(['2', '', '3']).result() == ['2', '1', '3']",
+        "@recell.task\n"
+        "def get_threshold():\n"
+        "  loader.set_scale('2')\n"
+        "  import report\n"
+        "  return report.get_threshold()",
+        "assert get_threshold.submit().result() == config.THRESHOLD",
+        "@recell.task\ndef get_label():\n  loader.set_scale('2')\n  import mixed\n  return mixed.LABEL",
+        "try: message = get_label.submit().result()\n"
+        "except Exception as error: message = str(error)\n"
+        "print('lose changes to config' in message)",
+    ]
+    assert project.run(cells).texts[-1] == "True\n"
+
+
+def test_flag_of_an_unsent_object_is_withheld(project):
+    project.write_file(
+        "site-packages/units.py",
+        "offsets, _session, _is_ready = [], None, False\n"
+        "class Session: size = 1\n"
+        "def enable_offsets():\n"
+        "    global _is_ready, _session\n"
+        "    if not _is_ready:\n"
+        "        _is_ready, _session = True, Session()\n"
+        "        offsets.append(10)\n"
+        "    return sum(offsets) * _session.size\n",
+    )
+    cells = [
+        "import recell, units\nunits.enable_offsets()",
+        "assert recell.task(lambda: units.offsets).submit().result() == [10]",
+        "try: message = recell.task(lambda: units.enable_offsets()).submit().result()\n"
+        "except Exception as error: message = str(error)\n"
+        "print('has items twice' in message)",
+    ]
+    assert project.run(cells).texts[-1] == "True\n"

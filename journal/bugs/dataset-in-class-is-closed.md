@@ -1,11 +1,11 @@
-# A dataset that only a class holds is closed (open)
+# A dataset that only a class held was closed
 
 **Found by** the independent test of the fixes to bundles and files.
 
-**Symptom.** A cell deletes the dataset's variable and file, then starts a program. The class can no longer read the dataset.
+**Symptom.** A cell deleted the dataset's variable and file, then started a program. The class could no longer read the dataset.
 
-**Cause.** Since 97acbfb1, recell closes released datasets before a program starts. Its search for other holders skips classes.
+**Cause.** recell closes released datasets before a program starts. Its search for other holders skipped classes and modules.
 
-**Attempts.** None. Not closing them would let a rewrite truncate a locked file.
+**Fix.** The search includes the classes of the notebook, and local modules with their classes.
 
-**Test.** `cells/dataset_in_class_is_closed.py` in `tests/known_bugs/scripts/`, expected to fail.
+**Test.** `test_dataset_in_class_or_module_keeps_its_file` in `tests/notebook/test_restored_datasets.py`.

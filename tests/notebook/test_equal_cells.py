@@ -54,11 +54,12 @@ def test_pasted_cell_keeps_its_result_after_the_original_is_deleted(project):
         assert (result.executed, result.texts[1]) == ([], pasted) and pasted != original
 
 
-def test_batch_front_end_without_ids_gets_two_results_for_adjacent_cells(project):
+@pytest.mark.parametrize("allows_input", [False, True])
+def test_front_end_without_ids_gets_two_results_for_adjacent_cells(project, allows_input):
     source = project.instrument_cell("import uuid\nx = uuid.uuid4()")
     with open_kernel(project) as kernel:
         replies = [
-            kernel.client.execute(source, allow_stdin=False, user_expressions={"x": "x"}, reply=True)
+            kernel.client.execute(source, allow_stdin=allows_input, user_expressions={"x": "x"}, reply=True)
             for _ in range(2)
         ]
     assert len({reply["content"]["user_expressions"]["x"]["data"]["text/plain"] for reply in replies}) == 2

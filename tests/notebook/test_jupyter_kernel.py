@@ -261,6 +261,15 @@ def test_interrupted_restore_finishes(project, has_failed_call):
         assert kernel.execute_cell("x, y").text == "(1, 2)"
 
 
+def test_interrupt_after_the_execution_does_not_drop_the_reply(project):
+    source = (
+        "import signal\n"
+        "get_ipython().kernel.finish_metadata = lambda *args, send=signal.raise_signal: send(2) or {}"
+    )
+    with open_kernel(project) as kernel:
+        assert kernel.client.execute(source, reply=True, timeout=60)["content"]["status"] == "ok"
+
+
 def test_restore_undo_and_explain(project):
     project.run(["x = [1]", "x.append(2)", "x.append(3)"])
     with open_kernel(project.copy_for_colleague()) as kernel:
@@ -292,8 +301,14 @@ def test_update_follows_the_saved_notebook(project):
 def test_force_replaces_the_saved_result(project):
     cell = project.instrument_cell("import os\nos.urandom(8)")
     with open_kernel(project) as kernel:
-        texts = [kernel.execute_cell(code).text for code in (cell, cell, "%%recell force\n" + cell, cell)]
+        texts = [
+            kernel.execute_cell(code, "id").text for code in (cell, cell, "%%recell force\n" + cell, cell)
+        ]
     assert texts[0] == texts[1] != texts[2] == texts[3]
+    with open_kernel(project) as kernel:
+        saved, forced = (kernel.execute_cell(code).text for code in (cell, "%%recell force\n" + cell))
+    with open_kernel(project) as kernel:
+        assert texts[3] == saved != forced == kernel.execute_cell(cell).text
 
 
 def test_autoreload_invalidates_cells_that_use_the_module(project):

@@ -140,9 +140,17 @@ def test_replay_is_outside_the_blocks_of_the_running_cell(project, manager):
 
 def test_replay_does_not_call_the_mock_of_the_running_cell(project):
     cells = ["import math\nfrom unittest import mock", "items = (x for x in [math.sqrt(4)])"]
-    reader = f"with mock.patch('math.sqrt', lambda x: 0): {LATE_READ}"
-    assert "the running cell has changed math" in find_refusal(project, cells, [reader])
-    project.check([*cells, reader])
+    reader = f"with mock.patch('math.sqrt', lambda x: 0): {LATE_READ}; print(math.sqrt(4))"
+    executions = restore_and_execute(project, cells, [reader, "print(math.sqrt(4))"])
+    assert [item.text for item in executions] == ["[2.0]\n0\n", "2.0\n"]
+    project.check([*cells, reader + "; print(1)"], executed=[3], replayed=[2])
+
+
+def test_patch_that_outlasts_a_replay_stays_recorded(project):
+    cells = ["import math", "items = (x for x in [math.cbrt(8)])"]
+    project.run(cells)
+    for value in (5, 6):
+        project.check([*cells, f"math.cbrt = lambda x: {value}\n{LATE_READ}", "print(math.cbrt(8))"])
 
 
 @pytest.mark.parametrize(

@@ -2,12 +2,13 @@
 
 import pytest
 
+from recell.tracing.outputs.previous_entries import MAX_CONTENT_SIZE
 from tests.fuzzing.campaign import create_project
 from tests.notebook.test_kernel_replays import LATE_READ, find_refusal, restore_and_execute
 from tests.notebook.test_replay import EXPENSIVE
 
 IMPORTS = (
-    "import asyncio, pathlib, sqlite3, threading, time\nfrom concurrent.futures import ThreadPoolExecutor"
+    "import asyncio, os, pathlib, sqlite3, threading, time\nfrom concurrent.futures import ThreadPoolExecutor"
 )
 READER = "items = (x for x in [pathlib.Path('names.txt').read_text()])"
 SLOW_CELL = "time.sleep(0.2)\nitems = (x for x in [1])"
@@ -19,6 +20,13 @@ POLLER = """def poll():
 ticks, count, is_done = [], 0, threading.Event()
 thread = threading.Thread(target=poll, daemon=True); thread.start()"""
 JOIN = "is_done.set(); thread.join(); print(set(ticks), last, len(ticks) - count)"
+# A replay of this cell waits for the user of `server`. Its first execution has no such descriptor.
+HANDSHAKE = """try: os.write(700, b'1'); os.read(700, 1)
+except OSError: pass
+items = (x for x in [1])"""
+OPEN_SOCKETS = (
+    "import socket\nclient, server = socket.socketpair()\nos.dup2(client.fileno(), 700); offset = 2"
+)
 
 
 @pytest.fixture
@@ -83,7 +91,12 @@ def test_thread_keeps_its_globals_during_replay(project, cells):
 
 def test_replay_does_not_assign_global_of_thread(project):
     cells, cell = [IMPORTS, f"scale = 1\n{SLOW_CELL}", "scale = 2"], f"{POLLER}\n{LATE_READ}\n{JOIN}"
-    assert "is using the variable scale" in find_refusal(project, cells, [cell])
+    assert restore_and_execute(project, cells, [cell])[0].text == "[1]\n{2} end 0\n"
+
+
+def test_replay_is_refused_if_its_function_needs_global_of_thread(project):
+    cells = [IMPORTS, "scale = 1\nitems = (x for x in [(lambda: scale)()])", "scale = 2"]
+    assert "is using the variable scale" in find_refusal(project, cells, [f"{POLLER}\n{LATE_READ}\n{JOIN}"])
 
 
 @pytest.mark.parametrize("reader", ["print(list(items))", f"await asyncio.sleep(0.01)\n{LATE_READ}"])
@@ -117,7 +130,9 @@ def test_refused_replay_for_unexecuted_code_is_ignored(project):
 
 
 @pytest.mark.parametrize(
-    ("prefix", "condition"), [(EXPENSIVE, ""), ("", "if path: ")], ids=["expensive", "conditional"]
+    ("prefix", "condition"),
+    [(EXPENSIVE, ""), ("", "if path: "), (EXPENSIVE, "if path: ")],
+    ids=["expensive", "conditional", "both"],
 )
 def test_replay_precedes_rewrite_of_its_input(project, prefix, condition):
     project.write_file("names.txt", "bern")
@@ -135,13 +150,83 @@ def test_thread_keeps_objects_that_replay_rebinds(project):
     assert "".join(item.text for item in executions) == "[1]\n{2} end 0\n"
 
 
-def test_replay_does_not_undo_assignment_of_thread(project):
-    cell = """def assign_total():
-    global total
-    threading.Event().wait(); total = 200
-threading.Thread(target=assign_total, daemon=True).start()"""
-    refusal = find_refusal(project, [IMPORTS, f"total = None\n{SLOW_CELL}"], [cell, "print(list(items))"])
-    assert "is using the variable total" in refusal
+def execute_during_replay(project, setup, methods, check, later_cell="pass"):
+    """Return the output of `check` after a thread has called its method `step` during a replay of `setup`."""
+    thread_cell = f"""class Worker(threading.Thread):
+    {methods}
+    def run(self):
+        server.recv(1)
+        try: self.result = self.step()
+        finally: server.send(b'1')
+thread = Worker(daemon=True); thread.start()"""
+    saved_cells = [IMPORTS, f"{setup}\n{HANDSHAKE}", later_cell]
+    new_cells = [OPEN_SOCKETS, thread_cell, "next(items)", f"thread.join(); print({check})"]
+    return restore_and_execute(project, saved_cells, new_cells)[-1].text
+
+
+@pytest.mark.parametrize("setup", ["total = None", "pass"])
+def test_replay_does_not_undo_assignment_of_thread(project, setup):
+    assert (
+        execute_during_replay(project, setup, "def step(self): global total; total = 200", "total") == "200\n"
+    )
+
+
+@pytest.mark.parametrize("expression", ["scale", "globals()['OFFSET'.lower()]"])
+def test_method_of_thread_keeps_its_globals(project, expression):
+    method, setup = f"def step(self): return {expression}", "for scale in (0, 1): pass"
+    assert execute_during_replay(project, setup, method, "thread.result", "scale = 2") == "2\n"
+
+
+@pytest.mark.parametrize(
+    "statement", ["pathlib.Path('out/thread').write_text('b')", "os.system('printf b > out/thread')"]
+)
+def test_replay_beside_thread_discards_only_its_own_files(project, statement):
+    setup = "os.makedirs('out', exist_ok=True); pathlib.Path('out/cell').write_text('first')"
+    check = "*map(pathlib.Path.read_text, sorted(pathlib.Path('out').iterdir()))"
+    later_cell = "pathlib.Path('out/cell').write_text('a')"
+    assert execute_during_replay(project, setup, f"def step(self): {statement}", check, later_cell) == "a b\n"
+
+
+def test_program_of_replay_beside_thread_overwrites_no_later_file(project):
+    cells = [
+        IMPORTS,
+        f"os.system('echo first > level')\n{SLOW_CELL}",
+        "scale = pathlib.Path('level').write_text('a')",
+    ]
+    assert "cannot be replayed" in find_refusal(project, cells, [POLLER, "next(items)"])
+    assert (project.directory / "level").read_text() == "a"
+
+
+@pytest.mark.parametrize(
+    "program",
+    [
+        "subprocess.Popen('x=$(head -c1); printf $x >result; echo', shell=True, stdin=server, stdout=server)",
+        "def save(): pathlib.Path('result').write_bytes(server.recv(1)); server.send(b'1')\n"
+        "multiprocessing.get_context('fork').Process(target=save, daemon=True).start()",
+    ],
+    ids=["shell", "fork"],
+)
+def test_replay_keeps_file_of_program_from_earlier_cell(project, program):
+    new_cells = [OPEN_SOCKETS, f"import multiprocessing, subprocess\n{program}", "next(items)"]
+    restore_and_execute(project, [IMPORTS, HANDSHAKE], new_cells)
+    assert (project.directory / "result").read_text() == "1"
+
+
+@pytest.mark.parametrize(
+    ("change", "setting"),
+    [
+        ("os.environ['SCALE'] = '2'", "environment variable SCALE"),
+        ("os.chdir('..')", "working directory"),
+        ("settings.LEVELS.append(2)", "data of module settings"),
+    ],
+)
+def test_replay_does_not_change_settings_of_thread(project, change, setting):
+    project.write_file(
+        "settings.py", "import time\nLEVELS = [1]\ndef poll():\n    while LEVELS: time.sleep(0.01)"
+    )
+    cells = [f"{IMPORTS}\nimport settings", "items = (x for x in settings.LEVELS[:])", change]
+    poller = "threading.Thread(target=settings.poll, daemon=True).start()"
+    assert f"would change the {setting}" in find_refusal(project, cells, [poller, "next(items)"])
 
 
 def test_refusal_is_deferred_until_function_reads_variable(project):
@@ -149,3 +234,25 @@ def test_refusal_is_deferred_until_function_reads_variable(project):
     definition = "def read_items(): return list(items)\n"
     named_cell, calling_cell = definition + "print(read_items.__name__)", definition + "read_items()"
     assert "other values each time" in find_refusal(project, cells, [named_cell, calling_cell])
+
+
+REFUSED_CELL = "import os, pathlib, shutil\nsample = os.urandom(8)\nitems = (x for x in [1])"
+
+
+@pytest.mark.parametrize(
+    "removal", ["pathlib.Path('work/input').unlink()", "shutil.rmtree('work')", "os.system('rm -r work')"]
+)
+@pytest.mark.parametrize("uses_kernel", [False, True])
+def test_cleanup_after_refusal_keeps_moved_input(project, removal, uses_kernel):
+    content = bytes(MAX_CONTENT_SIZE + 1)
+    (project.directory / "input").write_bytes(content)
+    cell = f"""os.mkdir('work'); os.rename('input', 'work/input')
+try: {LATE_READ}; shutil.copy('work/input', 'output')
+finally: {removal}"""
+    if uses_kernel:
+        assert "cannot be replayed" in find_refusal(project, [REFUSED_CELL], [cell])
+    else:
+        project.run([REFUSED_CELL])
+        project.run([REFUSED_CELL, cell])
+    (path,) = project.directory.glob("work*/input*" if uses_kernel else "output")
+    assert path.read_bytes() == content

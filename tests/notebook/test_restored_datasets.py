@@ -143,3 +143,11 @@ def test_released_dataset_does_not_lock_its_file(project, source, is_restored):
 def test_selection_of_released_dataset_keeps_its_file(project):
     source = f"data = data.isel(x=[1])\n{REPLACEMENTS['subprocess']}\n{PRINT}"
     assert project.run([IMPORTS, OPEN, source]).texts[-1] == "2\n"
+
+
+@pytest.mark.parametrize("holder", ["class holder: pass", "import holder"])
+def test_dataset_in_class_or_module_keeps_its_file(project, holder):
+    project.write_file("holder.py", "")
+    source = f"{holder}\nholder.data = data\ndel data\nos.remove('data/a.nc')\n!true\n"
+    source += "print(int(holder.data.t.sum()))\ndel holder.data"
+    assert project.run([IMPORTS, OPEN, source]).texts[-1] == "3\n"

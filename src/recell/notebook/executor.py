@@ -49,6 +49,7 @@ from recell.notebook.replay.completed_work import FileUpdate
 from recell.notebook.replay.decision import is_reproduction
 from recell.notebook.replay.errors import RepeatedImportError, ReplayError
 from recell.notebook.replay.files import isolate_files, isolate_imports
+from recell.notebook.replay.input_guard import InputGuard
 from recell.notebook.replay.lineage import extend_lineages
 from recell.notebook.replay.replaced_inputs import find_replaced_input
 from recell.notebook.report import CellReport, TaskGroupReport, TaskReport
@@ -169,6 +170,8 @@ class Executor:
             self._running_tasks.append(tasks)
             scopes.callback(self._running_tasks.remove, tasks)
             scopes.enter_context(self._tracer.observe(view))
+            guard = InputGuard(self._engine, self.runtime, source, execution.tracker)
+            scopes.enter_context(guard.watch_writes())
             imports = EarlyImports(self.runtime, self._engine.state, later_sources)
             scopes.enter_context(use_idle_work(imports.import_in_cell))
             if history_names:

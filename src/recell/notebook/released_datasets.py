@@ -11,9 +11,11 @@ import types
 from collections.abc import Iterable, Iterator
 from typing import Any
 
+from recell.fingerprint.modules import is_user_module
 from recell.fingerprint.open_handles import DATASET_FILE_PREFIX, closed_managers
 from recell.formats.errors import LimitExceededError
 from recell.notebook.variables.live_variables import LiveVariables
+from recell.tracing.library_state.containers import get_attribute_dict
 
 MAX_VISITED_OBJECT_COUNT = 200_000
 
@@ -69,7 +71,7 @@ class ReleasedDatasets:
         pending = collections.deque(values)
         while pending:
             value = pending.popleft()
-            if id(value) in visited_ids or issubclass(type(value), type | types.ModuleType):
+            if id(value) in visited_ids or _is_library_namespace(value):
                 continue
             visited_ids.add(id(value))
             if len(visited_ids) > MAX_VISITED_OBJECT_COUNT:
@@ -80,3 +82,12 @@ class ReleasedDatasets:
                 yield value
             else:
                 pending += filter(gc.is_tracked, gc.get_referents(value))
+
+
+def _is_library_namespace(value: Any) -> bool:
+    """Return whether `value` is a class or a module, other than one of the notebook or its local modules."""
+    if issubclass(type(value), type):
+        return not is_user_module(str(value.__module__))
+    return issubclass(type(value), types.ModuleType) and not is_user_module(
+        str(get_attribute_dict(value).get("__name__"))
+    )

@@ -8,6 +8,8 @@ import tempfile
 from collections.abc import Iterator
 from typing import Protocol
 
+from msgspec.structs import replace
+
 from recell.fingerprint.write_guard import set_native_guard
 from recell.formats.errors import InvalidInputError
 from recell.formats.trace import View
@@ -32,7 +34,7 @@ from recell.tracing.outputs.update_gate import UpdateGate
 from recell.tracing.recording.access_log import AccessLog, Note, NoteKind, PausedWork
 from recell.tracing.recording.early_threads import EarlyThreads
 from recell.tracing.recording.open_handles import OpenHandles
-from recell.tracing.recording.policy import PathPolicy, create_policy
+from recell.tracing.recording.policy import ConcurrentWork, PathPolicy, create_policy
 from recell.tracing.scope import ThreadModes, state, suspend_tracing
 from recell.tracing.seccomp.backend import SeccompBackend
 from recell.tracing.seccomp.kernel import check_support
@@ -75,22 +77,29 @@ class Tracer:
         self._staging_root = staging_root
         self._staging_prefix = ""
         self._view: View | None = None
+        self._concurrent_work: ConcurrentWork | None = None
         self._open_handles = OpenHandles()
         self._early_threads = EarlyThreads()
 
-    def observe(self, view: View, stage_writes: bool = False) -> "Tracer":
+    def observe(
+        self, view: View, stage_writes: bool = False, concurrent_work: ConcurrentWork | None = None
+    ) -> "Tracer":
         """Return a context that records the accesses of this process and its children.
 
         Afterwards `log` holds them, or None if there were none. `stage_writes` is for tasks: written
         files stay private until they are installed, and the local modules that are imported are
         inputs. A notebook tracks its local modules itself. It nests only inside `pause_observation`.
         """
+        if concurrent_work is not self._concurrent_work:
+            self._view, self._concurrent_work = None, concurrent_work
         if view is not self._view or stage_writes != bool(self._staging_prefix):
             if view != self._view or stage_writes != bool(self._staging_prefix):
                 self._staging_prefix = f"{self._staging_root}/{os.urandom(8).hex()}-" if stage_writes else ""
                 with suspend_tracing():
                     policy = create_policy(view, [*get_library_prefixes(), self._staging_root])
-                self._backend.configure(policy, self._staging_prefix)
+                self._backend.configure(
+                    replace(policy, concurrent_work=concurrent_work), self._staging_prefix
+                )
             self._view, state.sandbox = view, view.sandbox
         return self
 

@@ -66,7 +66,6 @@ class CellRequest:
     running: RunningCell | None = None
     early_reads: EarlyReads | None = None
     document: Document | None = None
-    allows_input: bool = True
     start_time: float = field(default_factory=time.monotonic)
 
 
@@ -244,7 +243,7 @@ class InteractiveEngine:
         """An earlier execution belongs to another cell only if that cell may still have this source."""
         digest, steps = request.source.syntax_digest, self.engine.steps
         saved_ids = list_equal_cells(request.document, digest) if request.document else []
-        last = next((step for step in reversed(steps) if step.origin.source), None)
+        last_code = next((step.cell.record.code for step in reversed(steps) if step.origin.source), None)
 
         def is_same_cell(step: Step) -> bool:
             if step.is_unchecked or (request.cell_id and step.cell_id == request.cell_id):
@@ -254,10 +253,8 @@ class InteractiveEngine:
             if request.cell_id:
                 latest = next(other for other in reversed(steps) if other.cell_id == step.cell_id)
                 return latest.syntax_digest != digest
-            # Without ids, only an interactive user runs a cell again, and then at once.
-            return (
-                request.allows_input and last is not None and step.cell.record.code == last.cell.record.code
-            )
+            # Without an id, a rerun cannot be distinguished from an equal cell, unless it is forced.
+            return request.source.is_forced and step.cell.record.code == last_code
 
         return self.engine.identify_source(request.source, is_same_cell)
 

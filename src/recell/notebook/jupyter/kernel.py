@@ -96,12 +96,11 @@ class RecellKernel(IPythonKernel):
 
     @contextlib.contextmanager
     def _track_cell(
-        self, source: CellSource, index: int, cell_id: str, shows_status: bool, allows_input: bool
+        self, source: CellSource, index: int, cell_id: str, shows_status: bool
     ) -> Iterator[CellReport]:
         """Restore or record the cell that the shell runs inside this context."""
         shell = self.shell
         request = CellRequest(source, cell_id, CellReport(index), StatusLine(shell, shows_status))
-        request.allows_input = allows_input
 
         def begin_cell() -> CellExecution | None:
             return self.get_interactive_engine().begin_request(request)
@@ -120,7 +119,7 @@ class RecellKernel(IPythonKernel):
     ) -> tuple[dict[str, Any], CellReport]:
         """Restore or execute `source`, and return its reply. `options` are those of `do_execute`."""
         expressions = options.pop("user_expressions", None)
-        with self._track_cell(source, index, cell_id, shows_status, options["allow_stdin"]) as report:
+        with self._track_cell(source, index, cell_id, shows_status) as report:
             reply = await super().do_execute(  # type: ignore[no-untyped-call]
                 source.text, False, cell_id=cell_id or None, **options
             )
@@ -169,6 +168,9 @@ class RecellKernel(IPythonKernel):
         except (Exception, KeyboardInterrupt) as error:  # ipykernel would send no reply.
             self.shell.showtraceback()
             return _build_error_reply(error, index)
+        finally:
+            # It ignores SIGINT, which would also stop ipykernel from sending the reply.
+            self.post_handler_hook()  # type: ignore[no-untyped-call]
 
     def do_complete(self, code: str, cursor_pos: int) -> Any:
         self._load_named_variables(code[:cursor_pos].rpartition("\n")[2])

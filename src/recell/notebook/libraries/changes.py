@@ -20,7 +20,7 @@ from recell.notebook.libraries.objects import LibraryObjects
 from recell.notebook.records import Import
 from recell.notebook.replay.lineage import UNHASHED_CHANGE
 from recell.notebook.variables.value_description import describe_value
-from recell.tracing.library_state.containers import Items
+from recell.tracing.library_state.containers import NAMESPACE, Items
 from recell.tracing.library_state.nodes import Difference, Node, compute_difference, is_literal, list_path
 from recell.tracing.library_state.sections import Change
 from recell.tracing.library_state.watch import IMPORT_EPOCH
@@ -93,6 +93,16 @@ class LibraryChanges:
             (node.package, [items[key] for key in difference.assigned_items if key in items])
             for node, items in self._initial_items.items()
             if (difference := compute_difference(node, items, node.items))
+        ]
+
+    def list_patched_functions(self) -> list[tuple[object, str, object]]:
+        """Return the module or class, the name and the earlier value of each replaced callable attribute."""
+        return [
+            (node.value, key, items[key])
+            for node, items in self._initial_items.items()
+            if node.accessor is NAMESPACE and (difference := compute_difference(node, items, node.items))
+            for key in difference.assigned_items
+            if callable(items.get(key))
         ]
 
     def hash_changes(self, module_patches: dict[str, dict[str, object]]) -> dict[str, bytes]:

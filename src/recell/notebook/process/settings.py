@@ -90,6 +90,14 @@ class ProcessSettings:
                 self._apply_variable(variable_name, value)
         self._applied = dict(settings)
 
+    def list_changed_settings(self, settings: dict[str, bytes], assignments: dict[str, bytes]) -> list[str]:
+        """Return the settings, except `sys.path`, that a cell with `assignments` changes after `settings`."""
+        names = {name for name, value in self._applied.items() ^ settings.items() if value}
+        names.update(name for name, value in assignments.items() if value != self._applied.get(name, b""))
+        return sorted(
+            name for name in names if name in (WORKING_DIRECTORY, UMASK) or is_variable_setting(name)
+        )
+
     @contextlib.contextmanager
     def use_settings(self, settings: dict[str, bytes]) -> Iterator[None]:
         """Apply `settings` temporarily. Changes that were not captured yet are restored as well."""

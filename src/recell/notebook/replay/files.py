@@ -4,12 +4,13 @@ The files that a restored cell wrote are already in place, and later cells may h
 therefore writes to the tracer's staging area, which is then discarded. Nothing can show it an earlier version
 of an input, so it is refused if one has changed.
 
-A replay may start in the middle of another cell, whose observation is paused meanwhile. Staging applies to
-the whole process, so it is refused while a thread or program is busy whose writes would be discarded too.
+A replay may start in the middle of another cell, whose observation is paused meanwhile. It is refused
+while a thread or program is busy whose writes cannot be kept out of the staging area.
 """
 
 import contextlib
 import os
+import threading
 from collections.abc import Callable, Iterator
 
 from recell.formats.records import load_record
@@ -21,12 +22,14 @@ from recell.notebook.read_handles import add_handles
 from recell.notebook.replay.errors import ReplayError, UnavailableInputError
 from recell.notebook.state import Origin
 from recell.notebook.temporary_directories import list_directory_paths
-from recell.tracing.locations.paths import PathMapper, format_subject, is_covered
+from recell.tracing.locations.paths import PathMapper, format_subject, is_covered, is_utf8
 from recell.tracing.observations.withheld import get_assumed_subject
 from recell.tracing.outputs.effects import discard_staged
 from recell.tracing.outputs.log_files import mute_log_files
 from recell.tracing.recording.access_log import AccessLog, NoteKind, PausedWork
+from recell.tracing.recording.policy import ConcurrentWork
 from recell.tracing.scope import add_note, resume_tracing, suspend_tracing
+from recell.tracing.scope import state as tracing_state
 from recell.tracing.tracer import Tracer
 from recell.tracing.view import capture_view
 
@@ -102,7 +105,7 @@ def _discard_writes(
     origin: Origin,
     on_inputs: Callable[[list[Observation]], None] = lambda inputs: None,
 ) -> Iterator[PausedWork]:
-    record, work = origin.record, PausedWork()
+    record, work, is_between_cells = origin.record, PausedWork(), tracing_state.view is None
     has_written = _list_written_paths(engine, engine.steps[origin.position]) or record.temporary_directories
     if has_written and tracer.transport is None:
         raise ReplayError("the files that it writes cannot be kept private", [origin])
@@ -112,10 +115,17 @@ def _discard_writes(
         if tracer.transport is not None:
             pause = stack.enter_context(contextlib.ExitStack())
             tracer, work = pause.enter_context(tracer.pause_observation())
-            writers = [job.description for job in background_work.list_jobs() if job.is_busy()]
+            jobs = background_work.list_jobs()
+            busy_jobs = [job for job in jobs if job.is_busy()]
+            writers = [job.description for job in busy_jobs]
             writers += [f"the program {name}" for name in work.running_programs]
-            if not writers:
-                stack.enter_context(_stage_writes(engine, tracer, origin, on_inputs))
+            # The observation of a running cell must not miss the calls of its threads.
+            is_separable = has_written and is_between_cells and all(job.thread for job in busy_jobs)
+            if not writers or (is_separable and _writes_only_files(engine, origin)):
+                threads = [job.thread for job in jobs if job.thread and job.is_user_thread]
+                threads += [job.thread for job in busy_jobs if job.thread]
+                concurrent_work = _describe_concurrent_work(engine, origin, threads, bool(writers))
+                stack.enter_context(_stage_writes(engine, tracer, origin, on_inputs, concurrent_work))
             elif has_written or record.volatile_reasons:
                 raise ReplayError(f"its files cannot be told from those of {join_phrases(writers)}", [origin])
             else:
@@ -126,13 +136,42 @@ def _discard_writes(
         engine.session.print_task_output()
 
 
+def _writes_only_files(engine: Engine, origin: Origin) -> bool:
+    """Return whether `origin` is known to remove no tree, which may now have the files of other work."""
+    record, entry = origin.record, engine.steps[origin.position].cell.entry
+    effects = load_record(engine.session.store, entry.effects, Effects).files
+    return not (record.volatile_reasons or record.task_count) and all(
+        item.kind in (EffectKind.WRITE, EffectKind.MAKE_DIRECTORY) for item in effects
+    )
+
+
+def _describe_concurrent_work(
+    engine: Engine, origin: Origin, threads: list[threading.Thread], has_busy_thread: bool
+) -> ConcurrentWork:
+    view, entry = engine.session.get_view(), engine.steps[origin.position].cell.entry
+    effects = load_record(engine.session.store, entry.effects, Effects).files
+    subjects = (item.path for item in effects if item.kind is not EffectKind.MAKE_DIRECTORY)
+    paths = [*map(PathMapper(view).to_path, subjects), *list_directory_paths(origin.record, view)]
+    return ConcurrentWork(
+        threading.get_native_id(),
+        frozenset(thread.native_id for thread in threads if thread.native_id),
+        has_busy_thread,
+        frozenset(filter(is_utf8, (os.path.realpath(path) for path in paths if path))),
+    )
+
+
 @contextlib.contextmanager
 def _stage_writes(
-    engine: Engine, tracer: Tracer, origin: Origin, on_inputs: Callable[[list[Observation]], None]
+    engine: Engine,
+    tracer: Tracer,
+    origin: Origin,
+    on_inputs: Callable[[list[Observation]], None],
+    concurrent_work: ConcurrentWork,
 ) -> Iterator[None]:
     open_path = None
     try:
-        with tracer.observe(capture_view(engine.session.directory), stage_writes=True), resume_tracing():
+        view = capture_view(engine.session.directory)
+        with tracer.observe(view, stage_writes=True, concurrent_work=concurrent_work), resume_tracing():
             add_note(NoteKind.KEEP_STAGED)
             yield
         open_path = tracer.log and _find_open_output(tracer.log)

@@ -2,7 +2,8 @@
 
 A read that no analysis predicts starts a replay in the middle of a cell, perhaps under `redirect_stdout`,
 `decimal.localcontext` or `mock.patch`. The replay gets the output targets and context variables with which
-the cell began. A change to a library cannot be undone, so the replay is refused if it could see one.
+the cell began, and the functions that the cell has replaced. Another change to a library cannot be undone, so
+the replay is refused if it could see one.
 """
 
 import contextlib
@@ -10,15 +11,17 @@ import contextvars
 import sys
 import threading
 import warnings
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import TypeVar
 
 from recell.notebook.libraries.changes import LibraryChanges
 from recell.notebook.libraries.names import get_library
+from recell.notebook.libraries.tracker import LibraryTracker
 from recell.notebook.records import ReadKind
 from recell.notebook.replay.errors import ReplayError
 from recell.notebook.replay.lineage import get_state_setting
 from recell.notebook.state import Origin
+from recell.tracing.library_state.containers import get_attribute_dict
 
 Result = TypeVar("Result")
 
@@ -50,6 +53,24 @@ class InterruptedCell:
                 variable.set(value)
         self._context = context
         return result
+
+    @contextlib.contextmanager
+    def remove_patches(self, libraries: LibraryTracker, origin: Origin) -> Iterator[None]:
+        """Give modules and classes their earlier functions during the replay of `origin`."""
+
+        def restore_patch(owner: object, name: str, original: object, patch: object) -> None:
+            is_replaced = get_attribute_dict(owner).get(name) is not original
+            setattr(owner, name, patch)
+            if is_replaced:  # The end of the patch would undo the change of the replay.
+                raise ReplayError(f"the running cell has also replaced {name}", [origin])
+
+        with contextlib.ExitStack() as stack:
+            with libraries.use_listener(self._changes):  # It commits the pending changes.
+                patches = self._changes.list_patched_functions()
+            for owner, name, original in patches:
+                stack.callback(restore_patch, owner, name, original, get_attribute_dict(owner)[name])
+                setattr(owner, name, original)
+            yield
 
     def check_libraries(self, origin: Origin) -> None:
         """Raise ReplayError if the cell has changed a library that `origin` used, or patched a function."""

@@ -14,14 +14,17 @@ from typing import Protocol
 
 from msgspec.structs import replace
 
+from recell.fingerprint.modules import is_local_module
 from recell.formats.content import ContentStore
 from recell.formats.errors import ClusterError, ContentMissingError, SerializationError
 from recell.notebook.ipython.tracked_shell import TrackedShell
 from recell.notebook.libraries.changes import LibraryChanges
+from recell.notebook.libraries.local_modules import find_import_closure
 from recell.notebook.libraries.module_state import ModuleState
 from recell.notebook.libraries.tracker import LibraryTracker
 from recell.notebook.outputs import hash_printed_text
-from recell.notebook.process.background_work import BackgroundWork
+from recell.notebook.process.background_work import BackgroundJob, BackgroundWork
+from recell.notebook.process.settings import ProcessSettings
 from recell.notebook.records import Group, ReadKind, get_owner_module
 from recell.notebook.replay.decision import has_same_values
 from recell.notebook.replay.errors import ReplayError
@@ -29,7 +32,12 @@ from recell.notebook.replay.interrupted_cell import InterruptedCell
 from recell.notebook.replay.lineage import get_state_setting
 from recell.notebook.replay.replayer import ReplayOutcome
 from recell.notebook.replay.temporary_names import repeat_drawn_names
-from recell.notebook.replay.thread_globals import ReplayTracker, ThreadValues, reserve_thread_globals
+from recell.notebook.replay.thread_globals import (
+    ReplayTracker,
+    ThreadGlobals,
+    record_thread_reads,
+    reserve_thread_globals,
+)
 from recell.notebook.state import Origin
 from recell.notebook.variables.external_variables import (
     OPEN_FIGURES,
@@ -54,6 +62,7 @@ class Process(Protocol):
     modules: ModuleState
     libraries: LibraryTracker
     background_work: BackgroundWork
+    process_settings: ProcessSettings
     running_cell: InterruptedCell | None
 
     def create_variables(self) -> LiveVariables: ...
@@ -90,13 +99,20 @@ def _execute_cell(
     owner_modules = set(record.list_reads(ReadKind.NAMES)) - {""}
     changes = LibraryChanges(process.libraries.objects, shell.namespace.globals)
     with suspend_tracing():
-        thread_names, thread_values = reserve_thread_globals(
-            process.background_work, process.variables, origin
-        )
+        jobs = [job for job in process.background_work.list_jobs() if job.is_thread]
+        busy_jobs = [job for job in jobs if job.is_user_thread or job.is_busy()]
+        thread_globals = reserve_thread_globals(busy_jobs, process.variables, origin)
+        for job in busy_jobs:
+            _check_shared_state(process, origin, owner_modules, job)
+    # Another thread would see that the patches are missing.
+    patching_cell = None if busy_jobs or process.variables.is_replay else process.running_cell
     with (
+        patching_cell.remove_patches(process.libraries, origin)
+        if patching_cell
+        else contextlib.nullcontext(),
         shell.mute_outputs(),
         shell.use_execution_count(origin.index),
-        _use_empty_namespace(process, origin, thread_names, thread_values) as variables,
+        _use_empty_namespace(process, origin, thread_globals) as variables,
         process.use_settings(origin.state.settings),
         process.modules.use_initial_data(owner_modules),
         hide_figures(),
@@ -112,7 +128,7 @@ def _execute_cell(
                 process.running_cell.check_libraries(origin)
             with (
                 shell.mute_outputs() as recorder,
-                shell.use_listener(ReplayTracker(variables, thread_names)),
+                shell.use_listener(ReplayTracker(variables, thread_globals.names)),
                 repeat_drawn_names(record) as temporary_names,
                 convert_failure(origin),
             ):
@@ -128,11 +144,12 @@ def _execute_cell(
         if describes_values:
             outcome.text_digest = hash_printed_text(recorder.get_messages())
             # The cell also wrote the other holders of a class or an index that it mutated.
-            present_names = variables.collect_namespace_values().keys()
+            present_names = variables.collect_namespace_values().keys() | thread_globals.private_names
             holder_names = {name for name in record.list_written_names() if not get_owner_module(name)}
             variables.load_variables(holder_names - present_names, present_names)
             values = variables.get_loaded_values() | variables.collect_namespace_values()
             values |= collect_external_values(owner_modules & process.modules.import_digests.keys())
+            values |= shell.namespace.private_values
             values[OPEN_FIGURES] = get_open_figures()
             outcome.values = {name: values[name] for name in record.list_written_names() if name in values}
             variables.classes.distinguish_classes(outcome.values, origin.state)
@@ -143,6 +160,16 @@ def _execute_cell(
                     with contextlib.suppress(KeyError, SerializationError), suspend_tracing():
                         _compare_copies(process, group, outcome)
     return outcome
+
+
+def _check_shared_state(process: Process, origin: Origin, module_names: set[str], job: BackgroundJob) -> None:
+    """Raise ReplayError if the thread `job` would see other settings, or other data of `module_names`."""
+    names = process.process_settings.list_changed_settings(origin.state.settings, origin.record.settings)
+    if written_modules := module_names & set(map(get_owner_module, process.variables.state.external_names)):
+        reachable_modules = find_import_closure(set(filter(is_local_module, job.modules)))
+        names += [f"data of module {name}" for name in sorted(written_modules & reachable_modules)]
+    if names:
+        raise ReplayError(f"it would change the {names[0]} for {job.description}", [origin])
 
 
 def _compare_copies(process: Process, group: Group, outcome: ReplayOutcome) -> None:
@@ -168,37 +195,38 @@ def _compare_copies(process: Process, group: Group, outcome: ReplayOutcome) -> N
 
 
 @contextlib.contextmanager
-def _use_empty_namespace(
-    process: Process, origin: Origin, thread_names: set[str], thread_values: ThreadValues
-) -> Iterator[LiveVariables]:
-    """Remove the variables temporarily, except `thread_names`."""
+def _use_empty_namespace(process: Process, origin: Origin, threads: ThreadGlobals) -> Iterator[LiveVariables]:
+    """Remove the variables temporarily, except those of `threads`."""
     namespace, present = process.shell.namespace, process.variables
     trapped_names, original_values = namespace.remove_traps(), namespace.copy_values()
-    untouched_names = thread_names.difference(origin.record.list_written_names())
+    untouched_names = threads.names.difference(origin.record.list_written_names()) | threads.private_names
 
     def clear_namespace() -> None:
         namespace.remove_traps()
-        for name in present.collect_namespace_values().keys() - thread_names:
+        for name in present.collect_namespace_values().keys() - threads.names:
             namespace.discard(name)
 
-    clear_namespace()
-    process.variables = process.create_variables()
-    process.variables.is_replay = True
-    process.variables.thread_names = thread_names
-    outer_values = namespace.thread_values
-    namespace.thread_values = thread_values | outer_values
-    try:
-        with preserve_classes(), process.shell.use_listener(process.shell.passive_listener):
-            yield process.variables
-    finally:
-        process.variables = present
+    # The running cell's listener may end the observation, which `thread_values` need.
+    with (
+        process.shell.use_listener(process.shell.passive_listener),
+        namespace.separate_threads(threads.thread_values, threads.private_names),
+    ):
         clear_namespace()
-        namespace.update(
-            {name: item for name, item in original_values.items() if name not in untouched_names}
-        )
-        namespace.thread_values = outer_values
-        namespace.write_log.invalidate()  # The replay has reset it.
-        namespace.set_traps(trapped_names)
+        process.variables = process.create_variables()
+        process.variables.is_replay = True
+        process.variables.thread_names = threads.names
+        try:
+            with preserve_classes():
+                yield process.variables
+        finally:
+            process.variables = present
+            clear_namespace()
+            namespace.update(
+                {name: item for name, item in original_values.items() if name not in untouched_names}
+            )
+            namespace.write_log.invalidate()  # The replay has reset it.
+            namespace.set_traps(trapped_names)
+    record_thread_reads(namespace, threads)
 
 
 @contextlib.contextmanager

@@ -124,8 +124,14 @@ class Replayer:
 
     def needs_cheap_replay(self, state: State, binding: Binding, settings: Iterable[str]) -> bool:
         """Return whether `binding` and `settings` need a replay, and only of cheap cells."""
-        plan = plan_replay(state, self._get_progress(), [binding], settings, (), not self.is_interactive)
+        plan = self.list_required_origins(state, binding, settings)
         return bool(plan) and all(origin.record.is_cheap for origin in plan)
+
+    def list_required_origins(
+        self, state: State, binding: Binding, settings: Iterable[str] = ()
+    ) -> list[Origin]:
+        """Return the cells to replay before code uses `binding` and `settings`."""
+        return plan_replay(state, self._get_progress(), [binding], settings, (), not self.is_interactive)
 
     @contextlib.contextmanager
     def suppress_failure(self) -> Iterator[None]:

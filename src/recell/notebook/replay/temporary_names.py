@@ -21,6 +21,7 @@ from recell.formats.errors import ContentMissingError
 from recell.formats.module_names import get_package
 from recell.libraries.packages import ENGINE_PACKAGES
 from recell.notebook.records import CellRecord, ExclusiveDirectory
+from recell.notebook.replay.cleanup import install_cleanup_hooks
 from recell.notebook.temporary_directories import created_directories
 from recell.tracing.hooks.patching import Function, wrap_permanently
 from recell.tracing.scope import is_recording
@@ -54,6 +55,7 @@ _replays: list[RepeatedNames] = []
 
 
 def install_name_hooks() -> None:
+    install_cleanup_hooks()  # First, so that `_remove_tree` keeps a temporary directory under its own name.
     wrap_permanently("tempfile", "_RandomNameSequence.__next__", _draw_name)
     wrap_permanently("tempfile", "_gettempdir", _get_root)
     wrap_permanently("tempfile", "mkdtemp", _create_directory)

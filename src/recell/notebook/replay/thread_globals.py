@@ -1,21 +1,34 @@
 """The globals of running threads, which a replay leaves in the namespace that it shares with them."""
 
+import ast
 import dis
 import threading
+import warnings
+from dataclasses import dataclass, field
 from types import CodeType, FunctionType, ModuleType, NoneType
 from typing import Any
 
-from recell.notebook.process.background_work import BackgroundJob, BackgroundWork
+from recell.notebook.cell_source import CellSource, has_magic
+from recell.notebook.process.background_work import BackgroundJob
 from recell.notebook.records import ReadKind, Variable
 from recell.notebook.replay.errors import ReplayError
 from recell.notebook.state import Origin
 from recell.notebook.variables.access_tracker import AccessTracker
+from recell.notebook.variables.bytecode import find_code_names
 from recell.notebook.variables.live_variables import LiveVariables, is_tracked_name
+from recell.notebook.variables.namespace import Namespace
 from recell.notebook.variables.value_description import hash_live_values, search_references
 
 _ATOMIC_TYPES = (ModuleType, NoneType, bool, int, float, complex, str, bytes)
 
-ThreadValues = dict[str, dict[threading.Thread, Any]]
+
+@dataclass
+class ThreadGlobals:
+    """`names` stay in the namespace. See `Namespace` for the others."""
+
+    names: set[str] = field(default_factory=set)
+    thread_values: dict[str, dict[threading.Thread, Any]] = field(default_factory=dict)
+    private_names: set[str] = field(default_factory=set)
 
 
 class ReplayTracker(AccessTracker):
@@ -24,41 +37,80 @@ class ReplayTracker(AccessTracker):
     def __init__(self, variables: LiveVariables, thread_names: set[str]) -> None:
         super().__init__(variables)
         self._accessed |= thread_names
-        self._needs_observation = bool(variables.namespace.thread_values)
+        self._needs_observation = bool(variables.namespace.thread_values or variables.namespace.private_names)
 
 
 def reserve_thread_globals(
-    work: BackgroundWork, variables: LiveVariables, origin: Origin
-) -> tuple[set[str], ThreadValues]:
-    """Return the globals that other threads can use, and the present values of those that `origin` rebinds.
+    jobs: list[BackgroundJob], variables: LiveVariables, origin: Origin
+) -> ThreadGlobals:
+    """Return how the threads `jobs` keep their globals. Raise ReplayError if `origin` needs other values."""
+    result, values = ThreadGlobals(), variables.collect_namespace_values() if jobs else {}
+    for job in jobs:
+        names = _find_live_closure(job, variables)
+        if conflicts := _find_conflicts(names, variables, origin, job):
+            result.private_names |= conflicts & _find_top_level_results(origin)
+        unloaded_names = {name for name in names - values.keys() if name in variables.state.bindings}
+        if conflicts := conflicts - result.private_names | unloaded_names:
+            raise ReplayError(f"{job.description} is using the variable {min(conflicts)}", [origin])
+        result.names |= names
+    shared_names = result.names.difference(origin.record.list_written_names()) | result.private_names
+    threads = [job.thread for job in jobs if job.thread is not None]
+    result.thread_values = {
+        name: dict.fromkeys(threads, values[name]) for name in values.keys() - shared_names
+    }
+    return result
 
-    Raise ReplayError if `origin` needs other values.
+
+def record_thread_reads(namespace: Namespace, threads: ThreadGlobals) -> None:
+    """Report to the interrupted cell the reads that its threads may have made during a replay."""
+    namespace.thread_reads |= threads.names
+    if not isinstance(tracker := namespace.listener, ReplayTracker):
+        names, namespace.thread_reads = namespace.thread_reads, set()
+        if isinstance(tracker, AccessTracker):
+            tracker.reads |= names - tracker.writes
+            tracker.parts.add_whole_reads(list(names))
+
+
+def _find_live_closure(job: BackgroundJob, variables: LiveVariables) -> set[str]:
+    """Search the objects, because the state lacks the functions of the running cell.
+
+    The code and the modules that the search finds are added to `job`.
     """
-    thread_names: set[str] = set()
-    thread_values: ThreadValues = {}
-    for job in work.list_jobs():
-        if job.is_thread and (job.is_user_thread or job.is_busy()):
-            names = _find_live_closure(job.global_names, variables, job.code_objects)
-            if conflicts := _find_conflicts(names, variables, origin, job):
-                raise ReplayError(f"{job.description} is using the variable {min(conflicts)}", [origin])
-            thread_names |= names
-            for name in names.intersection(origin.record.list_written_names()):
-                if job.thread is not None and name in variables.namespace:
-                    thread_values.setdefault(name, {})[job.thread] = variables.namespace.get(name)
-    # The interrupted cell does not observe the reads that its threads make during the replay.
-    if isinstance(tracker := variables.namespace.listener, AccessTracker):
-        tracker.reads |= thread_names - tracker.writes
-        tracker.parts.add_whole_reads(list(thread_names))
-    return thread_names, thread_values
-
-
-def _find_live_closure(names: set[str], variables: LiveVariables, code_objects: list[CodeType]) -> set[str]:
-    """Search the objects, because the state lacks the functions of the running cell."""
-    closure: set[str] = set()
-    while names := set(filter(is_tracked_name, filter(str.isidentifier, names))) - closure:
+    names, closure = set(job.global_names), set[str]()
+    objects, visited_ids = list[Any](job.objects.values()), set[int]()
+    while (names := set(filter(is_tracked_name, filter(str.isidentifier, names))) - closure) or objects:
         closure |= names
-        names = search_references(list(map(variables.namespace.get, names)), code_objects)[1]
+        values = list(map(variables.namespace.get, names))
+        job.modules.update(value.__name__ for value in values if type(value) is ModuleType)
+        for item in [*values, *objects]:
+            for cls in (item if issubclass(type(item), type) else type(item)).__mro__:
+                if cls.__module__ == "__main__" and id(cls) not in visited_ids:
+                    visited_ids.add(id(cls))
+                    values += vars(cls).values()
+        found_objects, names, modules = search_references(values, job.code_objects)
+        objects = [item for item in found_objects.values() if item is not values]
+        job.modules |= modules
     return closure
+
+
+def _find_top_level_results(origin: Origin) -> set[str]:
+    """Return the variables that `origin` assigns before it reads them, and that no function of it names."""
+    record = origin.record
+    names = set(record.list_written_names()).difference(record.list_reads(ReadKind.PRESENCE))
+    names -= origin.state.find_global_closure(record.list_reads(ReadKind.VALUE))
+    for binding in origin.list_inputs():
+        names.difference_update(origin.state.list_members(binding))
+    module = ast.Module(CellSource(origin.source).list_statements(), [])
+    try:
+        with warnings.catch_warnings(action="ignore"):
+            code = compile(module, "<cell>", "exec", ast.PyCF_ALLOW_TOP_LEVEL_AWAIT)
+    except (SyntaxError, RecursionError):  # The shell compiles each statement separately.
+        return set()
+    code_names = find_code_names(code)
+    nested_names = (find_code_names(item).accessed for item in code.co_consts if type(item) is CodeType)
+    if has_magic(code_names.accessed):
+        return set()
+    return (names & code_names.accessed).difference(code_names.unobservable, *nested_names)
 
 
 def _find_assigned_globals(code: CodeType) -> set[str]:
@@ -84,7 +136,7 @@ def _find_conflicts(
             and hash_live_values({name: value}, variables.namespace.globals).get(name) == expected.digest
         )
 
-    conflicts = {name for name in names - values.keys() if name in state.bindings}
+    conflicts: set[str] = set()
     for name in names.intersection(record.list_reads(ReadKind.PRESENCE)):
         if (name in values) != (name in origin.state.bindings):
             conflicts.add(name)

@@ -12,6 +12,7 @@ puts the variable back. CPython repeats a lookup if a comparison has changed the
 """
 
 import collections
+import contextlib
 import ctypes
 import functools
 import operator
@@ -56,8 +57,13 @@ class Namespace:
         self.globals: dict[str, Any] = {}
         self.write_log = WriteLog(self.globals)
         self.holders = NamespaceHolders(self.globals)
-        # By name and thread, the value that an observed lookup gives while a replay rebinds that name.
+        # By name and thread, the value that an observed lookup gives while a replay replaces that name.
         self.thread_values: dict[str, dict[threading.Thread, Any]] = {}
+        self.thread_reads: set[str] = set()  # The names of those lookups.
+        # Threads use these globals, so the replay in `replay_thread_id` binds them in `private_values`.
+        self.private_names: set[str] = set()
+        self.private_values: dict[str, Any] = {}
+        self.replay_thread_id = 0
         self._traps: dict[str, _Trap] = {}
         self._has_had_traps = False
         self._observed_type = _create_observed_type(self)
@@ -81,6 +87,24 @@ class Namespace:
             self.holders.record_exposure()
             self.listener.resume_observing(sys.maxsize)
         return self.globals
+
+    @contextlib.contextmanager
+    def separate_threads(
+        self, thread_values: dict[str, dict[threading.Thread, Any]], private_names: set[str]
+    ) -> Iterator[None]:
+        """Set these attributes for a replay in the calling thread."""
+        outer_fields = self.thread_values, self.private_names, self.private_values
+        self.thread_values = thread_values | self.thread_values
+        self.private_names, self.private_values = private_names, {}
+        self.replay_thread_id = threading.get_ident()
+        self.set_observed(True)
+        try:
+            yield
+        finally:
+            self.thread_values, self.private_names, self.private_values = outer_fields
+
+    def is_private(self, name: str) -> bool:
+        return name in self.private_names and threading.get_ident() == self.replay_thread_id
 
     def set_observed(self, is_observed: bool) -> None:
         self._type_pointer.value = id(self._observed_type if is_observed else dict)
@@ -171,21 +195,32 @@ def _create_observed_type(namespace: Namespace) -> type:
 
         def __getitem__(self, name: str) -> Any:
             if name in (values := namespace.thread_values) and threading.current_thread() in values[name]:
+                namespace.thread_reads.add(name)
                 return values[name][threading.current_thread()]
+            if namespace.private_names and namespace.is_private(name):
+                return namespace.private_values[name]
             namespace.listener.handle_read(name)
             return get_item(self if (trap := traps.get(name)) is None else trap.item, name)
 
         def __setitem__(self, name: str, value: Any) -> None:
+            if namespace.private_names and namespace.is_private(name):
+                namespace.private_values[name] = value
+                return
             namespace.listener.handle_write(name)
             write_log.set_item(name, value)
 
         def __delitem__(self, name: str) -> None:
+            if namespace.is_private(name):
+                del namespace.private_values[name]
+                return
             if not namespace.listener.handle_probe(name):
                 raise KeyError(name)
             namespace.listener.handle_write(name)
             write_log.discard_item(name)
 
         def __contains__(self, name: Any) -> bool:
+            if namespace.is_private(name):
+                return name in namespace.private_values
             return namespace.listener.handle_probe(name)
 
         def __iter__(self) -> Iterator[str]:
@@ -207,6 +242,8 @@ def _create_observed_type(namespace: Namespace) -> type:
             return self.copy() | other
 
         def get(self, name: str, default: Any = None) -> Any:
+            if namespace.is_private(name):
+                return namespace.private_values.get(name, default)
             namespace.listener.handle_read(name)
             return dict.get(self, name, default)
 
@@ -242,7 +279,10 @@ def _create_observed_type(namespace: Namespace) -> type:
             names = namespace.listener.handle_listing()
             for name in names:
                 namespace.listener.handle_read(name)
-            return {name: get_item(self, name) for name in names}
+            values = {name: get_item(self, name) for name in names}
+            return values | {
+                name: self[name] for name in filter(namespace.is_private, list(namespace.private_values))
+            }
 
         def keys(self) -> Any:
             return dict.fromkeys(namespace.listener.handle_listing()).keys()

@@ -64,6 +64,18 @@ _IGNORED_SUFFIXES = ("/.ncrc/", "/.daprc/", "/.dodsrc/")  # netCDF's connection 
 _POOL_NAME_PREFIXES = ("sem.", "psm_", "pym-", "pymp-", "__KMP", "joblib_memmapping_folder_", "mpich_shm_")
 
 
+class ConcurrentWork(msgspec.Struct, frozen=True):
+    """What runs beside a replay, whose saved execution changed the physical trees `output_paths`.
+
+    `thread_ids` are native ids. If `has_busy_thread`, those threads may use pools or start programs.
+    """
+
+    replay_thread_id: int
+    thread_ids: frozenset[int]
+    has_busy_thread: bool
+    output_paths: frozenset[str]
+
+
 class PathPolicy(msgspec.Struct, frozen=True):
     """The longest matching prefix decides whether a path is tracked. Unmatched paths are tracked.
 
@@ -93,6 +105,7 @@ class PathPolicy(msgspec.Struct, frozen=True):
     user_ignored_prefixes: tuple[str, ...] = ()
     cache_prefixes: tuple[str, ...] = ()
     captures_previous_entries: bool = False
+    concurrent_work: ConcurrentWork | None = None
 
     def is_tracked(self, path: str) -> bool:
         path += "/"

@@ -18,6 +18,7 @@ from recell.tracing.recording.recorder import Recorder
 from recell.tracing.sandbox.handler import SandboxHandler, SandboxRecorder
 from recell.tracing.scope import Mode
 from recell.tracing.seccomp.call import Call, memory
+from recell.tracing.seccomp.concurrent_work import CallOwner, find_call_owner
 from recell.tracing.seccomp.handler import SyscallHandler
 from recell.tracing.seccomp.listener import Listener
 from recell.tracing.seccomp.process_ages import ProcessAges
@@ -83,6 +84,20 @@ class _Tracee:
         if not self._needs_handler(notification, mode):
             return None
         handler = self._get_handler(number)
+        if work := self._configuration.policy.concurrent_work:
+            owner = find_call_owner(work, call := Call(notification, mode), bool(is_earlier_program))
+            if owner is CallOwner.CONCURRENT_WORK:
+                for _, paused_handler, _ in self._paused_observations:
+                    if (
+                        paused_handler
+                        and mode != Mode.SUSPENDED
+                        and notification not in self._untracked_calls
+                    ):
+                        paused_handler.recorder.log.mark_volatile("ran a thread or process during a replay")
+                return None
+            if owner is CallOwner.UNKNOWN and mode != Mode.SUSPENDED:
+                handler.recorder.log.has_denied_effect = True
+                return -errno.EACCES if is_write(call) else None
         if (
             is_earlier_program
             and is_write(Call(notification, mode))

@@ -2,17 +2,21 @@
 
 Trigger: a branch in a function of the running cell reads the generator of an expensive cell that had read the file.
 Cause: only cheap cells are replayed in advance for code that may never execute (`predict_nested_reads`).
+With --native, compiled code truncates the file, which `InputGuard` does not see. Without it, the script passes.
 --control has no branch.
 """
+
+import sys
 
 from harness import IS_CONTROL, Run, compare_with_reference
 
 CELLS = [
-    "import pathlib, time",
+    "import ctypes, pathlib, time",
     "time.sleep(1.5)\nitems = (text for text in [pathlib.Path('names.txt').read_text()])",
 ]
+FILE = "ctypes.CDLL(None).creat(path.encode(), 0o644)" if "--native" in sys.argv else "path"
 EXPORT = f"""def export_names(path):
-    {"" if IS_CONTROL else "if path: "}open(path, 'w').write(next(items).upper())
+    {"" if IS_CONTROL else "if path: "}open({FILE}, 'w').write(next(items).upper())
 export_names('names.txt')
 print(pathlib.Path('names.txt').read_text())"""
 compare_with_reference(

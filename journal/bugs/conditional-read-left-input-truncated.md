@@ -1,0 +1,16 @@
+# A refused replay left its input truncated
+
+**Found by** the independent test of replays.
+
+**Symptom.** A branch of a function opened a file for writing, then read a generator of an expensive cell that had read that file. The file stayed empty.
+
+**Cause.** An expensive cell is not replayed in advance for a branch. At the read, its input had changed.
+
+**Fix.** `InputGuard` replays the cell just before the running cell opens that input for writing, renames it or removes it.
+
+**Test.** `test_replay_precedes_rewrite_of_its_input[both]` in `tests/notebook/test_replays_beside_threads.py`.
+
+**Cost.** That replay is needless if the branch is never taken.
+
+**Left.** The writes of native code, programs and other threads give no such notice (`known_conditional_read_replays_too_late.py --native`). Replaying in advance
+covers them, but was undone for its cost (unexecuted-code-replayed-earlier-cell.md).

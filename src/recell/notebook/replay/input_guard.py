@@ -1,0 +1,71 @@
+"""Replays a cell just before the running cell replaces one of its inputs, if that cell may need its objects.
+
+An expensive cell is not replayed in advance for code that may never execute (nested_reads.py). Once its input
+has changed, the replay would be refused, and the error would leave the file truncated.
+"""
+
+import contextlib
+import functools
+import os
+import threading
+from collections.abc import Iterator
+from typing import Any
+
+from recell.formats.trace import ObservationKind
+from recell.notebook.cell_source import CellSource
+from recell.notebook.engine import Engine
+from recell.notebook.replay.nested_reads import predict_nested_reads
+from recell.notebook.restored_datasets import unlink_listeners
+from recell.notebook.runtime import Runtime
+from recell.notebook.variables.access_tracker import AccessTracker
+from recell.tracing.hooks.audit_events import use_audit_handler
+from recell.tracing.locations.paths import PathMapper, iterate_ancestors
+from recell.tracing.scope import is_recording, suspend_tracing
+
+
+class InputGuard:
+    """Serves the cell `source`, which `tracker` observes and the constructing thread executes."""
+
+    def __init__(self, engine: Engine, runtime: Runtime, source: CellSource, tracker: AccessTracker) -> None:
+        self._engine, self._runtime, self._source, self._tracker = engine, runtime, source, tracker
+        self._thread_id = threading.get_ident()
+
+    @contextlib.contextmanager
+    def watch_writes(self) -> Iterator[None]:
+        unlink_listeners.append(self._replay_readers)
+        try:
+            with use_audit_handler("open", self._handle_open):
+                yield
+        finally:
+            unlink_listeners.remove(self._replay_readers)
+
+    def _handle_open(self, path: Any, mode: object, flags: int) -> None:
+        if flags & os.O_ACCMODE and not isinstance(path, int) and is_recording() and self._is_in_cell():
+            with suspend_tracing():
+                if self._names_by_tree:
+                    self._replay_readers({os.path.realpath(os.fsdecode(path))})
+
+    def _is_in_cell(self) -> bool:
+        listener = self._runtime.shell.namespace.listener
+        return listener is self._tracker and threading.get_ident() == self._thread_id
+
+    def _replay_readers(self, paths: set[str] | None) -> None:
+        """Load the variables whose replays read a file in the trees `paths`."""
+        for path in paths if paths and self._is_in_cell() else ():
+            for name in sorted(self._names_by_tree.pop(path, set()) - self._tracker.writes):
+                with self._runtime.replayer.defer_failure():
+                    self._runtime.variables.load_variables([name], self._tracker.writes)
+
+    @functools.cached_property
+    def _names_by_tree(self) -> dict[str, set[str]]:
+        """The conditional reads, by the physical path of each input of their replays and of its parents."""
+        engine, state = self._engine, self._runtime.variables.state
+        names: dict[str, set[str]] = {}
+        for name in predict_nested_reads(self._source, state)[1].intersection(state.bindings):
+            for origin in self._runtime.replayer.list_required_origins(state, state.bindings[name]):
+                mapper = PathMapper(engine.session.get_view())
+                for item in engine.index.load_observations(engine.steps[origin.position].cell.entry):
+                    if item.kind is ObservationKind.FILE and (path := mapper.to_path(item.subject)):
+                        for tree in (path := os.path.realpath(path), *iterate_ancestors(path)):
+                            names.setdefault(tree, set()).add(name)
+        return names

@@ -15,4 +15,4 @@ killed before its first change. An attempt with a marker waits up to 5 s for its
 
 **Cost.** One small upload and one more index commit for each task that modifies a file in place.
 
-**Left.** A call still fails with that message if its lost outcome was an exception, or if only its nested tasks modified files.
+**Left.** Concurrent attempts, exceptions and nested tasks needed [a further fix](failover-ran-two-attempts-of-a-call.md).

@@ -7,12 +7,14 @@ from collections import Counter
 import pytest
 
 from recell.cluster.store_client import StoreClient
-from recell.execution.messages import Call, TaskGroup
+from recell.execution.messages import Call, Failure, TaskGroup
 from recell.execution.protocol import (
     CLAIM_TIMEOUT,
     HEARTBEAT,
     LEASE_DURATION,
+    RECLAIM,
     UPDATE_BATCHES,
+    TaskFailure,
     TaskResult,
     VolatileResult,
     WorkerInfo,
@@ -233,6 +235,64 @@ async def test_joining_store_fails_no_task_that_appends_to_several_files():
         await cluster.recover()
         await workload.wait_for_outcomes()
         assert (len(workload.successful_keys), set(workload.execution_counts.values())) == (100, {10})
+
+
+@pytest.mark.parametrize("delay", ["reclaim", "client"])
+@pytest.mark.parametrize("update_interval", [1, 30])
+@simulated
+async def test_failover_neither_repeats_nor_fails_the_attempt_of_a_living_worker(update_interval, delay):
+    class SlowlyAppendingWorkload(AppendingWorkload):
+        async def run_task(self, task_id, links):
+            for _ in range(3):
+                if not await links.claims.authorize_update(task_id):
+                    return None
+                self.execution_counts[task_id] += 1
+                await asyncio.sleep(update_interval)
+            return VolatileResult(task_id, Entry(b"", b"\0"), ["appends"], has_modified_in_place=True)
+
+    workload = SlowlyAppendingWorkload(seed=0)
+    key = workload.create_call(0).key
+    async with workload.cluster as cluster:
+        await workload.start_worker("first")
+        client = await workload.submit_tasks("alice", 1)
+        await wait_until(lambda: workload.execution_counts)
+        await workload.start_worker("second")
+        if delay == "client":
+            client.pool.process.pause()
+        else:
+            cluster.network.is_held = lambda sender, method, body: method == RECLAIM.encoded_name
+        next(node for node in cluster.nodes.values() if node.store.is_primary(key)).crash()
+        await asyncio.sleep(20 if delay == "client" else 6)
+        cluster.network.is_held = lambda sender, method, body: False
+        client.pool.process.resume()
+        await workload.wait_for_outcomes()
+        assert (workload.successful_keys, workload.execution_counts) == ([key], {key: 3})
+
+
+@simulated
+async def test_lost_exception_of_an_appending_task_is_reported_by_the_next_attempt():
+    failure = Failure("ValueError", has_modified_in_place=True)
+    failures = []
+
+    class FailingWorkload(AppendingWorkload):
+        async def run_task(self, task_id, links):
+            return await super().run_task(task_id, links) and TaskFailure(task_id, failure, can_retry=False)
+
+        def record_outcomes(self, calls, outcomes):
+            failures.extend(outcome.failure for outcome in outcomes.failed)
+
+    workload = FailingWorkload(seed=0)
+    key = workload.create_call(0).key
+    async with workload.cluster as cluster:
+        cluster.network.is_held = lambda sender, method, body: method == UPDATE_BATCHES.encoded_name
+        await workload.start_worker("worker")
+        await workload.submit_tasks("alice", 1)
+        await asyncio.sleep(3 * TASK_DURATION)
+        next(node for node in cluster.nodes.values() if node.store.is_primary(key)).crash(is_silent=True)
+        await asyncio.sleep(20)
+        cluster.network.is_held = lambda sender, method, body: False
+        await workload.wait_for_outcomes()
+        assert (failures, workload.execution_counts) == ([failure], {key: 1})
 
 
 @simulated

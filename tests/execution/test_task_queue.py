@@ -214,6 +214,17 @@ def test_cancellation_spares_a_task_that_another_user_awaits(driver):
     assert driver.revocations == {"worker": task_ids}
 
 
+def test_outcome_of_one_call_does_not_answer_an_equal_call(driver):
+    call_id = driver.submit_calls("alice", [1]) << 32
+    [task_id] = driver.pull_tasks("worker")
+    assert driver.queue.has_call(task_id + call_id.to_bytes(8))
+    assert not driver.queue.has_call(task_id + (call_id - 1).to_bytes(8))
+    for outcome_call_id, expected_count in [(call_id - 1, 0), (call_id, 1)]:
+        outcome = protocol.VolatileResult(task_id, ENTRY, ["appends"], call_id=outcome_call_id)
+        driver.complete_attempts("worker", outcome)
+        assert len(driver.outcomes["alice"]) == expected_count
+
+
 def test_task_of_a_disconnected_client_is_no_longer_awaited(driver):
     driver.submit_calls("alice", [1])
     task_ids = driver.pull_tasks("worker")

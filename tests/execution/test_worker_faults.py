@@ -111,6 +111,31 @@ def test_append_repeated_after_a_lost_worker_fails_the_call(create_client):
     assert script.returncode == 1
 
 
+@pytest.mark.parametrize("tracer", ["seccomp", "ptrace"])
+def test_store_restart_fails_no_nested_task_between_two_updates(create_client, monkeypatch, tracer):
+    monkeypatch.setenv("RECELL_TRACER", tracer)
+    cluster, client = create_client(stores=1, workers=1)
+    (client.directory / "counter").write_text("0")
+    source = """
+        @recell.task
+        def update_files():
+            with open("series.txt", "a") as file:
+                file.write("1")
+            wait_for_gate(0)
+            with open("counter", "r+") as file:
+                file.write("1")
+
+        recell.task(lambda: update_files.submit().result()).submit().result()
+    """
+    script = client.start_script(source)
+    wait_until(lambda: client.count_starts() == 1)
+    cluster.kill_nodes("store-0")
+    client.open_gate()
+    cluster.start_nodes("store-0")
+    read_output(script)
+    assert [(client.directory / name).read_text() for name in ("series.txt", "counter")] == ["1", "1"]
+
+
 SQLITE_STEP = "db = sqlite3.connect('counter.db'); db.execute({!r}).fetchall(); db.commit()"
 # Each has an update, and an expression for the number of times that it was applied.
 READ_WRITE_UPDATES = {

@@ -222,8 +222,10 @@ class Session:
 
     def add_batch(self, batch: "Batch") -> None:
         self.resume()
-        if self._log is None and (context := get_task_context()):
-            self._record_nested_tasks(context)
+        if context := get_task_context():
+            context.authorize_submission()
+            if self._log is None:
+                self._record_nested_tasks(context)
         if self._log:
             share_staged_writes()
             self._log.batches.append(batch)

@@ -58,6 +58,7 @@ class Call(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
 
     `affinity` is a hash that identifies some input data, and its size in bytes. Calls with one hash prefer
     the same worker, whose page cache then has the data.
+    A call that `is_resubmitted` may have another attempt.
     """
 
     key: Key
@@ -66,6 +67,7 @@ class Call(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     id: int = 0
     affinity: tuple[int, int] | None = None
     ancestors: Sequence[Ancestor] = ()
+    is_resubmitted: bool = False
 
 
 class Saved(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):

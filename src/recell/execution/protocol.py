@@ -202,12 +202,15 @@ class TaskResult(msgspec.Struct, array_like=True, gc=False):
 
 
 class VolatileResult(msgspec.Struct, array_like=True):
+    """If `call_id` is set, several workers may report this outcome, and it answers only that call."""
+
     task_id: TaskId
     entry: Entry
     reasons: list[str]
     has_modified_in_place: bool = False
     updated_files: list[UpdatedFile] = []
     searches: list[Observation] = []
+    call_id: int | None = None
 
 
 class TaskFailure(msgspec.Struct, array_like=True):
@@ -217,6 +220,7 @@ class TaskFailure(msgspec.Struct, array_like=True):
     failure: Failure
     crashed: bool = False
     can_retry: bool = True
+    call_id: int | None = None  # As in VolatileResult.
 
 
 class MissingInput(msgspec.Struct, array_like=True):
@@ -294,6 +298,8 @@ RELEASE = Method("queue.release", list[TaskId], None)
 RECLAIM = Method("queue.reclaim", dict[TaskId, int], None)
 """Names each task with the id of the call for which it was leased."""
 SELECT_AWAITED = Method("queue.select_awaited", list[TaskId], list[TaskId])
+HAS_CALL = Method("queue.has_call", TaskId, bool)
+"""Takes the unique task id of a call. Returns whether that call waits, whichever worker claims its task."""
 FIND_SOURCES = Method("queue.find_sources", FindSourcesRequest, list[str])
 GET_PEER_BLOBS = Method("worker.get_blobs", list[Digest], list[Blob])
 WAKE = Method("worker.wake", bool, None)

@@ -297,6 +297,8 @@ class QueueClient:
             return
         await asyncio.sleep(RESUBMIT_DELAY)
         if submission.pending_count:
+            for index in indexes:
+                submission.calls[index].is_resubmitted = True
             self._route_calls(submission, sorted(indexes))
 
     def _fail_submission(self, submission: Submission, error: RecellError) -> None:

@@ -73,6 +73,7 @@ class QueueService:
         server.register(protocol.RELEASE, lambda ids, peer: self._edit_queue().release_claims(peer, ids))
         server.register(protocol.RECLAIM, lambda ids, peer: self._edit_queue().reclaim_tasks(peer, ids))
         server.register(protocol.SELECT_AWAITED, lambda ids, peer: self._queue.select_awaited(peer, ids))
+        server.register(protocol.HAS_CALL, lambda unique_id, _: self._queue.has_call(unique_id))
         server.register(protocol.RESERVE, self._reserve_tasks, PEER_ROLES)
         server.register(protocol.FORWARD_COMPLETION, self._commit_completion, PEER_ROLES)
         server.register(

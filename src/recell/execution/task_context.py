@@ -24,6 +24,7 @@ class TaskContext(msgspec.Struct):
 
     view: View
     set_blocked: Callable[[bool], None]
+    acquire_lock: Callable[[], None]
     finalizers: list[Callable[[], None]] = []
     observations: list[Observation] = []
     effects: list[FileEffect] = []
@@ -35,6 +36,7 @@ class TaskContext(msgspec.Struct):
     force_id: bytes = b""  # That of the TaskGroup.
     has_nested_changes: bool = False  # As in TaskDetails.
     replaced_digests: dict[str, bytes] = {}  # By path, before a nested task first replaced that input.
+    has_lock: bool = False
     wait_count: int = 0
     wait_lock: threading.Lock = msgspec.field(default_factory=threading.Lock)
 
@@ -46,6 +48,12 @@ class TaskContext(msgspec.Struct):
             yield
         finally:
             self.count_waits(-1)
+
+    def authorize_submission(self) -> None:
+        """Return once no other attempt of this call can submit tasks, which may modify files in place."""
+        if not self.has_lock:
+            self.acquire_lock()
+            self.has_lock = True
 
     def count_waits(self, change: int) -> None:
         """The slot is free for as long as any thread or future of the task waits."""

@@ -248,6 +248,10 @@ class PublishEntries(_Message):
     pairs: list[tuple[Key, Entry]]
 
 
+class AcquireLock(_Message):
+    """Answered once the running attempt holds the AttemptLock of its call."""
+
+
 class StoreResponse(msgspec.Struct, array_like=True):
     """An encoded `value`, or the message of an `error` and the digests that it reports as missing."""
 
@@ -258,6 +262,7 @@ class StoreResponse(msgspec.Struct, array_like=True):
 
 StoreRequest: TypeAlias = (
     UploadBlobs
+    | AcquireLock
     | GetContents
     | GetInMemory
     | CreateResultFile

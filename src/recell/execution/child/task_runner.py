@@ -127,6 +127,7 @@ class TaskRunner:
         context = TaskContext(
             group.view,
             self._set_blocked,
+            self._store.acquire_lock,
             [],
             details.observations,
             details.effects,

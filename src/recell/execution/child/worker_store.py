@@ -103,6 +103,11 @@ class WorkerStore:
     def publish(self, pairs: list[tuple[Key, Entry]]) -> list[list[Entry]]:
         return self._send_request(channel.PublishEntries(pairs), list[list[Entry]])
 
+    def acquire_lock(self) -> None:
+        """Wait for the AttemptLock of the running task. A forked process has no connection to ask on."""
+        if os.getpid() == self._process_id:
+            self._send_request(channel.AcquireLock(), NoneType)
+
     def upload_result(self, tree: ContentTree) -> None:
         """Pass a chunked result to the worker, which caches it and uploads it while the next task runs."""
         layout = read_root(tree.nodes[-1])

@@ -18,6 +18,7 @@ from recell.execution.protocol import (
     TaskId,
     VolatileResult,
     WorkerInfo,
+    get_task_key,
     get_unique_task_id,
 )
 from recell.execution.queue.delivery import Delivery
@@ -204,6 +205,8 @@ class TaskQueue:
         self.counters["lost_claims_total"] += worker.count_claims()
         for tasks in list(worker.claims):
             tasks.lost_worker_count += 1
+            for call in tasks.owner.calls.values() if tasks.owner else ():
+                call.is_resubmitted = True
             if tasks.owner is not None and tasks.lost_worker_count >= MAX_LOST_WORKER_COUNT:
                 message = (
                     f"Task {tasks.owner.batch.lane.group.name} was running on {tasks.lost_worker_count} "
@@ -249,6 +252,14 @@ class TaskQueue:
             task_id for tasks in self._select_claims(peer, task_ids) if tasks.owner for task_id in tasks.ids
         ]
 
+    def has_call(self, unique_id: TaskId) -> bool:
+        return any(
+            get_unique_task_id(waiter.calls[task_id]) == unique_id
+            for task_id in (get_task_key(unique_id), unique_id)
+            for tasks in self.table.find_sets([task_id])
+            for waiter in tasks.waiters
+        )
+
     def complete_tasks(
         self, peer: Hashable, completion: Completion, entry_lists: Sequence[list[Entry]]
     ) -> None:
@@ -265,10 +276,10 @@ class TaskQueue:
                 self._revoke_claims(tasks)
             self._delivery.deliver_entries(tasks, completion.group_id, entries_by_id)
         for volatile in completion.volatile:
-            for tasks in self._select_claims(peer, [volatile.task_id]):
+            for tasks in self._select_answered(peer, volatile):
                 self._finish_volatile(tasks, volatile)
         for failure in completion.failures:
-            for tasks in self._select_claims(peer, [failure.task_id]):
+            for tasks in self._select_answered(peer, failure):
                 self._record_failure(tasks, failure)
         for missing in completion.missing_inputs:
             for tasks in self._select_claims(peer, [missing.task_id]):
@@ -458,6 +469,14 @@ class TaskQueue:
     def _select_claims(self, peer: Hashable, task_ids: Iterable[TaskId]) -> list[TaskSet]:
         worker = self.workers.get(peer)
         return [tasks for tasks in self.table.select_tasks(task_ids) if worker and tasks.claimant is worker]
+
+    def _select_answered(self, peer: Hashable, outcome: VolatileResult | TaskFailure) -> list[TaskSet]:
+        """Omit a task that was leased to `peer` again for another call. `peer` will release it."""
+        return [
+            task
+            for task in self._select_claims(peer, [outcome.task_id])
+            if task.owner is None or outcome.call_id in (None, task.owner.calls[outcome.task_id].id)
+        ]
 
     def _check_capacity(self, user: str) -> None:
         if self.table.call_count < self._max_call_count:

@@ -2,24 +2,30 @@
 
 import asyncio
 import contextlib
+import itertools
 from collections.abc import Callable, Iterable, Mapping, Sequence
 
 import msgspec
 from msgspec.structs import replace
 
+from recell.cluster.concurrency import run_concurrently
 from recell.cluster.store_client import StoreClient
 from recell.execution import protocol
 from recell.execution.messages import Call, Failure
 from recell.execution.protocol import Attempt, GroupId, Lease, TaskId
+from recell.execution.worker.attempt_lock import LOCK_POLL_INTERVAL, AttemptLock, make_lock_key
 from recell.execution.worker.update_markers import UpdateMarker
 from recell.formats.batches import split_by_size
 from recell.formats.blob import Blob
 from recell.formats.errors import ClusterUnavailableError, RecellError, StorageFullError
+from recell.rpc.background import BackgroundTasks
 from recell.rpc.connection import Connection
 from recell.tracing.outputs.update_gate import UpdatedFile, UpdateRequest
 
-# After a claim moves to another queue, an outcome that is not saved waits this long for its call to follow.
+# An attempt waits this long for its withdrawn call: a client resubmits a whole batch when one key moves.
 RESUBMISSION_TIMEOUT = 5.0
+# The timeout before an attempt whose claim has moved is killed. Its client may be paused.
+MOVED_ATTEMPT_TIMEOUT = 60.0
 _RESUBMISSION_POLL_INTERVAL = 0.05
 
 _REPEATED_UPDATE_MESSAGE = (
@@ -49,6 +55,7 @@ class _Claim(msgspec.Struct, frozen=True):
     is_proxied: bool
     marker: UpdateMarker | None = None
     resubmission_deadline: float = 0.0
+    lock: AttemptLock | None = None
 
 
 class Claims:
@@ -65,7 +72,11 @@ class Claims:
         self._on_revocation = on_revocation
         self._claims: dict[TaskId, _Claim] = {}
         self._regranted: set[TaskId] = set()
+        self._background = BackgroundTasks()
         self.task_ids = self._claims.keys()
+
+    def close(self) -> None:
+        self._background.cancel_tasks()
 
     def add_lease(self, lease: Lease, connection: Connection) -> None:
         """Claim the tasks of `lease`, and remove from it those that this worker already holds."""
@@ -130,6 +141,42 @@ class Claims:
                 awaited.update(await connection.call(protocol.SELECT_AWAITED, task_ids))
         return awaited
 
+    async def select_contended(self, task_ids: Iterable[TaskId]) -> list[TaskId]:
+        """Return the tasks that a failover has affected, and whose locks other attempts have taken."""
+        keys = {
+            task_id: make_lock_key(claim.calls[task_id])
+            for task_id in task_ids
+            if (claim := self._claims.get(task_id))
+            and (claim.resubmission_deadline or claim.calls[task_id].is_resubmitted)
+            and not claim.lock
+        }
+        return list(itertools.compress(keys, await self._store.lookup(list(keys.values())))) if keys else []
+
+    async def acquire_lock(self, task_id: TaskId) -> bool:
+        """Take the AttemptLock of the running `task_id`, or else revoke the task."""
+        with contextlib.suppress(RecellError):
+            try:
+                if (lock := self._open_lock(task_id)) and (lock.is_held or await lock.try_acquire()):
+                    return True
+                self.follow_other_attempt(task_id)
+                return False
+            except StorageFullError as error:
+                failure = protocol.TaskFailure(task_id, Failure(str(error)), can_retry=False)
+                await self._report_attempts(b"", self._store.gc_epoch, [failure])
+        self._on_revocation({task_id})
+        return False
+
+    def follow_other_attempt(self, task_id: TaskId) -> None:
+        """Revoke `task_id` but keep its claim, to report the outcome of the attempt that holds its lock.
+
+        A process that waited would occupy a slot and a supervisor, which that attempt may need.
+        """
+        claim = self._claims.pop(task_id, None)  # The revocation would release it.
+        self._on_revocation({task_id})
+        if claim:
+            self._claims[task_id] = claim
+            self._background.start_task(self._report_other_outcome(task_id))
+
     async def authorize_update(
         self, task_id: TaskId, request: UpdateRequest = UpdateRequest.CHANGE, file: UpdatedFile | None = None
     ) -> bool:
@@ -137,6 +184,8 @@ class Claims:
 
         An attempt for which nobody waits may not: a later run may have written that file since.
         """
+        if not await self.acquire_lock(task_id):
+            return False
         if claim := self._claims.get(task_id):
             marker = claim.marker or UpdateMarker(self._store, claim.calls[task_id])
             self._claims[task_id] = replace(claim, marker=marker)
@@ -158,15 +207,7 @@ class Claims:
                             UpdateRequest.PUBLICATION,
                         )
                         attempt_count = await marker.publish_entry()
-                        is_first_request = claim.marker is None
-                        if (
-                            is_first_request
-                            and attempt_count > 1
-                            and await self._report_earlier_result(task_id, marker)
-                        ):
-                            self._on_revocation({task_id})
-                            return False
-                        if await self._wait_for_call(task_id, may_have_updates=not is_first_request):
+                        if await self._wait_for_call(task_id, is_running=True):
                             attempt_count = max(attempt_count, await marker.publish_ancestor_entries())
                             is_repeated = file is not None and await marker.publish_file_entries(file)
                             if not is_repeated and (
@@ -175,8 +216,11 @@ class Claims:
                                 return True
                             message = _REFUSED_UPDATE_MESSAGE.format(claim.group_name)
                             failure = Failure(message, has_modified_in_place=True)
-                        elif claim.marker is None:
-                            await marker.remove_entry()
+                        else:
+                            if claim.marker is None:
+                                await marker.remove_entry()
+                            if claim.lock:
+                                await claim.lock.release()
                 except StorageFullError as error:
                     failure = Failure(str(error))
                 if failure:
@@ -197,12 +241,36 @@ class Claims:
 
         The proxy that leased the tasks does both, unless it fails.
         """
+        contended_ids = set(await self.select_contended(attempt.task_id for attempt in attempts))
+        unsettled = [
+            attempt
+            for attempt in attempts
+            if attempt.task_id in contended_ids
+            or ((claim := self._claims.get(attempt.task_id)) and claim.lock)
+        ]
+        if unsettled:
+            outcomes = await run_concurrently(map(self._settle_attempt, unsettled))
+            settled = dict(zip([attempt.task_id for attempt in unsettled], outcomes, strict=True))
+            self.release_claims(task_id for task_id, outcome in settled.items() if outcome is None)
+            attempts = [*filter(None, (settled.get(attempt.task_id, attempt) for attempt in attempts))]
+        await self._report_attempts(group_id, gc_epoch, attempts, task_cost, blobs)
 
+    async def _report_attempts(
+        self,
+        group_id: GroupId,
+        gc_epoch: int,
+        attempts: list[Attempt],
+        task_cost: float = 0.0,
+        blobs: Sequence[Blob] = (),
+    ) -> None:
         async def report_batch(connection: Connection, batch: list[Attempt], is_proxied: bool) -> None:
-            batch = [
-                attempt if isinstance(attempt, protocol.TaskResult) else await self._prepare_unsaved(attempt)
-                for attempt in batch
-            ]
+            for attempt in batch:
+                if (
+                    not isinstance(attempt, protocol.TaskResult)
+                    and (claim := self._claims.get(attempt.task_id))
+                    and asyncio.get_running_loop().time() < claim.resubmission_deadline
+                ):
+                    await self._wait_for_call(attempt.task_id)
             for part in split_by_size(batch, _measure_failure, protocol.MESSAGE_SIZE):
                 completion = protocol.create_completion(group_id, gc_epoch, part, task_cost)
                 if is_proxied:
@@ -237,14 +305,50 @@ class Claims:
             keys = [protocol.get_task_key(attempt.task_id) for attempt in direct]
             await self._store.route_items(keys, direct, send_batch)
 
-    async def _report_earlier_result(self, task_id: TaskId, marker: UpdateMarker) -> bool:
-        """Answer the call with the result of an attempt that has finished. Return whether there is one."""
-        if result := await marker.load_earlier_result():
-            await marker.remove_entry()
-            if claim := self._claims.get(task_id):
-                self._claims[task_id] = replace(claim, marker=None)
-            await self.complete_attempts(b"", self._store.gc_epoch, [replace(result, task_id=task_id)])
-        return result is not None
+    def _open_lock(self, task_id: TaskId) -> AttemptLock | None:
+        if (claim := self._claims.get(task_id)) is None:
+            return None
+        lock = claim.lock or AttemptLock(self._store, claim.calls[task_id])
+        if claim.lock is None:
+            self._claims[task_id] = replace(claim, lock=lock)
+            self._background.start_task(self._answer_probes(task_id, lock))
+        return lock
+
+    async def _report_other_outcome(self, task_id: TaskId) -> None:
+        """If the lock's holder is lost or has no outcome, return the task to its queue."""
+        if (lock := self._open_lock(task_id)) is None:
+            return
+        try:
+            with contextlib.suppress(RecellError):
+                if outcome := await self._wait_for_lock(task_id, lock):
+                    await self._report_attempts(b"", self._store.gc_epoch, [outcome])
+                else:
+                    await lock.release()
+        finally:
+            if (claim := self._claims.get(task_id)) and claim.lock is lock:
+                self.release_claims([task_id])
+
+    async def _wait_for_lock(self, task_id: TaskId, lock: AttemptLock) -> Attempt | None:
+        """Return the outcome of the lock's holder, or None once `lock.is_held` or no call waits."""
+        while not lock.is_held:
+            # In this order, because a holder stops answering probes once it has published its outcome.
+            is_held = await lock.try_acquire()
+            if outcome := await lock.load_outcome():
+                return replace(outcome, task_id=task_id)
+            if not is_held:
+                if not await self._wait_for_call(task_id):
+                    await lock.release()
+                    break
+                await asyncio.sleep(LOCK_POLL_INTERVAL)
+        return None
+
+    async def _answer_probes(self, task_id: TaskId, lock: AttemptLock) -> None:
+        while True:
+            await asyncio.sleep(protocol.HEARTBEAT_INTERVAL)
+            if (claim := self._claims.get(task_id)) is None or claim.lock is not lock:
+                return
+            with contextlib.suppress(RecellError):
+                await lock.answer_probes()
 
     def _remove_reported(self, connection: Connection, attempts: list[Attempt]) -> None:
         # Meanwhile a claim may have moved to a new primary, or the queue may have leased an unsaved task
@@ -258,41 +362,55 @@ class Claims:
                     del self._claims[attempt.task_id]
         self.release_claims(renewed_ids)
 
-    async def _wait_for_call(self, task_id: TaskId, *, may_have_updates: bool = False) -> bool:
-        """Return whether a call waits for `task_id`. If its claim moved, the call gets time to follow.
-
-        So it does if the attempt `may_have_updates`: a client resubmits a whole batch when one key moves.
-        """
-        loop = asyncio.get_running_loop()
-        reconnection_deadline = loop.time() + RESUBMISSION_TIMEOUT
-        while not await self.select_awaited([task_id]):
+    async def _wait_for_call(self, task_id: TaskId, *, is_running: bool = False) -> bool:
+        """Return whether the call of `task_id` waits, after giving its client time to resubmit it."""
+        waited_time = 0.0
+        while not await self._is_call_waiting(task_id):
             if (claim := self._claims.get(task_id)) is None:
                 return False
-            if loop.time() >= (
-                reconnection_deadline
-                if may_have_updates or claim.connection.is_closed
-                else claim.resubmission_deadline
-            ):
+            deadline = claim.resubmission_deadline
+            timeout = MOVED_ATTEMPT_TIMEOUT if is_running and deadline else RESUBMISSION_TIMEOUT
+            if waited_time >= timeout and asyncio.get_running_loop().time() >= deadline:
                 return False
+            if claim.connection.is_closed:  # No client can resubmit until the key has a primary.
+                await self._store.lookup([protocol.get_task_key(task_id)])
             await asyncio.sleep(_RESUBMISSION_POLL_INTERVAL)
+            waited_time += _RESUBMISSION_POLL_INTERVAL
         return True
 
-    async def _prepare_unsaved(self, attempt: Attempt) -> Attempt:
-        """Return what to report for `attempt`, once its queue has the call that it answers."""
-        if (claim := self._claims.get(attempt.task_id)) is None:
+    async def _is_call_waiting(self, task_id: TaskId) -> bool:
+        """An attempt with a lock needs no valid claim, because the claimant will report its outcome."""
+        if await self.select_awaited([task_id]):
+            return True
+        if (claim := self._claims.get(task_id)) and claim.lock:
+            unique_id = protocol.get_unique_task_id(claim.calls[task_id])
+            with contextlib.suppress(RecellError):
+                has_call = await claim.connection.call(protocol.HAS_CALL, unique_id)
+                return has_call and not await claim.lock.is_expired()
+        return False
+
+    async def _settle_attempt(self, attempt: Attempt) -> Attempt | None:
+        """Return what to report for `attempt`, once other attempts of its call can get that or the lock."""
+        if (lock := self._open_lock(attempt.task_id)) is None:
             return attempt
-        if asyncio.get_running_loop().time() < claim.resubmission_deadline:
-            await self._wait_for_call(attempt.task_id)
+        claim = self._claims[attempt.task_id]
+        if (outcome := await self._wait_for_lock(attempt.task_id, lock)) or not lock.is_held:
+            return outcome
         match attempt:
             case protocol.VolatileResult(has_modified_in_place=True) if claim.marker:
                 is_repeatable = claim.marker.has_replaced_input and claim.marker.is_verified_repeat
                 if not is_repeatable and await claim.marker.count_attempts() > 1:
                     failure = Failure(_REPEATED_UPDATE_MESSAGE.format(claim.group_name))
-                    return protocol.TaskFailure(attempt.task_id, failure, can_retry=False)
-                with contextlib.suppress(StorageFullError):
-                    await claim.marker.publish_result(attempt)
+                    attempt = protocol.TaskFailure(attempt.task_id, failure, can_retry=False)
             case protocol.TaskFailure(can_retry=True) if claim.marker:
                 await claim.marker.remove_entry()
+        with contextlib.suppress(StorageFullError):
+            match attempt:
+                case protocol.VolatileResult() | protocol.TaskFailure(can_retry=False):
+                    attempt = replace(attempt, call_id=claim.calls[attempt.task_id].id)
+                    await lock.publish_outcome(attempt)
+                case protocol.TaskFailure() | protocol.MissingInput():
+                    await lock.release()
         return attempt
 
 

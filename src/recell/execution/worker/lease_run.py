@@ -82,6 +82,10 @@ class LeaseRun:
         try:
             self._group = group = await resources.groups.get_group(lease, queue)
             self._report.group = group.definition
+            for task_id in await resources.claims.select_contended(lease.task_ids):
+                resources.claims.follow_other_attempt(task_id)
+            if not lease.calls:
+                return
             start_time = self._loop.time()
             inputs = await self._fetch_inputs()
             contents = {content: self._files.describe_input(item) for content, item in inputs.items()}
@@ -135,13 +139,21 @@ class LeaseRun:
             self._resources.slots.resume_lease(self)
 
     async def serve_request(self, request: channel.StoreRequest) -> channel.StoreResponse:
-        return await self._resources.store.serve_request(request, self._files)
+        if not isinstance(request, channel.AcquireLock):
+            return await self._resources.store.serve_request(request, self._files)
+        task_id = self._find_running_task()
+        if task_id and await self._resources.claims.acquire_lock(task_id):
+            return channel.StoreResponse(msgspec.msgpack.encode(None))
+        return channel.StoreResponse(b"", "the worker has revoked this attempt")
 
     async def authorize_update(self, request: UpdateRequest, file: UpdatedFile | None) -> bool:
+        task_id = self._find_running_task()
+        return not task_id or await self._resources.claims.authorize_update(task_id, request, file)
+
+    def _find_running_task(self) -> TaskId | None:
         if self._process:
             self._collect_records(self._process)
-        task_ids = self._lease.task_ids
-        return not task_ids or await self._resources.claims.authorize_update(task_ids[0], request, file)
+        return next(iter(self._lease.task_ids), None)
 
     async def _fetch_inputs(self) -> dict[Content, Input]:
         """Fetch what the tasks need, after releasing those whose inputs exceed MAX_LEASE_DOWNLOAD_SIZE."""

@@ -94,6 +94,7 @@ class QueueLinks:
                 self.claims.send_heartbeats()
         finally:
             self._background.cancel_tasks()
+            self.claims.close()
             self._node_connections.close()
 
     def request_leases(

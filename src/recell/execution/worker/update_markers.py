@@ -3,22 +3,17 @@
 An attempt adds its marker before its first open for update, so the count survives the loss of any worker
 and any queue. It also marks the attempts that submitted it, because their next attempts submit new calls.
 An open with O_RDWR may only read, so each such file also gets an entry with its signature before the open.
-An attempt that finishes adds its result, which a queue loses if the call moves to another queue meanwhile.
 Other tasks pay nothing.
 """
 
 import os
 
-from recell.cluster.content_client import ContentClient
-from recell.cluster.reachability import find_missing_contents
 from recell.cluster.store_client import StoreClient
 from recell.execution.messages import Call
-from recell.execution.protocol import VolatileResult, get_unique_task_id
+from recell.execution.protocol import get_unique_task_id
 from recell.formats.content import INLINE_TAG
 from recell.formats.digest import hash_parts
 from recell.formats.entry import Entry, EntryKind, Key, make_key
-from recell.formats.merkle import build_tree
-from recell.formats.records import encode_record
 from recell.tracing.outputs.update_gate import UpdatedFile
 
 
@@ -28,7 +23,6 @@ class UpdateMarker:
     def __init__(self, store: StoreClient, call: Call) -> None:
         self._store = store
         self._key = make_key(EntryKind.TASK, hash_parts(b"update marker", get_unique_task_id(call)))
-        self._result_key = make_key(EntryKind.TASK, hash_parts(b"update result", self._key))
         self._entry = Entry(os.urandom(16), INLINE_TAG)
         self.has_replaced_input = False
         # True while each change replaces an input whose content an earlier attempt also started from.
@@ -65,20 +59,6 @@ class UpdateMarker:
         }
         self.is_verified_repeat &= other_signatures == {signature}
         return bool(other_signatures - {signature})
-
-    async def publish_result(self, result: VolatileResult) -> None:
-        tree = build_tree(encode_record(result))
-        await ContentClient(self._store).put_trees([tree])
-        await self._store.publish([(self._result_key, Entry(self._entry.variant, tree.content))])
-
-    async def load_earlier_result(self) -> VolatileResult | None:
-        """Return the result that another attempt of the call published, if the store has all its contents."""
-        (entries,) = await self._store.lookup([self._result_key])
-        contents = [entry.result for entry in entries[:1]]
-        if not contents or await find_missing_contents(self._store, contents):
-            return None
-        (result,) = await ContentClient(self._store).load_records(contents, VolatileResult)
-        return None if await find_missing_contents(self._store, [*result.entry.get_contents()]) else result
 
     async def count_attempts(self) -> int:
         """Return the largest number of attempts with a marker, of the call or of one ancestor."""

@@ -6,6 +6,7 @@ import errno
 import os
 import signal
 import struct
+from collections.abc import Callable
 from typing import NamedTuple
 
 from recell.formats.digest import DIGEST_SIZE, Digest, hash_parts
@@ -40,10 +41,14 @@ def describe_file(path: str, status: os.stat_result | None) -> UpdatedFile:
 
 
 class UpdateGate(NamedTuple):
-    """`descriptor` is a socket on which the worker answers each UpdateRequest with one byte."""
+    """`descriptor` is a socket on which the worker answers each UpdateRequest with one byte.
+
+    `on_wait(descriptor)` may do other work until that answer is readable.
+    """
 
     descriptor: int
     process_group: int
+    on_wait: Callable[[int], None] | None = None
 
     def wait_for_permission(
         self, request: UpdateRequest = UpdateRequest.CHANGE, file: UpdatedFile | None = None
@@ -51,6 +56,8 @@ class UpdateGate(NamedTuple):
         """Kill `process_group` and raise PermissionError if the worker closes the socket instead."""
         with contextlib.suppress(ConnectionError):
             os.write(self.descriptor, GATE_MESSAGE.pack(request, bool(file), *(file or (b"", b""))))
+            if self.on_wait:
+                self.on_wait(self.descriptor)
             if os.read(self.descriptor, 1):
                 return
         with contextlib.suppress(ProcessLookupError):

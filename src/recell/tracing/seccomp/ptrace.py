@@ -77,13 +77,31 @@ class PtraceTransport:
 
     def handle_events(self) -> None:
         """Handle the events that have occurred. Later ones make `descriptor` readable again."""
-        os.read(self.descriptor, _SIGNAL_INFO_SIZE)
-        with contextlib.suppress(ChildProcessError):
-            while (event := os.waitpid(-1, _WAIT_ALL | os.WNOHANG))[0]:
-                self._events.append(event)
+        self._receive_events()
         for _ in range(len(self._events)):
             with contextlib.suppress(ProcessLookupError, _ThreadExited):
-                self._handle_event(*self._events.popleft())
+                if self._events:  # An observer may have called `handle_selected_events`.
+                    self._handle_event(*self._events.popleft())
+
+    def handle_selected_events(self, is_selected: Callable[[int], bool]) -> None:
+        """For an observer that waits. The calls of threads that are not selected need `announce_events`."""
+        self._receive_events()
+        registers, is_call_replaced = self._registers, self._is_call_replaced
+        self._registers = Registers()
+        try:
+            for event in [
+                item for item in self._events if item[1] >> 16 != _EVENT_SECCOMP or is_selected(item[0])
+            ]:
+                self._events.remove(event)
+                with contextlib.suppress(ProcessLookupError, _ThreadExited):
+                    self._handle_event(*event)
+        finally:
+            self._registers, self._is_call_replaced = registers, is_call_replaced
+
+    def announce_events(self) -> None:
+        """Make `descriptor` readable if events are queued."""
+        if self._events:
+            signal.raise_signal(signal.SIGCHLD)
 
     def send_response(self, notification_id: int, result: int | None) -> None:
         if result is not None:
@@ -117,6 +135,12 @@ class PtraceTransport:
         """A tracer receives an exit before the parent does, so only queued events can be outstanding."""
         for event in self._events:
             self._report_exit(*event)
+
+    def _receive_events(self) -> None:
+        os.read(self.descriptor, _SIGNAL_INFO_SIZE)
+        with contextlib.suppress(ChildProcessError):
+            while (event := os.waitpid(-1, _WAIT_ALL | os.WNOHANG))[0]:
+                self._events.append(event)
 
     def _report_exit(self, thread_id: int, status: int) -> None:
         if not os.WIFSTOPPED(status) and (callback := self._exit_callbacks.pop(thread_id, None)):

@@ -7,6 +7,8 @@ import select
 import signal
 import socket
 import weakref
+from collections import deque
+from collections.abc import Callable
 
 import msgspec
 
@@ -39,13 +41,20 @@ from recell.tracing.seccomp.update_journal import CHANGED_SIGNATURE, UpdateJourn
 from recell.tracing.seccomp.write_denial import is_write
 
 _REQUEST_DECODER = msgspec.msgpack.Decoder(Request)
+# Milliseconds for which an UpdateGate blocks every thread. Only a failover takes longer.
+_EXCLUSIVE_WAIT_TIMEOUT = 100
 
 
 class _Tracee:
     """One traced process and its descendants. `listener` is None if they are traced by ptrace."""
 
     def __init__(
-        self, descriptors: list[int], staging_root: str, poller: "select.poll", ptrace: PtraceTransport
+        self,
+        descriptors: list[int],
+        staging_root: str,
+        poller: "select.poll",
+        ptrace: PtraceTransport,
+        on_gate_wait: Callable[[int], None],
     ) -> None:
         connection_descriptor, memory_descriptor, *self._gate_descriptors = descriptors
         for descriptor in self._gate_descriptors:
@@ -56,6 +65,7 @@ class _Tracee:
         os.close(memory_descriptor)
         self.listener: Listener | None = None
         self._ptrace = ptrace
+        self._on_gate_wait = on_gate_wait
         self._staging_root = staging_root
         self._handler: SyscallHandler | None = None
         self._handler_number = 0
@@ -118,6 +128,12 @@ class _Tracee:
                 return -(error.errno or errno.EIO)
         return result
 
+    def has_gate(self, descriptor: int) -> bool:
+        return descriptor in self._gate_descriptors
+
+    def is_suspended(self, thread_id: int) -> bool:
+        return self.channel.thread_modes[thread_id] == Mode.SUSPENDED
+
     def answer_request(self, message: bytes) -> None:
         request = _REQUEST_DECODER.decode(message)
         if isinstance(request, Attach):
@@ -176,7 +192,11 @@ class _Tracee:
                 self._ptrace.attach_thread(request.thread_id, self.observe_call)
         except OSError as error:
             return str(error).encode()
-        self._gate = UpdateGate(self._gate_descriptors[0], process_id) if self._gate_descriptors else None
+        self._gate = (
+            UpdateGate(self._gate_descriptors[0], process_id, self._on_gate_wait)
+            if self._gate_descriptors
+            else None
+        )
         self._update_journal = UpdateJournal(self._staging_root, process_id)
         self._process_ages = None if self._gate else self._process_ages or ProcessAges(process_id)
         return SUCCESS
@@ -235,10 +255,19 @@ class _EventLoop:
         self._tracees: dict[int, _Tracee] = {}
         self._ptrace = PtraceTransport()
         self._poller.register(self._ptrace.descriptor, select.POLLIN)
+        self._deferred_calls: deque[tuple[_Tracee, Listener, Notification]] = deque()
+        self._is_poll_outdated = False
 
     def serve_tracees(self) -> None:
         while self._tracees or self._attach_socket.fileno() >= 0 or self._ptrace.has_threads():
+            while self._deferred_calls:
+                caller, source, notification = self._deferred_calls.popleft()
+                with contextlib.suppress(OSError):
+                    source.send_response(notification[0], caller.observe_call(notification))
+            self._is_poll_outdated = False
             for descriptor, events in self._poller.poll():
+                if self._is_poll_outdated:
+                    break
                 tracee = self._tracees.get(descriptor)
                 try:
                     if descriptor == self._ptrace.descriptor:
@@ -256,12 +285,50 @@ class _EventLoop:
                     # The traced process was interrupted or exited.
                     continue
 
+    def _serve_suspended_threads(self, gate_descriptor: int) -> None:
+        """Until `gate_descriptor` is readable, answer the calls of the other tracees' suspended threads.
+
+        The worker may be waiting for a parent task, whose client must reconnect to resubmit the call.
+        """
+        poller = select.poll()
+        poller.register(gate_descriptor, select.POLLIN)
+        if poller.poll(_EXCLUSIVE_WAIT_TIMEOUT):
+            return
+        self._is_poll_outdated = True
+        others = {tracee for tracee in self._tracees.values() if not tracee.has_gate(gate_descriptor)}
+        listeners = {
+            item.listener.descriptor: (item, item.listener)
+            for item in others
+            if item.listener and self._tracees.get(item.listener.descriptor) is item
+        }
+        for descriptor in (*listeners, self._ptrace.descriptor):
+            poller.register(descriptor, select.POLLIN)
+        while gate_descriptor not in (ready := dict(poller.poll())):
+            for descriptor, events in ready.items():
+                with contextlib.suppress(OSError):
+                    if descriptor == self._ptrace.descriptor:
+                        self._ptrace.handle_selected_events(
+                            lambda thread_id: any(item.is_suspended(thread_id) for item in others)
+                        )
+                    elif events & select.POLLIN:
+                        tracee, listener = listeners[descriptor]
+                        notification = listener.receive_notification()
+                        if tracee.is_suspended(notification[1]):
+                            listener.send_response(notification[0], tracee.observe_call(notification))
+                        else:
+                            self._deferred_calls.append((tracee, listener, notification))
+                    elif events & select.POLLHUP:
+                        poller.unregister(descriptor)
+        self._ptrace.announce_events()
+
     def _attach_tracee(self) -> None:
         descriptors = socket.recv_fds(self._attach_socket, 1, 3)[1]
         if not descriptors:
             self._close_descriptor(self._attach_socket.detach())
             return
-        self._tracees[descriptors[0]] = _Tracee(descriptors, self._staging_root, self._poller, self._ptrace)
+        self._tracees[descriptors[0]] = _Tracee(
+            descriptors, self._staging_root, self._poller, self._ptrace, self._serve_suspended_threads
+        )
 
     def _serve_channel(self, tracee: _Tracee, events: int) -> None:
         try:

@@ -1,0 +1,29 @@
+"""After a threshold edit, `recell run` executes every pandas cell of a notebook that was saved in Jupyter.
+
+Promise: BRIEF-2; the kernel shares results with `recell run` (JUP-1).
+Trigger: `from tqdm.auto import tqdm` and `tqdm.pandas()`. The control imports from `tqdm`.
+Cause: `tqdm.auto` selects another class in each client. The replay of cell 1 therefore changes pandas differently,
+which counts for every user of pandas, also one that never calls `progress_apply`.
+"""
+
+from harness import IS_CONTROL, run_scenario, wait_until
+
+SOURCES = [
+    f"import time\nimport pandas as pd\nfrom {'tqdm' if IS_CONTROL else 'tqdm.auto'} import tqdm\ntqdm.pandas()",
+    "time.sleep(1.5)\nvalues = pd.Series([1, 4, 9])",
+    "count = int((values > THRESHOLD).sum())",
+]
+
+
+def get_results(site):
+    original, edited = ([source.replace("THRESHOLD", value) for source in SOURCES] for value in "15")
+    site.write_notebook(original)
+    kernel = site.start_kernel()
+    kernel.execute_cells(original)
+    wait_until(lambda: site.evaluate_in_checkpoint("checkpoint['count']") == "2")
+    kernel.stop_kernel()
+    site.write_notebook(edited)
+    return ["restored", "executed"], site.run_notebook()[1][-2:]
+
+
+run_scenario(get_results)

@@ -77,6 +77,35 @@ def test_idle_kernel_keeps_its_checkpoint_after_the_notebook_is_deleted(session,
         assert session.store.find_missing([checkpoint]) == []
 
 
+def test_idle_kernel_keeps_its_session_while_tasks_are_pending(session, tmp_path, monkeypatch):
+    monkeypatch.setattr(kernel_checkpoints, "IDLE_TIMEOUT", 0.01)
+    monkeypatch.setattr(session.evaluator, "pending_batches", {object()})
+    notebook = kernel_checkpoints.SavedNotebook(str(tmp_path))
+    with contextlib.closing(kernel_checkpoints.KernelCheckpoints(session, "busy", notebook)) as checkpoints:
+        checkpoints.commit_steps([], is_idle=True)
+        checkpoints._release_session(checkpoints._commit)
+        has_session = session.catalog.session is not None
+        session.evaluator.pending_batches.clear()
+        assert has_session
+        wait_until(lambda: session.catalog.session is None)
+
+
+def test_idle_kernel_releases_its_session_after_another_run(session, tmp_path, monkeypatch):
+    notebook = kernel_checkpoints.SavedNotebook(str(tmp_path))
+    with contextlib.closing(kernel_checkpoints.KernelCheckpoints(session, "old", notebook)) as checkpoints:
+        checkpoints.commit_steps([], is_idle=False)
+        checkpoints.wait_for_commit()
+        (other,) = session.store.put([encode_checkpoint(Checkpoint([], []))])
+        session.store.run(session.commit("old", other, "other"))
+        monkeypatch.setattr(kernel_checkpoints, "IDLE_TIMEOUT", 0)
+        nbformat.write(nbformat.v4.new_notebook(cells=[nbformat.v4.new_code_cell("#" * 1000)]), notebook.path)
+        checkpoints.commit_steps([], is_idle=True)
+        wait_until(lambda: session.catalog.session is None)
+        collect_garbage(session)
+        assert session.store.run(session.catalog.get_head("old")).checkpoint == other
+        assert session.store.find_missing([checkpoints._commit.result()]) == []
+
+
 def test_commit_refuses_a_missing_reference_without_an_expiry(session):
     (result,) = session.store.put([Payload([os.urandom(1000)])])
     session.release()

@@ -74,3 +74,24 @@ def test_kernel_without_a_file_numbers_equal_cells_in_order_of_execution(project
             executions = [kernel.execute_cell(project.instrument_cell(cell)) for cell in CELLS]
     assert executions[1].text != executions[3].text
     assert project.run(CELLS).texts == [item.text for item in executions]
+
+
+SUBPROCESS_DRAW = """import dask, subprocess
+@dask.delayed
+def draw(): return subprocess.check_output('echo $$', shell=True)
+def add_sample(sample): return [*samples, sample]"""
+
+
+def test_edited_cell_draws_again_if_its_function_reads_the_earlier_sample(project):
+    with open_kernel(project) as kernel:
+        run_cells(kernel, project, [SUBPROCESS_DRAW, "samples = [draw().compute()]"])
+        kernel.execute_cell("samples = add_sample(draw().compute())", "id1")
+        assert kernel.execute_cell("len(set(samples))").text == "2"
+
+
+@pytest.mark.xfail(reason="the kernel counts the superseded execution as an earlier graph", strict=True)
+def test_edited_cell_that_updates_a_variable_keeps_its_subprocess_task(project):
+    cell = "results['sample'] = draw().compute()[:20]; print(results)"
+    with open_kernel(project) as kernel:
+        first = run_cells(kernel, project, [SUBPROCESS_DRAW + "\nresults = {}", cell])[1]
+        assert kernel.execute_cell(cell.replace("20", "30"), "id1").text == first.text

@@ -138,6 +138,13 @@ def test_import_that_follows_a_failed_one_leaves_nothing_stale(project):
         assert "runs every time" not in kernel.execute_cell("helpers.value").status_text
 
 
+def test_run_reuses_cells_of_kernel_that_loaded_an_extension(project):
+    cells = ["%load_ext autoreload\n%autoreload 2", "x = 1"]
+    with open_kernel(project) as kernel:
+        run_cells(kernel, project, cells)
+    assert 2 not in project.run([*cells, "print(x)"]).executed
+
+
 def test_autoreload_makes_no_module_an_input_of_other_cells(project):
     project.write_file("helpers.py", "def get_value(): return 1")
     cells = ["%load_ext autoreload\n%autoreload 2", "import helpers", "x = 1", "print(helpers.get_value())"]

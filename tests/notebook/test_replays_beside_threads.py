@@ -229,6 +229,14 @@ def test_replay_does_not_change_settings_of_thread(project, change, setting):
     assert f"would change the {setting}" in find_refusal(project, cells, [poller, "next(items)"])
 
 
+@pytest.mark.parametrize(
+    "change", ["with contextlib.chdir('/'): pass", "os.environ['SCALE'] = '1'; os.environ['SCALE'] = '2'"]
+)
+def test_replay_does_not_change_settings_of_thread_temporarily(project, change):
+    cells = [f"{IMPORTS}\nimport contextlib\nscale = os.environ['SCALE'] = '2'", f"{change}\n{SLOW_CELL}"]
+    assert "it would change the" in find_refusal(project, cells, [POLLER, "next(items)"])
+
+
 def test_refusal_is_deferred_until_function_reads_variable(project):
     cells = [IMPORTS, "start_time = time.monotonic_ns()\nitems = (x for x in [1])"]
     definition = "def read_items(): return list(items)\n"
@@ -256,3 +264,10 @@ finally: {removal}"""
         project.run([REFUSED_CELL, cell])
     (path,) = project.directory.glob("work*/input*" if uses_kernel else "output")
     assert path.read_bytes() == content
+
+
+@pytest.mark.xfail(reason="the globals of a named function count as unconditional reads", strict=True)
+def test_named_but_uncalled_function_replays_no_expensive_cell(project):
+    project.run(cells := [IMPORTS, EXPENSIVE + SLOW_CELL])
+    cell = "def read_items(): return list(items)\nprint(read_items.__name__)"
+    project.check([*cells, cell], executed=[3], replayed=[])

@@ -42,6 +42,7 @@ from recell.notebook.libraries.imports import has_pending_local_imports
 from recell.notebook.outputs import OutputRecorder, has_timings
 from recell.notebook.records import Group, Message, ReadKind
 from recell.notebook.replay.errors import RepeatedImportError
+from recell.notebook.replay.nested_reads import predict_nested_reads
 from recell.notebook.report import CellReport
 from recell.notebook.reporting.guarded_files import GuardedFiles
 from recell.notebook.state import State
@@ -69,10 +70,11 @@ class CellRequest:
     start_time: float = field(default_factory=time.monotonic)
 
 
-def _replaces_results(source: CellSource, step: Step) -> bool:
+def _replaces_results(source: CellSource, step: Step, state: State) -> bool:
     """Return whether `source` is an edit of the cell of `step` that rebinds each variable that it wrote."""
     record = step.cell.record
-    rebound_names = source.predict_names()[1] - source.predict_reads() - {*record.list_reads(ReadKind.VALUE)}
+    read_names = state.find_global_closure(source.predict_reads()).union(*predict_nested_reads(source, state))
+    rebound_names = source.predict_names()[1] - read_names - {*record.list_reads(ReadKind.VALUE)}
     rebound_names -= source.predict_updates() - CellSource(step.origin.source).predict_updates()
     written_names = set(record.list_written_names()) - set(record.inherited_names)
     return source.syntax_digest != step.syntax_digest and written_names <= rebound_names
@@ -305,7 +307,7 @@ class InteractiveEngine:
             else None
         )
         settings = step.cell.record.settings if step else {}
-        if step and settings and _replaces_results(request.source, step):
+        if step and settings and _replaces_results(request.source, step, self.engine.state):
             sample_counts.release_call_counts(step.origin.state.settings, settings)
         return bool(settings) and persisted_blocks.release_labels(settings) | sample_counts.release_marks(
             settings

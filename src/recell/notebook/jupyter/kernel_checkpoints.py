@@ -12,11 +12,16 @@ from concurrent.futures import CancelledError, Future
 
 from recell.client.live_references import list_live_references
 from recell.client.session import Session
-from recell.cluster.catalog_messages import PinKind
+from recell.cluster.catalog_messages import NotebookNotFoundError, PinKind
 from recell.formats.checkpoint import Checkpoint, encode_checkpoint
 from recell.formats.content import Content
 from recell.formats.entry import Entry
-from recell.formats.errors import ClusterUnavailableError, RecellError, SessionExpiredError, StorageFullError
+from recell.formats.errors import (
+    ClusterUnavailableError,
+    RecellError,
+    SessionExpiredError,
+    StorageFullError,
+)
 from recell.formats.records import encode_record
 from recell.notebook.document import Document
 from recell.notebook.engine import Step
@@ -160,12 +165,30 @@ class KernelCheckpoints:
         )
 
     def _release_session(self, commit: Future[Content]) -> None:
-        store, catalog = self._session.store, self._session.catalog
+        """A pin cannot cover unfinished tasks, which a callback or a thread may submit at any time."""
+        session = self._session
         with self._lock, contextlib.suppress(RecellError, CancelledError):
-            if self._idle_commit is commit:
-                pin = (self._pin_id, PinKind.KERNEL, self._writer.name, commit.result())
-                store.run(catalog.pin(*pin, other_checkpoints=[self._store_live_references()]))
-                self._session.release()
+            if self._idle_commit is not commit:
+                return
+            if not session.evaluator.pending_batches:
+                contents = set(list_live_references()[0])
+                self._pin_checkpoint(commit.result())
+                session.release()
+                if not session.evaluator.pending_batches and contents.issuperset(list_live_references()[0]):
+                    return
+                session.resume()
+            session.store.loop.call_soon_threadsafe(self._restart_idle_timer, commit)
+
+    def _pin_checkpoint(self, checkpoint: Content) -> None:
+        store, catalog, references = self._session.store, self._session.catalog, self._store_live_references()
+        pin = (self._pin_id, PinKind.KERNEL, self._writer.name)
+        try:
+            store.run(catalog.pin(*pin, checkpoint, other_checkpoints=[references]))
+        except NotebookNotFoundError:  # A later run has superseded `checkpoint`, so the pin names the head.
+            head = store.run(catalog.get_head(self._writer.name))
+            if head is None or head.namespace != self._session.namespace:  # GC marks in that namespace.
+                raise
+            store.run(catalog.pin(*pin, head.checkpoint, other_checkpoints=[references, checkpoint]))
 
     def _store_live_references(self) -> Content:
         """Return a checkpoint that reaches every step, committed or not, and what live objects can load."""

@@ -28,7 +28,7 @@ def read_shell_settings(shell: Any) -> Items:
         "input": (shell.ast_node_interactivity, shell.autocall, shell.autoawait, shell.compile.flags),
         "output": (*shell.display_formatter.active_types, shell.InteractiveTB.mode),
         "text": (text_formatter.float_format, text_formatter.pprint, text_formatter.max_width),
-        "extensions": tuple(sorted(shell.extension_manager.loaded)),
+        **{("extension", name): True for name in sorted(shell.extension_manager.loaded)},
         "autoreload": reloader and (reloader.enabled, reloader.check_all, *reloader.modules),
         "aliases": repr(shell.alias_manager.aliases),
         **{

@@ -6,6 +6,7 @@ returns and its changes to libraries.
 
 import contextlib
 import functools
+import os
 import sys
 import threading
 from collections.abc import Callable, Iterator
@@ -24,7 +25,7 @@ from recell.notebook.libraries.module_state import ModuleState
 from recell.notebook.libraries.tracker import LibraryTracker
 from recell.notebook.outputs import hash_printed_text
 from recell.notebook.process.background_work import BackgroundJob, BackgroundWork
-from recell.notebook.process.settings import ProcessSettings
+from recell.notebook.process.settings import WORKING_DIRECTORY, ProcessSettings
 from recell.notebook.records import Group, ReadKind, get_owner_module
 from recell.notebook.replay.decision import has_same_values
 from recell.notebook.replay.errors import ReplayError
@@ -49,6 +50,8 @@ from recell.notebook.variables.group_values import deserialize_group, serialize_
 from recell.notebook.variables.live_classes import preserve_classes
 from recell.notebook.variables.live_variables import GroupValues, LiveVariables
 from recell.notebook.variables.value_description import describe_values, hash_live_values
+from recell.tracing.hooks.audit_events import use_audit_handler
+from recell.tracing.hooks.callers import is_library_import
 from recell.tracing.hooks.faults import INTERRUPTED, fault_reasons
 from recell.tracing.scope import suspend_tracing
 
@@ -130,6 +133,7 @@ def _execute_cell(
                 shell.mute_outputs() as recorder,
                 shell.use_listener(ReplayTracker(variables, thread_globals.names)),
                 repeat_drawn_names(record) as temporary_names,
+                _reject_setting_changes(origin, busy_jobs),
                 convert_failure(origin),
             ):
                 outcome.result = shell.evaluate_source(origin.source)
@@ -170,6 +174,34 @@ def _check_shared_state(process: Process, origin: Origin, module_names: set[str]
         names += [f"data of module {name}" for name in sorted(written_modules & reachable_modules)]
     if names:
         raise ReplayError(f"it would change the {names[0]} for {job.description}", [origin])
+
+
+@contextlib.contextmanager
+def _reject_setting_changes(origin: Origin, jobs: list[BackgroundJob]) -> Iterator[None]:
+    """Keep the threads `jobs` from seeing the changes that `origin` undoes, which its record lacks."""
+    thread_id, errors = threading.get_ident(), list[ReplayError]()
+
+    def reject_change(name: str) -> None:
+        if threading.get_ident() == thread_id and not is_library_import():
+            errors.append(ReplayError(f"it would change the {name} for {jobs[0].description}", [origin]))
+            raise errors[0]
+
+    def check_directory(path: str | int) -> None:
+        if not os.path.samestat(os.stat(path), os.stat(".")):
+            reject_change(WORKING_DIRECTORY)
+
+    def check_variable(name: bytes, value: bytes | None = None) -> None:
+        if os.environb.get(name) != value:
+            reject_change(f"environment variable {os.fsdecode(name)}")
+
+    with contextlib.ExitStack() as stack:
+        if jobs:
+            stack.enter_context(use_audit_handler("os.chdir", check_directory))
+            stack.enter_context(use_audit_handler("os.putenv", check_variable))
+            stack.enter_context(use_audit_handler("os.unsetenv", check_variable))
+        yield
+    if errors:  # The cell has caught it.
+        raise errors[0]
 
 
 def _compare_copies(process: Process, group: Group, outcome: ReplayOutcome) -> None:

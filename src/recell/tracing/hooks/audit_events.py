@@ -17,8 +17,8 @@ def set_audit_handler(event: str, handler: Callable[..., None]) -> None:
 
 @contextlib.contextmanager
 def use_audit_handler(event: str, handler: Callable[..., None]) -> Iterator[None]:
-    """Call `handler` meanwhile, after the one that `set_audit_handler` has set for `event`."""
-    (handlers := _handlers[event]).append(handler)
+    """Also call `handler` for each `event` meanwhile. `set_audit_handler` must have installed the hook."""
+    (handlers := _handlers.setdefault(event, [])).append(handler)
     try:
         yield
     finally:

@@ -6,7 +6,9 @@
 
 **Cause.** [The check for killed programs](shell-hides-killed-program.md) sees the signal but not its sender.
 
-**Fix.** Open, and no change was tried. Undoing the check would save truncated outputs, which is worse. Intercepting `kill` would
-reveal the sender, but an intercepted call can fail with `EINTR`, which would leave the program running.
+**Fix.** Open. Undoing the check would save truncated outputs, which is worse.
+
+**Failed attempt.** Intercepting `kill` revealed the sender, and the script passed. But when `sh` stopped five programs in a row, 8 of 200
+calls failed with `EINTR` and left their programs running. None failed without the tracer.
 
 **Test.** `tasks/stopped_background_program_prevents_reuse.py`, which is expected to fail.

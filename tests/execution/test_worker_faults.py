@@ -10,6 +10,7 @@ import textwrap
 
 import pytest
 
+from recell.tracing.outputs.orphaned_files import ORPHAN_ATTRIBUTE
 from tests.support.cluster import RECELL_COMMAND, wait_until
 
 # A task records each start in `signals`, which is not tracked, and runs until `signals/gate` exists.
@@ -134,6 +135,44 @@ def test_store_restart_fails_no_nested_task_between_two_updates(create_client, m
     cluster.start_nodes("store-0")
     read_output(script)
     assert [(client.directory / name).read_text() for name in ("series.txt", "counter")] == ["1", "1"]
+
+
+@pytest.mark.parametrize(
+    "mode",
+    [None, "w", pytest.param("w+", marks=pytest.mark.xfail(reason="only write-only files are marked"))],
+)
+def test_task_of_a_killed_client_keeps_the_output_of_a_later_run(create_client, mode):
+    """The first task has its output open with `mode` while the second runs, or opens it afterwards."""
+    cluster, client = create_client(stores=1, workers=2)
+    path = client.directory / "result.txt"
+    try:
+        os.setxattr(client.signals / "starts", "user.test", b"")
+    except OSError:
+        pytest.skip("the file system has no extended attributes")
+    source = f"""
+        @recell.task
+        def write_result(text):
+            with open("progress.log", "a") as file:
+                file.write(text)
+            open(text + ".txt", "w").close()  # This ends staging.
+            file = {mode!r} and open("result.txt", {mode!r})
+            if text == "old":
+                wait_for_gate(0)
+            with file or open("result.txt", "w") as file:
+                file.write(text)
+
+        write_result.submit(%r).result()
+    """
+    script = client.start_script(source % "old")
+    wait_until(lambda: client.count_starts() == 1)
+    script.kill()
+    wait_until(lambda: mode != "w" or ORPHAN_ATTRIBUTE in os.listxattr(path))
+    read_output(client.start_script(source % "new"))
+    client.open_gate()
+    wait_until(
+        lambda: not any(node["metrics"].get("worker_busy_slots") for node in cluster.get_statuses().values())
+    )
+    assert path.read_text() == "new"
 
 
 SQLITE_STEP = "db = sqlite3.connect('counter.db'); db.execute({!r}).fetchall(); db.commit()"

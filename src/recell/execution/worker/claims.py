@@ -365,7 +365,7 @@ class Claims:
     async def _wait_for_call(self, task_id: TaskId, *, is_running: bool = False) -> bool:
         """Return whether the call of `task_id` waits, after giving its client time to resubmit it."""
         waited_time = 0.0
-        while not await self._is_call_waiting(task_id):
+        while not await self.is_call_waiting(task_id):
             if (claim := self._claims.get(task_id)) is None:
                 return False
             deadline = claim.resubmission_deadline
@@ -378,7 +378,7 @@ class Claims:
             waited_time += _RESUBMISSION_POLL_INTERVAL
         return True
 
-    async def _is_call_waiting(self, task_id: TaskId) -> bool:
+    async def is_call_waiting(self, task_id: TaskId) -> bool:
         """An attempt with a lock needs no valid claim, because the claimant will report its outcome."""
         if await self.select_awaited([task_id]):
             return True

@@ -21,6 +21,7 @@ from recell.execution.worker.claims import Claims
 from recell.execution.worker.fork_client import ForkClient
 from recell.execution.worker.groups import GroupCache, KnownGroup
 from recell.execution.worker.input_cache import Input
+from recell.execution.worker.orphan_marks import OrphanMarks
 from recell.execution.worker.process_pool import ProcessPool
 from recell.execution.worker.reporter import Report, Reporter, convert_error
 from recell.execution.worker.slots import Slots
@@ -38,6 +39,7 @@ from recell.tracing.outputs.update_gate import UpdatedFile, UpdateRequest
 OVERRUN_DURATION = 2 * LEASE_DURATION
 OVERRUN_FRACTION = 0.25
 LIMIT_CHECK_INTERVAL = 0.16
+ORPHAN_CHECK_INTERVAL = 0.5
 MIN_TASK_COST = 1e-6
 # A queue sizes leases by the mean of their inputs, which a lease may far exceed.
 MAX_LEASE_DOWNLOAD_SIZE = 2 * MAX_LEASE_INPUT_SIZE
@@ -73,6 +75,7 @@ class LeaseRun:
         self._finished_count = 0
         self._expected_duration = 0.0
         self._has_large_download = False
+        self._orphan_watch: asyncio.Task[None] | None = None
         self._fork_clients: list[ForkClient] = []
         self._report_tasks: list[asyncio.Task[None]] = []
         self._loop = asyncio.get_running_loop()
@@ -106,6 +109,8 @@ class LeaseRun:
         finally:
             resources.claims.release_claims(self._take_tasks(len(lease.calls)))
             resources.slots.remove_lease(self)
+            if self._orphan_watch:
+                self._orphan_watch.cancel()
             self._send_report()
             reports = asyncio.gather(*self._report_tasks, return_exceptions=True)
             reports.add_done_callback(lambda _: self._release_fork_servers())
@@ -148,7 +153,21 @@ class LeaseRun:
 
     async def authorize_update(self, request: UpdateRequest, file: UpdatedFile | None) -> bool:
         task_id = self._find_running_task()
+        self._orphan_watch = self._orphan_watch or asyncio.create_task(self._mark_orphaned_files())
         return not task_id or await self._resources.claims.authorize_update(task_id, request, file)
+
+    async def _mark_orphaned_files(self) -> None:
+        marks = OrphanMarks()
+        try:
+            while True:
+                await asyncio.sleep(ORPHAN_CHECK_INTERVAL)
+                task_id, process = self._find_running_task(), self._process
+                if task_id and process and not await self._resources.claims.is_call_waiting(task_id):
+                    await asyncio.to_thread(marks.mark_open_files, process.get_process_id())
+                else:
+                    marks.remove_marks()
+        finally:
+            marks.remove_marks()
 
     def _find_running_task(self) -> TaskId | None:
         if self._process:

@@ -115,6 +115,9 @@ class TaskProcess:
         self.spool_offset += offset
         return records
 
+    def get_process_id(self) -> int:
+        return self._process_id
+
     def exceeds_memory(self, limit: int) -> bool:
         return exceeds_memory(self._process_id, limit)
 

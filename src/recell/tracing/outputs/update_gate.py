@@ -16,6 +16,10 @@ from recell.tracing.files.signatures import get_signature
 GATE_MESSAGE = struct.Struct(f"B?{DIGEST_SIZE}s{DIGEST_SIZE}s")
 
 
+class RevokedAttemptError(PermissionError):
+    """The present system call must fail: the kernel would still run it, although SIGKILL is pending."""
+
+
 class UpdateRequest(enum.IntEnum):
     """What an attempt is about to do, or needs."""
 
@@ -53,7 +57,7 @@ class UpdateGate(NamedTuple):
     def wait_for_permission(
         self, request: UpdateRequest = UpdateRequest.CHANGE, file: UpdatedFile | None = None
     ) -> None:
-        """Kill `process_group` and raise PermissionError if the worker closes the socket instead."""
+        """Kill `process_group` and raise RevokedAttemptError if the worker closes the socket instead."""
         with contextlib.suppress(ConnectionError):
             os.write(self.descriptor, GATE_MESSAGE.pack(request, bool(file), *(file or (b"", b""))))
             if self.on_wait:
@@ -62,7 +66,7 @@ class UpdateGate(NamedTuple):
                 return
         with contextlib.suppress(ProcessLookupError):
             os.killpg(self.process_group, signal.SIGKILL)
-        raise PermissionError(errno.EACCES, "the worker has revoked this attempt")
+        raise RevokedAttemptError(errno.EACCES, "the worker has revoked this attempt")
 
 
 def is_write_only_update(flags: int) -> bool:

@@ -11,6 +11,7 @@ import msgspec
 from recell.tracing.environment.programs import POOL_PROCESS
 from recell.tracing.locations.paths import MODULE_SEARCH_PATTERN, is_utf8
 from recell.tracing.outputs.accounts import AccountError
+from recell.tracing.outputs.update_gate import RevokedAttemptError
 from recell.tracing.recording.access_checks import has_exhausted_descriptors
 from recell.tracing.recording.access_log import Note, NoteKind
 from recell.tracing.recording.module_searches import ModuleSearches
@@ -92,7 +93,7 @@ class SyscallHandler:
             if error_number := self._prepare_lookups(call):
                 return -error_number
             result: int | None = getattr(self, "_handle_" + call.syscall.operation)(call)
-        except AccountError:
+        except (AccountError, RevokedAttemptError):
             return -errno.EACCES
         except Exception as error:
             if not (isinstance(error, OSError) and error.errno == errno.EFAULT):

@@ -8,11 +8,13 @@ change that finds its file modified or locked, or when the attempt ends.
 
 import os
 import stat
+import time
 from collections.abc import Collection
 
 from recell.tracing.files.states import ABSENT, get_signature, get_status
 from recell.tracing.outputs.accounts import is_foreign
 from recell.tracing.outputs.hidden_entries import remove_directory
+from recell.tracing.outputs.orphaned_files import detach_orphaned_writer
 from recell.tracing.outputs.update_gate import UpdateRequest, is_write_only_update
 from recell.tracing.recording.recorder import Recorder
 from recell.tracing.seccomp.kernel import read_process_fields
@@ -32,6 +34,7 @@ class StagingBoundary:
         self.is_tentative_open = False
         self.has_submitted_tasks = False
         self._has_used_lock = False
+        self._start_time_ns = time.time_ns()
         self._partial_reason = ""  # Why the changes were applied, while some open files are still staged.
         self.thread_id = 0  # That of the present call.
         self._write_count = ""  # That of the thread which made the last staged change.
@@ -138,6 +141,8 @@ class StagingBoundary:
             if self.is_staging and path in self._updates and self._is_unused(path):
                 del self._updates[path]
             self.prepare_change(path)
+            if not (self.is_staging or flags & os.O_EXCL or self._recorder.outputs.is_determined(path)):
+                detach_orphaned_writer(path)
         elif flags & os.O_EXCL or self._recorder.outputs.is_determined(path) or is_write_only_update(flags):
             self.prepare_change()
 
@@ -157,6 +162,8 @@ class StagingBoundary:
             has_read = self._recorder.inputs.has_read
             if path := self._find_updated_path(paths) or next(filter(has_read, paths), ""):
                 self._recorder.record_irreversible_change(path)
+            if any(map(self._may_be_later_output, paths)):
+                self._recorder.request_permission(UpdateRequest.CHANGE)
 
     def prepare_removal(self, path: str) -> None:
         """`path` is about to be unlinked, which releases it if it is a lock."""
@@ -331,6 +338,17 @@ class StagingBoundary:
     def _find_consumed_path(self) -> str:
         """Return a real file that the attempt has read, and whose replacement or removal is staged."""
         return next((path for path in self._recorder.list_consumed_paths() if path in self._overlay), "")
+
+    def _may_be_later_output(self, path: str) -> bool:
+        """Return whether other work has written the file `path` since this attempt began."""
+        status = None if self._recorder.outputs.is_determined(path) else get_status(path)
+        return bool(
+            status
+            and stat.S_ISREG(status.st_mode)
+            and status.st_size
+            and status.st_ctime_ns > self._start_time_ns
+            and path not in self._updates
+        )
 
     def _is_unused(self, path: str) -> bool:
         """Return whether the earlier opens of `path` for update are closed, and have changed nothing."""

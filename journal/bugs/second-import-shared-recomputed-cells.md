@@ -6,12 +6,10 @@
 
 **Cause.** The namespace was the bundle's digest.
 
-**Fix.** It gets a suffix from the name if a durable import under another name has it. Such an import is never attached, so the
-digest still identifies an attached bundle.
+**Fix.** Every import's namespace has a suffix from its name. A first fix added it only beside a durable import, so imports that
+overlapped still shared one.
 
-**Test.** `history/repeated_import_restores_invalidated_results.py --second-name`.
+**Tests.** `history/repeated_import_restores_invalidated_results.py --second-name`, `test_second_import_is_independent_of_a_pending_one`.
 
 **Cost.** Its entries are indexed again, and it shares no executed cell with the first import. Its notebook has other metadata, so
 `-o` needs another directory.
-
-**Left.** Imports that overlap in time, or follow one that is still attached, share a namespace.

@@ -64,7 +64,7 @@ def test_tasks_wait_for_the_entries_of_an_attached_bundle(reader, author, create
 
 def test_ingestion_stops_once_its_import_is_removed(cluster, monkeypatch):
     monkeypatch.setattr(attachment, "RECORD_CHECK_INTERVAL", 0.01)
-    monkeypatch.setattr(attachment, "ingest_entries", lambda store, reader: asyncio.Event().wait())
+    monkeypatch.setattr(attachment, "ingest_entries", lambda *arguments: asyncio.Event().wait())
     config, record = cluster.config, ImportRecord("removed", "name", "location", is_attached=True)
 
     async def index_entries():

@@ -311,6 +311,10 @@ def test_updated_input_is_needed_and_can_be_included(author, partner, bundle_pat
         assert ABSENT_INPUT in partner.run(exit_code=1).process.stderr
     author.run_command("export", author.name, bundle_path, "--with-inputs")
     (partner.directory / "analysis.ipynb").unlink()
+    own_path = partner.write_file("rows.db" if "database" in name else "rows.txt", "own")
+    refusal = partner.run_command("import", bundle_path, "-o", partner.directory, exit_code=2)
+    assert f"{own_path.name} exists with other content" in refusal.stderr
+    own_path.unlink()
     for _ in range(2):
         partner.run_command("import", bundle_path, "--name", partner.name, "-o", partner.directory)
         assert partner.run().texts[-1] == author.run().texts[-1]

@@ -102,7 +102,6 @@ def test_checkpoint_stays_uncommitted_until_its_bundle_returns(author, create_cl
     assert (result.texts[-1], result.counts) == (f"{3 * 2**22}\n", {})
 
 
-@pytest.mark.xfail(strict=True, reason="an import shares the namespace of one that is not durable yet")
 def test_second_import_is_independent_of_a_pending_one(attach_damaged_bundle, author, tmp_path):
     partner = attach_damaged_bundle(cells := [*CELLS, "import os\nprint(os.urandom(8).hex())"])
     author.run_command("export", author.name, tmp_path / "intact")
@@ -111,3 +110,16 @@ def test_second_import_is_independent_of_a_pending_one(attach_damaged_bundle, au
     partner.run(cells)
     partner.name = second_name
     assert partner.run(cells).texts[-1] == author.run().texts[-1]
+
+
+def test_import_does_not_inherit_the_results_of_a_removed_one(author, create_cluster, bundle_path):
+    partner = create_partner(author, create_cluster(stores=1, workers=1))
+    expected = author.run(["import os\nprint(os.urandom(8).hex())"]).texts
+    author.run_command("export", author.name, bundle_path)
+    for _ in range(2):
+        partner.run_command("import", bundle_path, "--name", partner.name, "-o", partner.directory)
+        assert partner.run().texts == expected
+        partner.run_command("invalidate", partner.name, "--cell", 1)
+        assert partner.run().texts != expected
+        partner.run_command("delete", partner.name)
+        partner.run_command("gc")

@@ -117,7 +117,7 @@ class Attachment(_ImportSteps):
 
     async def index_entries(self) -> None:
         successor = msgspec.structs.replace(self._record, is_indexed=True)
-        await self.run_step(lambda store: ingest_entries(store, self._reader), successor)
+        await self.run_step(lambda store: ingest_entries(store, self._reader, successor.namespace), successor)
 
     async def ingest_results(self, on_progress: ProgressCallback) -> None:
         """Does nothing while a bundle that this one extends is still attached."""
@@ -128,7 +128,10 @@ class Attachment(_ImportSteps):
             await ingest_packs(store, self._reader, packs, names, on_progress, salvages_packs=True)
             await confirm_contents(store, self._reader)
 
-        bases = [await find_import(self._coordinator, base) for base in self._reader.manifest.bases]
+        bases = [
+            await find_import(self._coordinator, base)
+            for base in self._record.bases or self._reader.manifest.bases
+        ]
         if not any(base and base.is_attached for base in bases):
             try:
                 await self.run_step(copy_packs, msgspec.structs.replace(self._record, is_attached=False))

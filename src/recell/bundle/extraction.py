@@ -42,7 +42,14 @@ class Extractor:
             FileEffect(EffectKind.WRITE, f"{NOTEBOOK_ROOT}/{path}", INLINE_TAG + data, 0o666)
             for path, data in sources.items()
         ]
-        self._files = [item for item in [*files, *details.input_files] if not self._is_present(item)]
+        self._files = [item for item in files if not self._is_present(item)]
+        # If this import was extracted here before, its runs have changed the updated inputs.
+        is_repeated = bool(source.notebook) and not self._files
+        updated = details.layout.updated_inputs if details.layout and is_repeated else ()
+        kept = {subject for subject in updated if os.path.exists(self._mapper.to_path(subject) or "")}
+        self._files += [
+            item for item in details.input_files if not (item.path in kept or self._is_present(item))
+        ]
 
     async def extract_files(self, on_progress: ProgressCallback) -> list[str]:
         """Write the absent files and return their paths."""
@@ -84,8 +91,7 @@ class Extractor:
             return False
         except OSError as error:
             raise InvalidInputError(f"Cannot write {path}: {error.strerror}") from error
-        layout = self._details.layout  # A run at this site has changed an updated input too.
-        if content != item.content and not (layout and item.path in layout.updated_inputs):
+        if content != item.content:
             raise InvalidInputError(f"{path} exists with other content; move it, or choose another directory")
         return True
 

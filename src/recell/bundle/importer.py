@@ -20,7 +20,7 @@ from recell.bundle.transfer import CHECK_ACCESS, publish_entries
 from recell.bundle.verification import load_checked_records, verify_packs
 from recell.bundle.writer import ProgressCallback
 from recell.cluster.catalog_client import CatalogClient
-from recell.cluster.catalog_messages import ImportRecord
+from recell.cluster.catalog_messages import ImportRecord, strip_nonce
 from recell.cluster.embedded import get_home_directory
 from recell.cluster.store_client import StoreClient
 from recell.formats.content import get_digest
@@ -84,7 +84,7 @@ class Importer:
         reader, manifest = self._reader, self._reader.manifest
         await self._check_name()
         self._namespace = await self._choose_namespace()
-        is_attached = should_attach and self._namespace == reader.digest and await self._needs_attaching()
+        is_attached = should_attach and await self._needs_attaching()
         check = asyncio.create_task(self._check_bundle(is_attached, output_view))
         try:
             while not await self._try_commit(check, is_attached):
@@ -116,13 +116,11 @@ class Importer:
         return report
 
     async def _choose_namespace(self) -> str:
-        """Return the bundle's digest, with a suffix if a durable import under another name has that."""
-        digest = self._reader.digest
-        own_namespace = f"{digest}-{hash_parts(self._name.encode()).hex()[:16]}"
-        imports = {record.namespace: record for record in await self._catalog.list_imports()}
-        first = imports.get(digest)
-        is_taken = first is not None and first.name != self._name and not first.is_attached
-        return own_namespace if is_taken or own_namespace in imports else digest
+        """Return that of this bundle under this name. The entries of a removed import outlive its record."""
+        for record in await self._catalog.list_imports():
+            if (record.digest, record.name) == (self._reader.digest, self._name):
+                return record.namespace
+        return f"{self._reader.digest}-{hash_parts(self._name.encode()).hex()[:16]}.{os.urandom(8).hex()}"
 
     async def _check_name(self) -> None:
         """A bundle's own name must not attach its results to a notebook that was written here."""
@@ -142,7 +140,7 @@ class Importer:
         extractor = None
         if output_view:
             extractor = await asyncio.to_thread(
-                Extractor, reader, records.source, details, output_view, self._namespace
+                Extractor, reader, records.source, details, output_view, strip_nonce(self._namespace)
             )
         return _CheckedBundle(records, differences, extractor)
 
@@ -202,15 +200,15 @@ class Importer:
     async def _needs_attaching(self) -> bool:
         """Return False if the bundle is already durable here. Raises if one of its bases is absent."""
         reader = self._reader
-        imports = {record.namespace: record for record in await self._catalog.list_imports()}
-        if reader.digest in imports and not imports[reader.digest].is_attached:
+        imports = sorted(await self._catalog.list_imports(), key=lambda record: record.is_attached)
+        if any(record.digest == reader.digest and not record.is_attached for record in imports):
             return False
         for base in reader.manifest.bases:
-            if not (namespaces := [item for item in imports if item.partition("-")[0] == base]):
+            if not (namespaces := [record.namespace for record in imports if record.digest == base]):
                 raise InvalidBundleError(
                     f"The bundle is incomplete: first import the bundle that it extends, {base}"
                 )
-            self._base_namespaces[base] = min(namespaces)
+            self._base_namespaces[base] = namespaces[0]
         return True
 
     async def _check_access(self, is_attached: bool) -> None:

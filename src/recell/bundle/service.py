@@ -177,7 +177,7 @@ class BundleService:
         search = _Search()
         for record in (record for record in imports if record.is_attached):
             try:
-                reader = await run_request(self._open_reader, record.location, record.namespace)
+                reader = await run_request(self._open_reader, record.location, record.digest)
                 rows = filter(None, await reader.locate_blobs(digests))
             except RecellError as error:
                 roots = await read_roots(self._coordinator)
@@ -195,7 +195,7 @@ class BundleService:
         return search
 
     async def _open_attachment(self, record: ImportRecord) -> Attachment:
-        reader = await run_request(self._open_reader, record.location, record.namespace)
+        reader = await run_request(self._open_reader, record.location, record.digest)
         return Attachment(self._config, self._coordinator, reader, record)
 
     async def _index_import(self, namespace: str) -> None:

@@ -98,7 +98,7 @@ class ReferenceConfirmer:
 
     async def _has_lost_blobs(self, record: ImportRecord) -> bool:
         """An unreadable bundle proves no loss, because an intact copy may be replacing it."""
-        request = (record.location, record.namespace)
+        request = (record.location, record.digest)
         return record.is_damaged and await self._store.client.call_any(IS_BUNDLE_READABLE, request)
 
     async def _load_attached_cells(self) -> dict[Entry, bool]:

@@ -104,6 +104,16 @@ class ImportRecord(msgspec.Struct, frozen=True):
     is_damaged: bool = False
     """The attached bundle has corrupt records, which count as lost. Its intact ones have been copied."""
 
+    @property
+    def digest(self) -> str:
+        """That of the bundle. `namespace` is DIGEST-NAME_HASH.NONCE, or DIGEST before release 0.3.0."""
+        return self.namespace.partition("-")[0]
+
+
+def strip_nonce(namespace: str) -> str:
+    """Return the form that a notebook carries, which stays valid if its import is removed and repeated."""
+    return namespace.partition(".")[0]
+
 
 def is_run_pending(run: Run, imports: Iterable[ImportRecord]) -> bool:
     """Return whether `run` needs one of the attached `imports`. Detaching the last of them commits it."""

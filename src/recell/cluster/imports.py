@@ -62,7 +62,8 @@ async def load_import_details(
             return (await contents.load_records([record.details], ImportDetails))[0]
     raise InvalidInputError(
         f"This notebook continues the bundle {namespace}, which this cluster has not imported or no longer "
-        'has. Import it, or delete the key "recell" from the notebook\'s metadata to use only the files here'
+        'has. Import it under its earlier name, or delete the key "recell" from the notebook\'s metadata to '
+        "use only the files here"
     )
 
 

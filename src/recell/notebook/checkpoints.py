@@ -9,7 +9,7 @@ import sys
 from collections.abc import Callable, Iterable
 
 from recell.client.session import Session
-from recell.cluster.catalog_messages import NotebookNotFoundError, Run
+from recell.cluster.catalog_messages import NotebookNotFoundError, Run, strip_nonce
 from recell.formats.checkpoint import Checkpoint, IndexedEntry
 from recell.formats.content import ContentStore, get_digest
 from recell.formats.entry import EntryKind
@@ -105,6 +105,13 @@ def check_plain_name(name: str) -> None:
         raise InvalidInputError(
             f"The name {name!r} ends like a revision (~N or @DIGEST); pass another --name"
         )
+
+
+def resolve_namespace(session: Session, namespace: str) -> str:
+    """Return the whole namespace of the import that a notebook's `namespace` names, if there is one."""
+    imports = session.store.run(session.catalog.list_imports()) if namespace else []
+    matches = (item.namespace for item in imports if namespace in (strip_nonce(item.namespace), item.digest))
+    return min(matches, default=namespace)
 
 
 def find_previous_run(session: Session, name: str, namespace: str) -> Run | None:

@@ -23,7 +23,12 @@ from recell.formats.trace import Observation
 from recell.notebook.cell_files import CellFiles
 from recell.notebook.cell_index import LOST_RESULTS, CellIndex, Lookup, Miss, SavedCell
 from recell.notebook.cell_source import CellSource
-from recell.notebook.checkpoints import StoredCheckpoint, find_previous_run, select_namespace
+from recell.notebook.checkpoints import (
+    StoredCheckpoint,
+    find_previous_run,
+    resolve_namespace,
+    select_namespace,
+)
 from recell.notebook.dependencies import MAX_LISTED_CHANGES, describe_changes, join_phrases
 from recell.notebook.process.settings import ProcessSettings
 from recell.notebook.records import CellRecord, Group, GuardedFile, Message, ReadKind
@@ -89,6 +94,7 @@ class Engine:
         self.completed_work = CompletedWork()
         self._has_temporary_directories = False
         self._steps_by_code: dict[bytes, list[Step]] = {}
+        namespace = resolve_namespace(session, namespace)
         head = find_previous_run(session, name, namespace)
         self.previous_checkpoint = StoredCheckpoint(session.store, head) if head else None
         if namespace := select_namespace(session, head, name, namespace, on_notice):

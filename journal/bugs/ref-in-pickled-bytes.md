@@ -18,5 +18,4 @@ would export the value of an excluded variable.
 **Test.** `test_gc_keeps_refs_in_the_bytes_of_a_pickle`, and two expected failures beside it.
 
 **Cost.** One substring search per payload, not measured. A cell now fails with ContentMissingError if a variable holds the bytes of a Ref
-whose value the store lacks. That error replaces a silent loss, but also fails a cell that never unpickles them
-(`known/known_bytes_of_collected_ref_fail_cell.py`).
+whose value the store lacks. That error replaces a silent loss, and is [limited to Refs that the process pickled](bytes-of-collected-ref-failed-cell.md).

@@ -264,7 +264,15 @@ print([len(pickle.loads(item).result()) for item in pickles])"""
     assert project.run().executed == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the bytes link to the collected value")
+def test_task_can_return_the_bytes_of_a_collected_ref(project):
+    script = "import os, pickle, recell; print(pickle.dumps(recell.put(os.urandom(2000))).hex())"
+    text = project.run_python("-c", script).stdout.strip()
+    collect_garbage(project)
+    source = f"import recell\nref = recell.task(lambda text: bytes.fromhex(text)).submit({text!r})"
+    assert project.run([source, "print(ref.result().hex())"]).texts[-1].strip() == text
+    assert project.run().executed == []
+
+
 def test_bytes_of_a_collected_ref_can_be_committed(project):
     script = "import os, pickle, recell; print(pickle.dumps(recell.put(os.urandom(2000))).hex())"
     text = project.run_python("-c", script).stdout.strip()

@@ -1,9 +1,12 @@
 """Sessions, the task API and graph evaluation."""
 
+import contextlib
+from collections.abc import Sequence
 from typing import TYPE_CHECKING
 
 from recell.client.current_session import current
 from recell.cluster.process_store import set_process_store_factory
+from recell.formats.content import Content, missing_content_finders
 
 if TYPE_CHECKING:
     from recell.client.session import Session
@@ -16,5 +19,19 @@ def _get_session() -> "Session":
     return get_session()
 
 
+def _find_missing_contents(contents: Sequence[Content]) -> list[Content]:
+    """The I/O thread cannot wait for the store."""
+    if current.session is None:
+        return []
+    import asyncio
+
+    store = current.session.store
+    with contextlib.suppress(RuntimeError):
+        if asyncio.get_running_loop() is store.loop:
+            return []
+    return store.find_missing(contents)
+
+
+missing_content_finders.append(_find_missing_contents)
 current.get_or_start = _get_session
 set_process_store_factory(lambda: _get_session().store, is_default=True)

@@ -22,7 +22,7 @@ from recell.fingerprint.atoms import (
 )
 from recell.fingerprint.context import Findings
 from recell.fingerprint.registry import Reference
-from recell.formats.content import Payload, find_pickled_links
+from recell.formats.content import Payload, select_payload_links
 from recell.formats.digest import Digest, hash_parts
 
 # Buffers of at least this many bytes become frames of their own, without a copy.
@@ -58,7 +58,7 @@ class PickleWriter:
 
     def build_payload(self) -> Payload:
         frame = b"".join((self._output, pickle.STOP))
-        return Payload([frame, *self._buffers], b"".join(self.findings.links | find_pickled_links(frame)))
+        return Payload([frame, *self._buffers], b"".join(self.findings.links | select_payload_links(frame)))
 
     def compute_digest(self) -> Digest:
         return hash_parts(self._output, *self._buffers)  # type: ignore[arg-type]

@@ -29,7 +29,7 @@ from recell.formats.content import (
     MAX_INLINE_SIZE,
     Content,
     Payload,
-    find_pickled_links,
+    select_payload_links,
 )
 from recell.formats.digest import Buffer, Digest
 
@@ -116,7 +116,7 @@ def _build_atom_payload(opcodes: bytes) -> Payload:
 
 
 def _build_frame_payload(frame: bytes) -> Payload:
-    return Payload([frame], b"".join(find_pickled_links(frame)))
+    return Payload([frame], b"".join(select_payload_links(frame)))
 
 
 class _Batch:

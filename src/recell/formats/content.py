@@ -52,6 +52,7 @@ class Links(msgspec.Struct, frozen=True):
 
         Every pickle protocol writes the ASCII tag verbatim, so `find_pickled_links` finds it later.
         """
+        _pickled_digests.update(split_digests(self.digests))
         if (links := serialized_links.get()) is not None:
             links.update(dict.fromkeys(split_digests(self.digests)))
         return restore_links, (f"{LINKS_TAG.decode()}{self.digests.hex()};",)
@@ -70,6 +71,24 @@ def find_pickled_links(data: bytes) -> dict[Digest, None]:
     }
 
 
+def select_payload_links(frame: bytes) -> dict[Digest, None]:
+    """As `find_pickled_links`, but omit the lost contents whose Refs only another process has pickled.
+
+    No execution in this process could save them again, so `frame` is plain data.
+    """
+    links = find_pickled_links(frame)
+    if links and (
+        contents := [make_stored_content(item, 0) for item in links if item not in _pickled_digests]
+    ):
+        for find_missing in missing_content_finders:
+            for digest in get_roots(find_missing(contents)):
+                links.pop(digest, None)
+    return links
+
+
+# A client and a task process each add a `ContentStore.find_missing`.
+missing_content_finders: list[Callable[[Sequence[Content]], list[Content]]] = []
+_pickled_digests: set[Digest] = set()
 # The links of the payload that this thread is serializing.
 serialized_links = contextvars.ContextVar[dict[Digest, None] | None]("serialized_links", default=None)
 

@@ -16,6 +16,7 @@ from recell.execution.child.worker_store import WorkerStore
 from recell.execution.messages import TaskGroup
 from recell.execution.task_context import set_running_call, set_task_depth
 from recell.fingerprint.modules import is_user_module
+from recell.formats.content import missing_content_finders
 from recell.formats.errors import CorruptDataError
 from recell.tracing.hooks.import_files import list_reconfigured_packages
 from recell.tracing.seccomp.launcher import Supervisor
@@ -31,6 +32,7 @@ def serve_batches(
     connection = socket.socket(fileno=descriptors.connection)
     store = WorkerStore(connection)
     set_process_store_factory(lambda: store)
+    missing_content_finders.append(store.find_missing)
     runner = TaskRunner(descriptors, supervisor, store)
     module_count = len(sys.modules)
     store.send_message(channel.Started(os.getpid(), loaded_modules))

@@ -8,9 +8,11 @@ import pytest
 
 from recell.cluster.blocking_store import BlockingStore
 from recell.cluster.catalog_client import CatalogClient
-from recell.cluster.catalog_messages import PinKind
+from recell.cluster.catalog_messages import LIST_NOTEBOOKS, PinKind
+from recell.cluster.config import load_config
 from recell.cluster.deployment.topology import assign_etcd_members, parse_hosts
-from recell.formats.errors import ClusterError
+from recell.formats.errors import ClusterError, ClusterUnavailableError
+from recell.server.administration import call_all_stores
 from recell.server.etcd_member import is_member_healthy
 from tests.server.test_cluster_operations import requires_etcd
 from tests.support.cluster import LocalCluster, run_recell, wait_until
@@ -138,6 +140,22 @@ def test_restore_of_an_old_backup_keeps_later_revocations_and_backups(create_clu
     newer_backup = cluster.get_data_directory("store-0") / "coordinator-backup.before-restore.json"
     cluster.run_recell("cluster", "restore", newer_backup)
     assert list_names(cluster) == ["first"]
+
+
+def test_empty_node_that_starts_first_after_a_restore_refuses_a_revoked_credential(create_cluster, tmp_path):
+    cluster = create_cluster(stores=2, workers=0)
+    cluster.run_recell("cluster", "backup", tmp_path / "old.json")
+    revoked_file = cluster.issue_credential("former")
+    cluster.run_recell("credential", "revoke", "former")
+    cluster.kill_nodes()
+    move_files(cluster.path / "data", "coordinator.sqlite*", tmp_path / "lost")
+    shutil.rmtree(cluster.get_data_directory("store-0"))
+    cluster.run_recell("cluster", "restore", tmp_path / "old.json")
+    cluster.start_nodes("store-0")
+    with pytest.raises(ClusterUnavailableError, match="once all its store nodes have started"):
+        call_all_stores(load_config(revoked_file), LIST_NOTEBOOKS, None)
+    cluster.start()
+    assert "revoked" in run_recell("list", "--cluster", revoked_file, check=False).stderr
 
 
 def test_data_directory_of_another_cluster_keeps_its_backup(create_cluster, tmp_path):

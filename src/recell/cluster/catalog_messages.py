@@ -1,6 +1,7 @@
 """The catalog's records and RPC methods. Times are Unix seconds, and no safety property depends on them."""
 
 import enum
+import math
 from collections.abc import Iterable
 
 import msgspec
@@ -58,6 +59,20 @@ class Run(msgspec.Struct, frozen=True):
     """The namespaces of the imports whose bundles, while attached, may hold blobs of the checkpoint."""
     is_restored: bool = False
     """Whether the record comes from a backup, since which the run may have been pruned and collected."""
+    adjusted_time: float = 0.0
+    """Set if `committed_at` does not exceed the logical time of the notebook's previous run."""
+
+    @property
+    def logical_time(self) -> float:
+        """Increases along a notebook's history, whatever the store nodes' clocks do."""
+        return self.adjusted_time or self.committed_at
+
+
+def order_run_after(previous: Run, run: Run) -> Run:
+    """Return `run` with a higher logical time than `previous`."""
+    if run.logical_time > previous.logical_time:
+        return run
+    return msgspec.structs.replace(run, adjusted_time=math.nextafter(previous.logical_time, math.inf))
 
 
 class NotebookRef(msgspec.Struct, frozen=True):

@@ -52,8 +52,15 @@ T = TypeVar("T")
 class CatalogService:
     """The server side of CatalogClient, which documents each operation."""
 
-    def __init__(self, coordinator: Coordinator, get_time: Callable[[], float] = time.time) -> None:
+    def __init__(
+        self,
+        coordinator: Coordinator,
+        get_time: Callable[[], float] = time.time,
+        confirm_records: Callable[[Snapshot], Awaitable[None]] | None = None,
+    ) -> None:
+        """`confirm_records` is awaited before the answer to a commit that an earlier request has applied."""
         self._coordinator = coordinator
+        self._confirm_records = confirm_records
         self._get_time = get_time
 
     def register(self, server: HandlerTable) -> None:
@@ -94,7 +101,7 @@ class CatalogService:
     async def _commit_checkpoint(self, request: messages.CommitRequest, peer: Connection) -> None:
         run = msgspec.structs.replace(request.run, user=peer.identity.user, committed_at=self._get_time())
         ref_key, run_key = NOTEBOOKS.make_key(run.name), RUNS.make_key(run.name, run.run_id)
-        writes: dict[str, bytes | None] = {run_key: encode(run)}
+        writes: dict[str, bytes | None] = {}
         if record := request.import_record:
             record = msgspec.structs.replace(record, checkpoint=record.checkpoint or run.checkpoint)
             writes[IMPORTS.make_key(record.namespace)] = encode(record)
@@ -110,10 +117,14 @@ class CatalogService:
                 and previous.client_id == run.client_id
                 and previous.commit_number >= run.commit_number
             ):
+                if self._confirm_records:
+                    await self._confirm_records(snapshot)
                 return  # The commit took effect, even if its session has expired since.
             if _require_session(snapshot, request.session).request_number >= run.commit_number:
                 return
-            writes[ref_key] = encode(NotebookRef(owner, run))
+            if ref := NOTEBOOKS.get_record(snapshot, ref_key):
+                run = messages.order_run_after(ref.head, run)
+            writes |= {run_key: encode(run), ref_key: encode(NotebookRef(owner, run))}
             # Rewriting an import's record fails its removal by a GC cycle that has not seen this run.
             writes |= {key: snapshot.get_value(key) for key in import_keys}
             if not all(map(writes.get, import_keys)):

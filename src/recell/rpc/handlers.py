@@ -18,6 +18,8 @@ class HandlerTable:
     def __init__(self) -> None:
         self.request_counts: Counter[str] = Counter()
         """The calls and notifications received, by method name."""
+        self.check_request: Callable[[str, Connection], None] | None = None
+        """If set, it is called with the method name and peer of each request, and raises to refuse it."""
         self._handlers: dict[bytes, tuple[Method[Any, Any], Callable[..., Any], Collection[str] | None]] = {}
 
     def register(
@@ -45,4 +47,6 @@ class HandlerTable:
                 f"{method.name} requires the role {' or '.join(roles)}; "
                 f"{peer.identity.user} has the role {peer.identity.role}"
             )
+        if self.check_request is not None:
+            self.check_request(method.name, peer)
         return handler(method.decode_request(body), peer)

@@ -19,6 +19,7 @@ from recell.cluster.store_service import StoreService
 from recell.execution.queue_service import QueueService
 from recell.execution.worker.service import Worker, WorkerOptions
 from recell.formats.errors import ClusterUnavailableError
+from recell.server.change_log import ChangeLogService
 from recell.server.coordinator_backup import BACKUP_FILE_NAME, BackupService, load_node_backup
 from recell.server.coordinator_guard import GuardedCoordinator
 from recell.server.revocation import RevocationService
@@ -66,7 +67,8 @@ async def add_store_services(
     store = services.add(StoreService(config, node, coordinator, storage))
     credentials = filter(None, (config.credential, config.coordinator.credential))
     services.add(QueueService(store, authorities=tuple(item.authority for item in credentials)))
-    services.add(CatalogService(coordinator))
+    services.add(ChangeLogService(store, coordinator, backups))
+    services.add(CatalogService(coordinator, confirm_records=coordinator.confirm_records))
     for service in create_maintenance_services(store, coordinator):
         services.add(service)
     services.add(BundleService(config, node, coordinator, storage.read_blobs))

@@ -2,6 +2,7 @@
 
 A backup also has the placement map, which store nodes replace with any newer one on their disks, and
 the pins of idle kernels. Clients renew their sessions, and exports start again.
+A store node keeps each later change in a file of the same format until its next backup.
 """
 
 import asyncio
@@ -14,8 +15,8 @@ from pathlib import Path
 
 import msgspec
 
-from recell.cluster.catalog_messages import Pin, PinKind, Run
-from recell.cluster.catalog_tables import AUDIT_EVENTS, IMPORTS, NOTEBOOKS, PINS, RUNS
+from recell.cluster.catalog_messages import PinKind
+from recell.cluster.catalog_tables import NOTEBOOKS, PINS
 from recell.cluster.config import ClusterConfig
 from recell.cluster.coordinator import Coordinator
 from recell.cluster.gc.guard import GC_STATE_KEY, GcState, decode_gc_state
@@ -23,23 +24,31 @@ from recell.cluster.placement import Placement, create_placement
 from recell.cluster.private_files import write_private_file
 from recell.cluster.replication.tracker import PLACEMENT_KEY
 from recell.formats.errors import ClusterError, ClusterUnavailableError, FormatVersionError, InvalidInputError
+from recell.server.catalog_merge import CATALOG_PREFIXES, merge_records
 from recell.server.coordinator_guard import (
     INSTANCE_KEY,
+    MARKER_PREFIX,
     RESTORE_NUMBER_KEY,
     REVOCATION_PREFIX,
     ROLLBACK_KEY,
+    CatalogChange,
     GuardedCoordinator,
     get_restore_number,
 )
+from recell.storage.durability import create_directory
 
 BACKUP_VERSION = 1
 BACKUP_FILE_NAME = "coordinator-backup.json"
 SUPERSEDED_BACKUP_FILE_NAME = "coordinator-backup.before-restore.json"
+CHANGE_DIRECTORY_NAME = "coordinator-changes"
 BACKUP_INTERVAL = 600.0
 _CHECK_INTERVAL = 2.0
 # Backups that follow a node's own commits take at most this fraction of its time.
 _MAX_BACKUP_TIME_FRACTION = 0.01
-_PREFIXES = [REVOCATION_PREFIX, *(table.prefix for table in (AUDIT_EVENTS, IMPORTS, NOTEBOOKS, PINS, RUNS))]
+# The key of a backup's _VersionVector. The coordinator has no such record.
+_VECTOR_KEY = "backup/version_vector"
+# The coordinator's _Recovery record.
+_RECOVERY_KEY = "cluster/recovery"
 
 _logger = logging.getLogger(__name__)
 
@@ -56,9 +65,28 @@ class Backup(msgspec.Struct):
     checksum: str
 
 
+class _VersionVector(msgspec.Struct, frozen=True):
+    """The last change of each store node that a backup includes, as the revision of the node's marker."""
+
+    restore_number: int = 0
+    revisions: dict[str, int] = {}
+
+    def includes_vector(self, other: "_VersionVector") -> bool:
+        if self.restore_number != other.restore_number:
+            return self.restore_number > other.restore_number
+        return all(revision <= self.revisions.get(key, 0) for key, revision in other.revisions.items())
+
+
+class _Recovery(msgspec.Struct, frozen=True):
+    """The last restore into a coordinator that had lost records, and the vector of its backup."""
+
+    restore_number: int
+    vector: _VersionVector
+
+
 async def save_backup(coordinator: Coordinator, cluster_id: str, path: Path) -> int:
     """Write one snapshot to `path` and return its number of notebooks. Refuses an empty coordinator."""
-    snapshot = await coordinator.read(INSTANCE_KEY, PLACEMENT_KEY, *_PREFIXES)
+    snapshot = await coordinator.read(INSTANCE_KEY, PLACEMENT_KEY, MARKER_PREFIX, *CATALOG_PREFIXES)
     if INSTANCE_KEY not in snapshot.records:
         raise ClusterError("the coordinator is empty, so there is nothing to back up")
     # A ref follows the run of the same transaction, so that an interrupted restore can be repeated.
@@ -66,10 +94,25 @@ async def save_backup(coordinator: Coordinator, cluster_id: str, path: Path) -> 
         snapshot.records, key=lambda key: (snapshot.get_revision(key), key.startswith(NOTEBOOKS.prefix))
     )
     export_keys = {key for key, pin in PINS.get_records(snapshot).items() if pin.kind is PinKind.EXPORT}
-    records = {key: snapshot.records[key].value for key in keys if key not in export_keys}
+    revisions = {key: snapshot.get_revision(key) for key in keys if key.startswith(MARKER_PREFIX)}
+    omitted_keys = export_keys | revisions.keys()
+    records = {key: snapshot.records[key].value for key in keys if key not in omitted_keys}
+    vector = _VersionVector(get_restore_number(records.get(RESTORE_NUMBER_KEY)), revisions)
+    await _write_backup(path, cluster_id, records, vector)
+    return len(snapshot.select_prefix(NOTEBOOKS.prefix))
+
+
+async def _write_backup(
+    path: Path, cluster_id: str, records: dict[str, bytes], vector: _VersionVector
+) -> None:
+    records = {**records, _VECTOR_KEY: msgspec.msgpack.encode(vector)}
     backup = Backup(BACKUP_VERSION, cluster_id, records, _compute_checksum(records))
     await asyncio.to_thread(write_private_file, path, msgspec.json.encode(backup).decode())
-    return len(snapshot.select_prefix(NOTEBOOKS.prefix))
+
+
+def _get_vector(records: dict[str, bytes]) -> _VersionVector:
+    encoded = records.get(_VECTOR_KEY)
+    return msgspec.msgpack.decode(encoded, type=_VersionVector) if encoded else _VersionVector()
 
 
 def load_backup(path: Path, cluster_id: str) -> dict[str, bytes]:
@@ -103,32 +146,15 @@ def load_node_backup(path: Path, cluster_id: str) -> dict[str, bytes]:
 
 async def restore_records(coordinator: Coordinator, config: ClusterConfig, records: dict[str, bytes]) -> int:
     """Add the missing `records`, and have store nodes accept the result. Returns the notebooks added."""
-    snapshot = await coordinator.read(INSTANCE_KEY, PLACEMENT_KEY, GC_STATE_KEY, *_PREFIXES)
+    snapshot = await coordinator.read(INSTANCE_KEY, PLACEMENT_KEY, GC_STATE_KEY)
     instance = snapshot.get_value(INSTANCE_KEY)
     if instance not in (None, records[INSTANCE_KEY]):
         raise InvalidInputError(
             "the backup is of another coordinator than the present one; to replace that, stop the cluster "
             "and move the coordinator's data away"
         )
-    current_histories = tuple(
-        RUNS.make_key(ref.head.name) for ref in NOTEBOOKS.get_records(snapshot).values()
-    )
-    notebook_count = 0
-    for key, value in records.items():
-        is_missing = (
-            key.startswith(tuple(_PREFIXES))
-            and key not in snapshot.records
-            and not key.startswith(current_histories)
-        )
-        if key.startswith(RUNS.prefix):
-            run = msgspec.msgpack.decode(value, type=Run)
-            value = msgspec.msgpack.encode(msgspec.structs.replace(run, is_restored=True))
-        elif key.startswith(PINS.prefix):
-            pin = msgspec.msgpack.decode(value, type=Pin)
-            run = msgspec.structs.replace(pin.run, is_restored=True)
-            value = msgspec.msgpack.encode(msgspec.structs.replace(pin, run=run))
-        if is_missing and await coordinator.transact({key: 0}, {key: value}):
-            notebook_count += key.startswith(NOTEBOOKS.prefix)
+    has_lost_records = instance is None or ROLLBACK_KEY in snapshot.records
+    notebook_count = await merge_records(coordinator, records, extends_histories=has_lost_records)
     previous_number = max(
         map(get_restore_number, (snapshot.get_value(RESTORE_NUMBER_KEY), records.get(RESTORE_NUMBER_KEY)))
     )
@@ -138,7 +164,9 @@ async def restore_records(coordinator: Coordinator, config: ClusterConfig, recor
         RESTORE_NUMBER_KEY: b"%d" % max(previous_number + 1, time.time_ns()),
         ROLLBACK_KEY: None,
     }
-    if instance is None or ROLLBACK_KEY in snapshot.records:
+    if has_lost_records:
+        recovery = _Recovery(get_restore_number(writes[RESTORE_NUMBER_KEY]), _get_vector(records))
+        writes[_RECOVERY_KEY] = msgspec.msgpack.encode(recovery)
         copies = [snapshot.get_value(PLACEMENT_KEY), records.get(PLACEMENT_KEY)]
         writes[PLACEMENT_KEY] = _encode_restored_placement(config, copies)
         # Workers that kept running know the lost GC epoch. Epochs count cycles, so the clock exceeds it.
@@ -169,7 +197,20 @@ class BackupService:
         self._coordinator = coordinator
         self._cluster_id = cluster_id
         self._path = path
+        self._change_directory = path.with_name(CHANGE_DIRECTORY_NAME)
+        self._restore_number = 0
         self._lock = asyncio.Lock()
+
+    async def save_change(self, change: CatalogChange) -> None:
+        """Keep `change` until a backup includes it. The guarded coordinator must already expect it."""
+        path = self._change_directory / f"{change.restore_number:020}-{change.revision:020}.json"
+        records = {key: value for key, value in change.records.items() if key.startswith(CATALOG_PREFIXES)}
+        vector = _VersionVector(change.restore_number, {change.marker_key: change.revision})
+        try:
+            await asyncio.to_thread(create_directory, self._change_directory)
+            await _write_backup(path, self._cluster_id, records, vector)
+        except OSError as error:
+            _logger.warning("cannot write %s: %s", path, error)
 
     async def reconcile_backup(self, records: dict[str, bytes]) -> None:
         """Preserve what the `records` of this node's backup have in addition to a restored older backup."""
@@ -177,6 +218,7 @@ class BackupService:
         for key, value in records.items():
             if key.startswith(REVOCATION_PREFIX) and key not in snapshot.records:
                 await self._coordinator.transact({}, {key: value})
+        await self._restore_later_changes(records)
         if records and records.get(RESTORE_NUMBER_KEY) == snapshot.get_value(RESTORE_NUMBER_KEY):
             return
         if records:
@@ -195,6 +237,7 @@ class BackupService:
             await asyncio.sleep(_CHECK_INTERVAL)
             with contextlib.suppress(ClusterUnavailableError):
                 await self._coordinator.verify_coordinator()
+            self._coordinator.has_new_changes |= self._restore_number != self._coordinator.restore_number
             elapsed_time, has_new_changes = time.monotonic() - backup_time, self._coordinator.has_new_changes
             if elapsed_time > BACKUP_INTERVAL or (has_new_changes and elapsed_time > min_interval):
                 self._coordinator.has_new_changes = False
@@ -208,9 +251,28 @@ class BackupService:
     async def update_backup(self) -> None:
         try:
             async with self._lock:
+                change_paths = list(self._change_directory.glob("*.json"))
+                await self._coordinator.verify_coordinator()
+                if self._restore_number != self._coordinator.restore_number:
+                    await self._restore_later_changes(load_node_backup(self._path, self._cluster_id))
                 await save_backup(self._coordinator, self._cluster_id, self._path)
+                for path in change_paths:
+                    path.unlink()
         except (ClusterError, OSError) as error:
             _logger.warning("cannot write %s: %s", self._path, error)
+
+    async def _restore_later_changes(self, backup_records: dict[str, bytes]) -> None:
+        """After a recovery, add this node's backup and changes, unless the restored file included them."""
+        snapshot = await self._coordinator.read(RESTORE_NUMBER_KEY, _RECOVERY_KEY)
+        if encoded := snapshot.get_value(_RECOVERY_KEY):
+            recovery = msgspec.msgpack.decode(encoded, type=_Recovery)
+            paths = sorted(self._change_directory.glob("*.json"))
+            for records in [backup_records, *(load_node_backup(path, self._cluster_id) for path in paths)]:
+                vector = _get_vector(records)
+                precedes_recovery = vector.restore_number < recovery.restore_number
+                if precedes_recovery and not recovery.vector.includes_vector(vector):
+                    await merge_records(self._coordinator, records, extends_histories=True)
+        self._restore_number = get_restore_number(snapshot.get_value(RESTORE_NUMBER_KEY))
 
 
 def _compute_checksum(records: dict[str, bytes]) -> str:

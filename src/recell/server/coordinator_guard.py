@@ -6,7 +6,7 @@ Such a coordinator lacks notebook refs, so garbage collection would delete the c
 import asyncio
 import contextlib
 import os
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
@@ -24,9 +24,11 @@ RESTORE_NUMBER_KEY = f"{INSTANCE_KEY}/restore_number"
 # The id of the node that detected a rollback. It stops the other nodes too.
 ROLLBACK_KEY = f"{INSTANCE_KEY}/rollback"
 REVOCATION_PREFIX = "revoked/"
+MARKER_PREFIX = "cluster/markers/"
 
 _EMPTY_NODE_PREFIX = "cluster/empty_nodes/"
 _METADATA_NAME = "coordinator"
+_PEER_METADATA_NAME = "coordinator_peers"
 # A full or stalled disk must not block commits, or the deletions that free it.
 _SYNC_TIMEOUT = 1.0
 
@@ -35,6 +37,15 @@ class _Position(msgspec.Struct, frozen=True):
     instance: bytes | None
     restore_number: int = 0
     marker_revision: int = 0
+
+
+class CatalogChange(msgspec.Struct, frozen=True):
+    """`records` existed when the transaction at `revision` wrote `marker_key`."""
+
+    marker_key: str
+    restore_number: int
+    revision: int
+    records: dict[str, bytes]
 
 
 def get_restore_number(value: bytes | None) -> int:
@@ -46,6 +57,7 @@ class GuardedCoordinator(Coordinator):
 
     Each change of runs or revocations also writes a marker key that only this node writes, so the marker's
     revision reveals a lost change however far the other nodes have advanced the coordinator since.
+    The markers of the changes passed to `expect_change` are checked too.
     After a mismatch, the coordinator is unavailable and `verify_coordinator` raises ClusterError.
     """
 
@@ -61,20 +73,46 @@ class GuardedCoordinator(Coordinator):
         self._storage = storage
         self._node_id = node_id
         self._backup_path = backup_path
-        self._marker_key = f"cluster/markers/{node_id}/"
+        self._marker_key = f"{MARKER_PREFIX}{node_id}/"
         saved = storage.engine.get_metadata(_METADATA_NAME)
         self._position = (
             msgspec.msgpack.decode(saved, type=_Position)
             if saved
             else _Position(backup_records.get(INSTANCE_KEY))
         )
+        saved = storage.engine.get_metadata(_PEER_METADATA_NAME)
+        self._peer_positions = msgspec.msgpack.decode(saved, type=dict[str, _Position]) if saved else {}
         self._failure = ""
+        self.replicate_change: Callable[[CatalogChange], Awaitable[None]] = lambda change: storage.sync()
+        """Makes a change durable on store nodes, including this node's position."""
         self.has_new_changes = False
         """Whether this node has changed a run, a pin or a revocation since its last periodic backup."""
 
     @property
     def knows_instance(self) -> bool:
         return self._position.instance is not None
+
+    @property
+    def restore_number(self) -> int:
+        return self._position.restore_number
+
+    def expect_change(self, change: CatalogChange) -> None:
+        """From now on, refuse a coordinator that lacks `change`."""
+        position = _Position(None, change.restore_number, change.revision)
+        previous = self._peer_positions.get(change.marker_key, _Position(None))
+        if change.marker_key != self._marker_key and _is_before(previous, position):
+            self._peer_positions = {**self._peer_positions, change.marker_key: position}
+            encoded = msgspec.msgpack.encode(self._peer_positions)
+            self._storage.engine.set_metadata(_PEER_METADATA_NAME, encoded)
+        self.has_new_changes = True
+
+    async def confirm_records(self, snapshot: Snapshot) -> None:
+        """Replicate the records of `snapshot`, whose writer may have failed before it did so."""
+        position = self._position
+        marked = await self._coordinator.transact({}, {self._marker_key: b""})
+        assert marked is not None
+        records = {key: record.value for key, record in snapshot.records.items()}
+        await self._record_change(position, marked.revision, records)
 
     def close(self) -> None:
         """The caller closes the wrapped coordinator."""
@@ -108,27 +146,37 @@ class GuardedCoordinator(Coordinator):
         if self._failure:
             raise ClusterUnavailableError(self._failure)
         position = self._position  # A concurrent transaction may advance it past this one's snapshot.
+        peer_positions = self._peer_positions
         is_marked = any(key.startswith((RUNS.prefix, REVOCATION_PREFIX)) for key in writes)
         if is_marked:
             writes = {**writes, self._marker_key: b""}
-        guard_prefixes = [] if writes else [INSTANCE_KEY, self._marker_key]
+        guard_prefixes = (
+            [] if writes else [INSTANCE_KEY, MARKER_PREFIX if peer_positions else self._marker_key]
+        )
         snapshot = await self._coordinator.transact(conditions, writes, [*read_prefixes, *guard_prefixes])
         if snapshot is None:
             return None
         self.has_new_changes |= is_marked or any(key.startswith(PINS.prefix) for key in writes)
         if is_marked:
-            self._advance_position(replace(position, marker_revision=snapshot.revision))
-            with contextlib.suppress(StorageFullError, TimeoutError):
-                async with asyncio.timeout(_SYNC_TIMEOUT):
-                    await self._storage.sync()
+            written = {key: value for key, value in writes.items() if value is not None}
+            await self._record_change(position, snapshot.revision, written)
         if writes:
             return snapshot
-        await self._check_snapshot(snapshot, position)
+        await self._check_snapshot(snapshot, position, peer_positions)
         prefixes = tuple(read_prefixes)
         records = {key: record for key, record in snapshot.records.items() if key.startswith(prefixes)}
         return Snapshot(snapshot.revision, records)
 
-    async def _check_snapshot(self, snapshot: Snapshot, expected: _Position) -> None:
+    async def _record_change(self, position: _Position, revision: int, records: dict[str, bytes]) -> None:
+        self._advance_position(replace(position, marker_revision=revision))
+        change = CatalogChange(self._marker_key, position.restore_number, revision, records)
+        with contextlib.suppress(StorageFullError, TimeoutError):
+            async with asyncio.timeout(_SYNC_TIMEOUT):
+                await self.replicate_change(change)
+
+    async def _check_snapshot(
+        self, snapshot: Snapshot, expected: _Position, peer_positions: Mapping[str, _Position]
+    ) -> None:
         actual = _Position(
             snapshot.get_value(INSTANCE_KEY),
             get_restore_number(snapshot.get_value(RESTORE_NUMBER_KEY)),
@@ -140,7 +188,10 @@ class GuardedCoordinator(Coordinator):
             cause = "has lost its records and was created again; put its data back, or move it away and"
         elif detector_id := snapshot.get_value(ROLLBACK_KEY):
             cause = f"has lost changes that {detector_id.decode()} confirmed; to continue without them,"
-        elif _is_before(actual, expected):
+        elif _is_before(actual, expected) or any(
+            _is_before(replace(actual, marker_revision=snapshot.get_revision(key)), position)
+            for key, position in peer_positions.items()
+        ):
             await self._coordinator.transact(
                 {RESTORE_NUMBER_KEY: snapshot.get_revision(RESTORE_NUMBER_KEY)},
                 {ROLLBACK_KEY: self._node_id.encode()},

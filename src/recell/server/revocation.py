@@ -4,39 +4,67 @@ import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable
 
+import msgspec
+
 from recell.cluster.coordinator import Coordinator
+from recell.cluster.placement import Placement
+from recell.cluster.replication.tracker import PLACEMENT_KEY
+from recell.cluster.store_messages import CHANGE_MEMBER, GET_PLACEMENT, WATCH_ROUTES
 from recell.formats.errors import ClusterUnavailableError
 from recell.rpc.connection import Connection
 from recell.rpc.method import Method
 from recell.rpc.server import Server
 from recell.server.coordinator_guard import REVOCATION_PREFIX
+from recell.server.status import LIST_STATUSES
 
 REVOKE_SERIALS = Method("credentials.revoke", list[str], None)
 LIST_REVOKED_SERIALS = Method("credentials.list_revoked", None, list[str])
 
 POLL_INTERVAL = 2.0
+_RECOVERY_POLL_INTERVAL = 0.25
+# What an administrator needs in order to find and remove the store nodes that a restored cluster awaits.
+_RECOVERY_METHOD_NAMES = {
+    CHANGE_MEMBER.name,
+    GET_PLACEMENT.name,
+    LIST_REVOKED_SERIALS.name,
+    LIST_STATUSES.name,
+    REVOKE_SERIALS.name,
+}
 
 
 class RevocationService:
+    """After a restore, the list is incomplete until every store node has added its own, so clients wait."""
+
     def __init__(self, coordinator: Coordinator, update_backup: Callable[[], Awaitable[None]]) -> None:
         self._update_backup = update_backup
         self._coordinator = coordinator
+        self._is_complete = False
 
     def register(self, server: Server) -> None:
         self._server = server
+        server.check_request = _check_recovery_request
         server.register(REVOKE_SERIALS, self._revoke_serials, roles=["admin"])
         server.register(LIST_REVOKED_SERIALS, lambda request, peer: self.load_serials(), roles=["admin"])
 
+    def get_metrics(self) -> dict[str, float]:
+        return {"ready": self._is_complete}
+
     async def run(self) -> None:
         while True:
-            await asyncio.sleep(POLL_INTERVAL)
+            await asyncio.sleep(POLL_INTERVAL if self._is_complete else _RECOVERY_POLL_INTERVAL)
             with contextlib.suppress(ClusterUnavailableError):
                 await self.load_serials()
 
     async def load_serials(self) -> list[str]:
         """Read the list, enforce it and return it. A store node does this before it listens."""
-        serials = list((await self._coordinator.read(REVOCATION_PREFIX)).select_prefix(REVOCATION_PREFIX))
+        snapshot = await self._coordinator.read(
+            REVOCATION_PREFIX, *([] if self._is_complete else [PLACEMENT_KEY])
+        )
+        serials = list(snapshot.select_prefix(REVOCATION_PREFIX))
         self._server.revoke_serials(serials)
+        encoded = snapshot.get_value(PLACEMENT_KEY)
+        if not (encoded and msgspec.msgpack.decode(encoded, type=Placement).is_restored):
+            self._is_complete, self._server.check_request = True, None
         return serials
 
     async def _revoke_serials(self, serials: list[str], peer: Connection) -> None:
@@ -44,3 +72,14 @@ class RevocationService:
             await self._coordinator.transact({}, {REVOCATION_PREFIX + serial: peer.identity.user.encode()})
         await self.load_serials()
         await self._update_backup()
+
+
+def _check_recovery_request(method_name: str, peer: Connection) -> None:
+    role = peer.identity.role
+    is_needed = method_name == WATCH_ROUTES.name or (
+        role == "admin" and method_name in _RECOVERY_METHOD_NAMES
+    )
+    if role != "store" and not is_needed:
+        raise ClusterUnavailableError(
+            "the restored cluster serves once all its store nodes have started; see `recell cluster status`"
+        )

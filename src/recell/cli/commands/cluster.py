@@ -27,6 +27,7 @@ from recell.cluster.embedded import find_cluster_directory, load_default_config
 from recell.formats.errors import InvalidInputError
 from recell.server import coordinator_backup, launcher
 from recell.server.cluster_status import get_cluster_status, get_placement
+from recell.server.etcd_member import is_member_healthy
 
 _timeout_option = click.option(
     "--timeout",
@@ -216,7 +217,8 @@ def restore_backup(path: Path, directory: ClusterDirectory, timeout: float) -> N
     config = load_config(directory.cluster_file)
     records = coordinator_backup.load_backup(path, config.cluster_id)
     with hold_lock(directory.lock_file):
-        launcher.start_coordinator(directory, config, timeout)
+        if not any(is_member_healthy(config, node) for node in config.etcd_nodes):  # systemd may run them.
+            launcher.start_coordinator(directory, config, timeout)
         with contextlib.closing(open_coordinator(config.coordinator, config.cluster_id)) as coordinator:
             notebook_count = asyncio.run(coordinator_backup.restore_records(coordinator, config, records))
     click.echo(f"Notebooks restored: {notebook_count}. Run `recell cluster up`, then `recell fsck`.")

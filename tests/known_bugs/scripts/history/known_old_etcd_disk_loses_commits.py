@@ -3,7 +3,8 @@
 Trigger: etcd-2 is down while a notebook commits. After a power loss, etcd-0 starts from a copy of its disk that
 precedes the commit, and etcd-1 boots last.
 Cause: `server/etcd_member.py::prepare_member` accepts any WAL, and Raft assumes that a disk never goes back.
-The store nodes detect the rollback and stop, but the name returns only if a backup has it.
+The store nodes must detect the rollback, and the recovery that they name must return the commit, even from a
+backup that precedes it.
 Control: etcd-0 keeps its present disk.
 """
 
@@ -18,6 +19,7 @@ LOAD = "import recell; print(recell.load_checkpoint('second')['value'][:4].hex()
 def check_commits(root, is_control):
     cluster = Cluster(root).start_cluster()
     cluster.require_command("run", write_notebook(root / "project" / "a.ipynb", ["value = 1"]), "--name", "first")
+    cluster.require_command("cluster", "backup", root / "old.json")
     cluster.kill_nodes("etcd-0", "etcd-2")
     shutil.copytree(cluster.get_data_directory("etcd-0"), root / "old-disk")
     cluster.start_nodes("etcd-0")
@@ -42,7 +44,15 @@ def check_commits(root, is_control):
 
     require_condition(wait_until(lambda: restart_and_poll() or is_refused(), 120, 2), "the cluster did not recover")
     if is_refused():
-        return False, expected, "the store nodes stop because the coordinator has lost a commit"
+        cluster.kill_nodes(*cluster.list_nodes())
+        for node in cluster.list_nodes("etcd"):
+            cluster.get_data_directory(node).rename(root / node)
+        cluster.start_nodes(*cluster.list_nodes("etcd"))
+        require_condition(
+            wait_until(lambda: cluster.get_statuses().get("etcd-0", {}).get("state") == "up", 120), "etcd did not start"
+        )
+        cluster.require_command("cluster", "restore", root / "old.json")
+        cluster.start_cluster()
     time.sleep(8)
     print({node: status["state"] for node, status in cluster.get_statuses().items()})
     print(cluster.collect_garbage())

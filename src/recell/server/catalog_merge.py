@@ -1,0 +1,79 @@
+"""Adds the records of a backup to a coordinator. Several processes may do so at once, in any order."""
+
+import itertools
+import operator
+from collections.abc import Mapping
+
+from msgspec.msgpack import decode, encode
+from msgspec.structs import replace
+
+from recell.cluster.catalog_messages import NotebookRef, Pin, Run, order_run_after
+from recell.cluster.catalog_tables import AUDIT_EVENTS, IMPORTS, NOTEBOOKS, PINS, RUNS
+from recell.cluster.coordinator import MAX_OPERATIONS, Coordinator
+from recell.server.coordinator_guard import REVOCATION_PREFIX
+
+_INDEPENDENT_PREFIXES = (REVOCATION_PREFIX, AUDIT_EVENTS.prefix, IMPORTS.prefix, PINS.prefix)
+CATALOG_PREFIXES = (*_INDEPENDENT_PREFIXES, NOTEBOOKS.prefix, RUNS.prefix)
+# Each write of a run also writes this key, so that no concurrent merge acts on an outdated order.
+_MERGE_KEY = "cluster/merge"
+
+_get_sort_key = operator.attrgetter("logical_time", "run_id")
+
+
+async def merge_records(
+    coordinator: Coordinator, records: Mapping[str, bytes], extends_histories: bool
+) -> int:
+    """Add the missing `records`, and return the number of notebooks added.
+
+    Existing notebooks receive their missing or later runs only if `extends_histories` is set.
+    """
+    snapshot = await coordinator.read(*(records if len(records) < MAX_OPERATIONS // 2 else CATALOG_PREFIXES))
+    runs_by_ref: dict[str, list[Run]] = {}
+    for key, value in records.items():
+        if key.startswith(RUNS.prefix):
+            run = replace(decode(value, type=Run), is_restored=True)
+            runs_by_ref.setdefault(NOTEBOOKS.make_key(run.name), []).append(run)
+        elif key.startswith(_INDEPENDENT_PREFIXES) and key not in snapshot.records:
+            if key.startswith(PINS.prefix):
+                pin = decode(value, type=Pin)
+                value = encode(replace(pin, run=replace(pin.run, is_restored=True)))
+            await coordinator.transact({key: 0}, {key: value})
+    for key, runs in runs_by_ref.items():
+        if extends_histories or key not in snapshot.records:
+            owner = decode(records[key], type=NotebookRef).owner if key in records else runs[-1].user
+            # Releases 0.1.0 and 0.2.0 did not adjust the times.
+            await _merge_history(coordinator, owner, list(itertools.accumulate(runs, order_run_after)))
+    return len(runs_by_ref.keys() - snapshot.records.keys())
+
+
+async def _merge_history(coordinator: Coordinator, owner: str, runs: list[Run]) -> None:
+    """A history is ordered by its runs' last writes, so the runs after an added one are written again."""
+    name = runs[0].name
+    ref_key = NOTEBOOKS.make_key(name)
+    while True:
+        snapshot = await coordinator.read(_MERGE_KEY, ref_key, RUNS.make_key(name))
+        current = list(RUNS.get_records(snapshot).values())
+        merged = _merge_runs(current, runs)
+        if merged == current:
+            # The ref is written last, so that an interrupted restore can be repeated.
+            ref = NOTEBOOKS.get_record(snapshot, ref_key)
+            new_ref = NotebookRef(ref.owner if ref and merged[-1] not in runs else owner, merged[-1])
+            conditions = {ref_key: snapshot.get_revision(ref_key)}
+            if ref == new_ref or await coordinator.transact(conditions, {ref_key: encode(new_ref)}):
+                return
+            continue
+        revision, remaining = snapshot.get_revision(_MERGE_KEY), iter(current)
+        # Skip the longest prefix of `merged` that is a subsequence of `current`. Each write extends it.
+        start = next(index for index, run in enumerate(merged) if run not in remaining)
+        for run in merged[start:]:
+            key = RUNS.make_key(name, run.run_id)
+            conditions = {_MERGE_KEY: revision, key: snapshot.get_revision(key)}
+            if not (result := await coordinator.transact(conditions, {_MERGE_KEY: b"", key: encode(run)})):
+                break
+            revision = result.revision
+
+
+def _merge_runs(current: list[Run], runs: list[Run]) -> list[Run]:
+    """Return the last commit of each run, oldest first. A record in `current` wins a tie."""
+    latest = {run.run_id: run for run in sorted([*runs, *current], key=_get_sort_key)}
+    return sorted(latest.values(), key=_get_sort_key)

@@ -207,7 +207,11 @@ def test_index_checksum_survives_shrinking_and_a_writer_that_lacks_it(tmp_path):
         assert index.get(keys[:2]) == [None, b"value"]
 
 
-def test_index_that_crashes_its_reader_is_rebuilt_at_the_next_start(tmp_path):
+@pytest.mark.parametrize(
+    "start_count",
+    [pytest.param(1, marks=pytest.mark.xfail(strict=False, reason="the first start can crash")), 2],
+)
+def test_index_that_crashes_its_reader_is_rebuilt_at_the_next_start(tmp_path, start_count):
     key = b"\1" + b"k" * 32
 
     async def scenario(storage):
@@ -225,7 +229,9 @@ def test_index_that_crashes_its_reader_is_rebuilt_at_the_next_start(tmp_path):
         "resource.setrlimit(resource.RLIMIT_CORE, (0, 0))\n"
         f"assert NodeStorage(sys.argv[1]).engine.get_records([{key!r}]) == [b'value']"
     )
-    exit_codes = [subprocess.run([sys.executable, "-c", source, tmp_path]).returncode for _ in range(2)]
+    exit_codes = [
+        subprocess.run([sys.executable, "-c", source, tmp_path]).returncode for _ in range(start_count)
+    ]
     assert exit_codes[-1] == 0
 
 

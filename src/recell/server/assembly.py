@@ -22,6 +22,7 @@ from recell.formats.errors import ClusterUnavailableError
 from recell.server.change_log import ChangeLogService
 from recell.server.coordinator_backup import BACKUP_FILE_NAME, BackupService, load_node_backup
 from recell.server.coordinator_guard import GuardedCoordinator
+from recell.server.failover_reserve import FailoverReserve
 from recell.server.revocation import RevocationService
 from recell.server.service_group import ServiceGroup
 from recell.server.status import NodeStatus, StatusReporter, StatusService
@@ -65,6 +66,8 @@ async def add_store_services(
 
     await _retry_until_available(prepare_coordinator)
     store = services.add(StoreService(config, node, coordinator, storage))
+    if config.replicas > 1:
+        services.add(FailoverReserve(store, Path(node.data_dir)))
     credentials = filter(None, (config.credential, config.coordinator.credential))
     services.add(QueueService(store, authorities=tuple(item.authority for item in credentials)))
     services.add(ChangeLogService(store, coordinator, backups))

@@ -12,12 +12,12 @@ _RELEASE_THRESHOLD = 1 << 20
 _CREATION_THRESHOLD = 8 * RESERVE_SIZE
 
 
-def adjust_space_reserve(directory: Path) -> None:
-    """Delete the reserve in `directory` if the disk is full, and create it if there is ample space."""
-    path = directory / RESERVE_NAME
+def adjust_space_reserve(directory: Path, name: str = RESERVE_NAME, *, may_release: bool = True) -> None:
+    """Create the reserve `name` if there is ample space. With `may_release`, delete it on a full disk."""
+    path = directory / name
     with contextlib.suppress(OSError):
         free_size = shutil.disk_usage(directory).free
-        if free_size < _RELEASE_THRESHOLD:
+        if may_release and free_size < _RELEASE_THRESHOLD:
             path.unlink()
         elif free_size > _CREATION_THRESHOLD and not path.exists():
             with open(path, "xb") as file:

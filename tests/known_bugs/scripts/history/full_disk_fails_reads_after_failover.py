@@ -4,11 +4,13 @@ Promise: GC-22, reads continue on a completely full disk. Commit 3f4243d fails t
 Trigger: another program fills the disk of one of three store nodes, and a second node is killed.
 Cause: `replication/controller.py::Controller._plan_successor` needs the full node for the partitions that the two
 shared. They start to recover, so `replication/primary.py::Primary._confirm_operation` commits before each read.
+A reserve file has room for those writes. With --exhausted, an earlier failover has used it up.
 Control: the disk is not filled.
 """
 
 import contextlib
 import subprocess
+import sys
 import time
 
 from harness import Cluster, get_last_line, run_scenario
@@ -24,6 +26,12 @@ print(sum(double_value.map(range(100)).result()))
 """
 
 
+def fill_disk(directory):
+    with contextlib.suppress(OSError), open(directory / "filler", "ab", buffering=0) as file:
+        for _ in range(401):
+            file.write(bytes(2**20))
+
+
 def check_reads(root, is_control):
     cluster = Cluster(root)
     (directory := cluster.get_data_directory("store-1")).mkdir(parents=True)
@@ -31,9 +39,11 @@ def check_reads(root, is_control):
     try:
         cluster.start_cluster().require_python(SCRIPT)
         time.sleep(4)
-        with contextlib.suppress(OSError), open(directory / "filler", "wb", buffering=0) as file:
-            for _ in range(0 if is_control else 401):
-                file.write(bytes(2**20))
+        if not is_control:
+            fill_disk(directory)
+            if "--exhausted" in sys.argv:
+                (directory / "failover.reserve").unlink()
+                fill_disk(directory)
         cluster.require_python(SCRIPT)
         cluster.kill_nodes("store-0")
         time.sleep(10)

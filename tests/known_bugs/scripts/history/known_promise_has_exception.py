@@ -1,0 +1,65 @@
+"""Three exceptions to the promises, which journal/bugs/promise-exceptions.md explains.
+
+--one-copy (P1): a flipped bit loses a saved result of a cluster with one copy, such as the embedded one.
+--outage (P2): a read ends with neither content nor a miss if the store node is paused for over 120 s.
+--replaced (P5): `gc` deletes a kernel's committed checkpoint once its cell has been edited and run again.
+Control: no bit is flipped, the pause is short, or `gc` does not run.
+"""
+
+import signal
+import sys
+
+from harness import Cluster, get_last_line, require_condition, run_scenario, wait_until
+
+TASK = """
+import os, recell
+print(recell.task(lambda: os.urandom(100_000)).submit().result()[:16].hex())
+"""
+READER = """
+import recell
+value = recell.task(lambda: bytes(100_000)).submit()
+print(recell.task(lambda data: len(data)).submit(value).result(), flush=True)
+input()
+print(len(value.result()))
+"""
+KERNEL = """
+import sys, time
+from jupyter_client.manager import start_new_kernel
+manager, client = start_new_kernel(kernel_name="recell")
+for source in sys.argv[1:]:
+    content = {"code": source, "silent": False}
+    client.shell_channel.send(client.session.msg("execute_request", content, metadata={"cellId": "cell"}))
+    while (message := client.get_iopub_msg(timeout=100))["msg_type"] != "stream":
+        pass
+    print(message["content"]["text"].strip())
+    client.get_shell_msg(timeout=100)
+    time.sleep(5)
+manager.shutdown_kernel()
+"""
+CELL = "import os\nvalue = os.urandom({})\nprint(value[:16].hex())"
+
+
+def check_promise(root, is_control):
+    cluster = Cluster(root, options=["--stores", 1, "--workers", 1]).start_cluster()
+    if "--outage" in sys.argv:
+        client = cluster.start_client(sys.executable, "-c", READER)
+        expected = require_condition(client.stdout.readline().strip(), "the tasks failed")
+        cluster.signal_nodes(signal.SIGSTOP, "store-0")
+        print(file=client.stdin, flush=True)
+        wait_until(lambda: client.poll() is not None, 5 if is_control else 240)
+        cluster.signal_nodes(signal.SIGCONT, "store-0")
+        actual = get_last_line(cluster.finish_client(client))
+    elif "--replaced" in sys.argv:
+        expected = cluster.require_python(KERNEL, CELL.format(5000), CELL.format(6000)).split()[0]
+        if not is_control:
+            cluster.collect_garbage()
+        actual = cluster.require_python(KERNEL, CELL.format(5000))
+    else:
+        expected = cluster.require_python(TASK)
+        cluster.run_command("fsck")
+        cluster.flip_bit("store-0", bytes.fromhex(expected))
+        actual = get_last_line(cluster.run_python(TASK))
+    return actual == expected, expected, actual
+
+
+run_scenario(check_promise)

@@ -17,6 +17,10 @@ Each ran once, on one machine, unless the row says otherwise.
 | An interrupted drain onto a nearly full disk | 2 MiB free, twice, and 200 MiB | The drain waits, and the node is `draining`. Nothing was lost. With 2 MiB, one of two reads did not succeed within its 20 s; the cause was not recorded. |
 | `--from-cell` on a damaged checkpoint | A bit flipped in a variable's only copy | The commit is refused |
 | The embedded store's index is corrupt | A bit flipped in each page while it was stopped | The next run reused every task |
+| A worker's GC epoch between a lease and its report | Twice: the worker paused with a lease, its client interrupted, `gc`, then a new run beside a `gc` loop. | The checkpoint loads after another `gc`, and `fsck` is clean. The code no longer resets the epoch to 0. |
+| An attached bundle on a failing S3 server | 168 MB on SeaweedFS. The server was paused during the copy, then its connections were reset. `gc` ran in each state. | The run stayed pending. `import --wait` finished after the server returned, and the values were intact without it. |
+| An index near 1 GiB | 300,000 entries grew the index to 1.25 GB, past LMDB's first map size. Then SIGKILL and a restart. | Every entry was returned unchanged |
+| The scheduled 6-hour cycle | Three store nodes restarted with their clocks 20 days ahead | One cycle ran by itself. It kept a checkpoint and a script's reused results, and reclaimed unused ones. |
 | Kernels' pins are not in the backup | An idle kernel, a restore, `gc --keep-unused 0s` | **Lost a value.** [Fixed](bugs/restore-drops-kernel-pins.md). |
 
 ## Fixed as bugs
@@ -32,8 +36,3 @@ Each ran once, on one machine, unless the row says otherwise.
 | An expired registration that never resets | [expired-kernel-stops-committing](bugs/expired-kernel-stops-committing.md) |
 | Unmounted disks that form an empty cluster | [remounted-disks-erased](bugs/remounted-disks-erased.md) |
 | Use times at an idle exit | [uses-were-not-durable](bugs/uses-were-not-durable.md) |
-
-## Not tried
-
-A worker that resets its GC epoch to 0, which the code no longer does; an attached bundle on a failing S3 server;
-an index near 1 GiB; the scheduled 6-hour cycle.

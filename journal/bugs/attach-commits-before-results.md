@@ -13,7 +13,8 @@ all its content is confirmed, is the commit. `import`, `run`, `list`, `log` and 
 keeps the last committed run of a name.
 
 **What cannot change.** The command returns before it has read the results, which is its purpose. Results that were never read cannot
-survive the loss of their only copy. A plain import returns only after the commit, and is the default.
+survive the loss of their only copy. Two bundles that differ only in an unread blob leave the cluster in the same state,
+so no later read can be right for both. Hiding the pending run from `list` would save nothing. A plain import returns only after the commit, and is the default.
 
 **Test.** `tests/bundle/test_pending_imports.py`. `known/known_attach_commits_before_results_are_saved.py` is still expected to fail:
 the pending checkpoint is listed, and cannot be read.

@@ -20,8 +20,7 @@ earlier disk. In the second, nothing is committed, all stop, and B never returns
 messages. They must form a quorum in the second, because the cluster promises to survive one machine. So they do in the first, and Raft then
 overwrites B's log.
 
-**Still open.** A name is lost if its node also crashes before that backup. A log of commits on the store nodes could close this gap, and
-was not built: it would have to order the commits and deletions of several nodes without the coordinator. Until the confirming node runs, nothing is detected and `gc` can delete that name's results.
+**Commits after the last backup** were still lost. [commits-after-backup](commits-after-backup.md) has that fix.
 
 **Test.** `test_coordinator_rollback_stops_every_store_node_until_a_restore` and
 `test_commit_that_a_rollback_loses_is_in_a_backup_after_a_crash` in `tests/server/test_lost_state.py`.

@@ -1,4 +1,4 @@
-# Open: reads fail while one replica is down and the other's disk is completely full
+# Partly fixed: reads fail while one replica is down and the other's disk is completely full
 
 **Found by** the independent test of the cluster under faults.
 
@@ -10,6 +10,11 @@ reveals its own.
 **Failed attempt.** Revealing records without that write, and without its commit, failed
 `test_uncommitted_newer_version_never_displaces_an_entry_revealed_later`: a key had two results. That is worse, so it was undone.
 
-**Not tried.** Preallocating space for these writes, which would cover only as many records as fit in it.
+**Fix.** Each node of a replicated cluster keeps `failover.reserve`, and deletes it when its disk is full and one of its partitions recovers.
 
-**Test.** `history/full_disk_fails_reads_after_failover.py`, expected to fail.
+**Still open.** Reads fail again once those 8 MiB are used, by these writes, the backfill or another program. A large index exceeds them.
+With three nodes, only one disk can then be written, and an entry may be returned only once two have it.
+
+**Test.** `history/full_disk_fails_reads_after_failover.py`. With `--exhausted` it is expected to fail.
+
+**Cost.** 8 MiB on each store node.

@@ -11,4 +11,5 @@ had been closed by confirming the tasks of each restored cell.
 
 **Fix.** A previous checkpoint counts as absent unless both load. `recell log` lists a checkpoint without a manifest as lost.
 
-**Test.** `tests/known_bugs/scripts/history/lost_entries_mix_two_values_in_one_run.py`.
+**Test.** `tests/known_bugs/scripts/history/lost_entries_mix_two_values_in_one_run.py`. Its first version restarted both nodes with empty
+disks. Their partitions now wait for an operator, so it removes them with `cluster drain --force`.

@@ -7,8 +7,8 @@
 **Cause.** `restore` used only the given file, and the store nodes then overwrote their newer backups.
 
 **Fix.** A store node updates its backup before it confirms a revocation, and adds that backup's revocations to the coordinator
-before it listens. After a restore it keeps its previous backup under another name. A node with an empty disk that starts first accepts
-the credential for catalog requests until an intact node has started.
+before it listens. After a restore it keeps its previous backup under another name. A node with an empty disk that starts first
+[waits for the others](empty-node-accepts-revoked-credential.md).
 
 **Test.** `test_restore_of_an_old_backup_keeps_later_revocations_and_backups` in `tests/server/test_lost_state.py`.
 

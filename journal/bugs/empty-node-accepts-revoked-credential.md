@@ -1,0 +1,15 @@
+# An empty node that started first after a restore accepted a revoked credential
+
+**Found by** the independent test of the operator's tools.
+
+**Symptom.** After the restore of a backup that preceded a revocation, the revoked user could list notebooks until an intact node started.
+
+**Cause.** Each node adds its revocations when it starts, but served the catalog before the others had.
+
+**Fix.** Until one snapshot has both the revocations and a placement map that awaits no node, a node answers clients only with its routing table.
+An admin credential, even a revoked one, can still read the status, revoke, and remove an awaited node: the empty node cannot tell it from
+the administrator who must do that.
+
+**Test.** `test_empty_node_that_starts_first_after_a_restore_refuses_a_revoked_credential`.
+
+**Cost.** `list` and `log` wait while a restored cluster awaits a node.

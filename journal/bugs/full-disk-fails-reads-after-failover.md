@@ -12,9 +12,9 @@ reveals its own.
 
 **Fix.** Each node of a replicated cluster keeps `failover.reserve`, and deletes it when its disk is full and one of its partitions recovers.
 
-**Still open.** Reads fail again once those 8 MiB are used, by these writes, the backfill or another program. A large index exceeds them.
+**Still open.** Reads fail again once that space is used, by these writes, the backfill or another program. A large index exceeds it.
 With three nodes, only one disk can then be written, and an entry may be returned only once two have it.
 
 **Test.** `history/full_disk_fails_reads_after_failover.py`. With `--exhausted` it is expected to fail.
 
-**Cost.** 8 MiB on each store node.
+**Cost.** The size of the index on each store node, from 256 KiB to 8 MiB. A fixed 8 MiB broke the bound on a small store's disk use.

@@ -1,12 +1,14 @@
 """Holds disk space for a failover, after which a replica must rewrite an entry before it returns it."""
 
 import asyncio
+import contextlib
 from pathlib import Path
 
 from recell.cluster.store_service import StoreService
-from recell.storage.space_reserve import adjust_space_reserve
+from recell.storage.space_reserve import RESERVE_SIZE, adjust_space_reserve
 
 _RESERVE_NAME = "failover.reserve"
+_MIN_RESERVE_SIZE = 256 << 10
 _CHECK_INTERVAL = 1.0
 
 
@@ -21,7 +23,11 @@ class FailoverReserve:
                 self._store.node_id in partition.replicas and not partition.is_clean
                 for partition in self._store.placement.partitions
             )
-            await asyncio.to_thread(
-                adjust_space_reserve, self._directory, _RESERVE_NAME, may_release=is_recovering
-            )
+            await asyncio.to_thread(self._adjust_reserve, is_recovering)
             await asyncio.sleep(_CHECK_INTERVAL)
+
+    def _adjust_reserve(self, is_recovering: bool) -> None:
+        size = _MIN_RESERVE_SIZE
+        with contextlib.suppress(OSError):  # A new node has no index yet.
+            size = max(size, min((self._directory / "index/data.mdb").stat().st_size, RESERVE_SIZE))
+        adjust_space_reserve(self._directory, _RESERVE_NAME, size, may_release=is_recovering)

@@ -57,7 +57,8 @@ def check_promise(root, is_control):
     else:
         expected = cluster.require_python(TASK)
         cluster.run_command("fsck")
-        cluster.flip_bit("store-0", bytes.fromhex(expected))
+        if not is_control:
+            cluster.flip_bit("store-0", bytes.fromhex(expected))
         actual = get_last_line(cluster.run_python(TASK))
     return actual == expected, expected, actual
 

@@ -10,6 +10,9 @@
 An admin credential, even a revoked one, can still read the status, revoke, and remove an awaited node: the empty node cannot tell it from
 the administrator who must do that.
 
+**Failed attempt.** Refusing only the request dropped workers' registrations, which are notifications, so tasks never ran.
+The promise check with a restore showed it. A refusal now closes the connection.
+
 **Test.** `test_empty_node_that_starts_first_after_a_restore_refuses_a_revoked_credential`.
 
 **Cost.** `list` and `log` wait while a restored cluster awaits a node.

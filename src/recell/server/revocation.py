@@ -80,6 +80,8 @@ def _check_recovery_request(method_name: str, peer: Connection) -> None:
         role == "admin" and method_name in _RECOVERY_METHOD_NAMES
     )
     if role != "store" and not is_needed:
-        raise ClusterUnavailableError(
+        error = ClusterUnavailableError(
             "the restored cluster serves once all its store nodes have started; see `recell cluster status`"
         )
+        peer.refuse_peer(error)  # A peer repeats its notifications only on a new connection.
+        raise error

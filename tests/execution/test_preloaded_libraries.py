@@ -14,6 +14,18 @@ SCRIPT = """
 import recell, stations
 print(recell.task(lambda: COUNT("") and stations.unit).submit().result())
 """
+OPTIONAL_IMPORT = """
+import recell
+
+@recell.task
+def select_backend():
+    try:
+        import uninstalled_backend
+    except ImportError:
+        return "fallback"
+
+print(select_backend.submit().result(timeout=120))
+"""
 
 
 def test_file_that_a_library_reads_at_import_is_an_input(tmp_path, create_cluster, monkeypatch):
@@ -41,6 +53,12 @@ def test_local_module_replaces_the_library_of_another_task(tmp_path, create_clus
         project.write_file("statistics.py", f"THRESHOLD = {value}")
         source = template.format("importlib", "importlib.import_module('statistics').THRESHOLD")
         assert project.run_python(project.write_file("script.py", source)).stdout == f"{value}\n"
+
+
+def test_task_with_an_uninstalled_optional_import_finishes(tmp_path, create_cluster, monkeypatch):
+    monkeypatch.setenv("RECELL_CLUSTER", str(create_cluster(stores=1, workers=1).cluster_file))
+    project = Project(tmp_path, "project")
+    assert project.run_python(project.write_file("script.py", OPTIONAL_IMPORT)).stdout == "fallback\n"
 
 
 def test_stored_part_of_large_settings_is_encrypted():

@@ -160,7 +160,8 @@ def _import_modules(modules: list[str]) -> None:
     for package, names in itertools.groupby(
         (name for name in modules if name not in sys.modules), get_package
     ):
-        with watch_import(package), detect_threads(package), record_import_files():
+        # `record_import_files` installs hooks, which must not count as patches by `package`.
+        with record_import_files(), watch_import(package), detect_threads(package):
             for name in names:
                 # A task that needs the module repeats the import and reports the error.
                 with contextlib.suppress(Exception, SystemExit):

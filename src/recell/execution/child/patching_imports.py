@@ -49,7 +49,7 @@ def list_foreign_patches(modules: list[str], client_edits: dict[str, bytes]) -> 
 
     A package that they would load in another form, because it was edited since, counts too.
     """
-    packages = find_usage(frozenset(modules)).packages
+    packages = {*find_usage(frozenset(modules)).packages, *map(get_package, modules)}
     return sorted((_patching_packages - packages) | list_outdated_packages(packages, client_edits))
 
 

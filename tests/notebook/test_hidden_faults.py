@@ -199,8 +199,14 @@ def test_cell_that_catches_the_failure_of_a_load_is_not_saved(project):
 
 
 @pytest.mark.parametrize("statement", ["faults.interrupt()", "raise ClusterUnavailableError('outage')"])
-def test_fault_during_the_upload_keeps_the_variables_of_a_cell_with_running_tasks(project, statement):
-    cell = "rows = [1, 2]\nref = recell.task(lambda: time.sleep(600)).submit()"
+def test_fault_during_the_upload_keeps_the_variables_of_a_cell_with_running_tasks(
+    project, statement, request
+):
+    # The task outlives its kernel, and must not keep a slot of the shared cluster after this test.
+    (path := project.log_directory / "running").touch()
+    request.addfinalizer(path.unlink)
+    cell = f"def block():\n    while os.path.exists({str(path)!r}): time.sleep(0.05)\n"
+    cell += "rows = [1, 2]\nref = recell.task(block).submit()"
     with open_faulty_kernel(project, "notebook.executor:Executor.save_values", statement) as kernel:
         inject_fault(project)
         assert run_cells(kernel, project, [IMPORTS, cell, "rows"])[2].text == "[1, 2]"

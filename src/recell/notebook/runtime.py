@@ -65,6 +65,7 @@ _FORWARDING_MODULES = frozenset(
         __name__,
         ModuleState.__module__,
         "os",
+        "pydoc",
         "recell.libraries.patching",
         "recell.tracing.library_state.setter_calls",
     }
@@ -219,7 +220,7 @@ class Runtime:
         with self.shell.mute_outputs(), self.libraries.use_listener(listener):
             for origin in origins:
                 self.replayer.replay_setup(origin)
-                if has_pending_local_imports(origin):
+                if has_pending_local_imports(origin, self.process_settings):
                     self._repeat_local_imports(origin)
                 else:
                     for item in list_repeated_imports(origin):
@@ -399,6 +400,7 @@ class Runtime:
         self.shell.on_magic = self._handle_magic
         wrap_permanently("os", "umask", self.process_settings.set_umask)
         wrap_function("importlib", "import_module", self._import_by_name)
+        wrap_function("pydoc", "safeimport", self._import_by_name)
         wrap_function("atexit", "register", self._register_exit_handler)
         set_audit_handler("sys._getframe", handle_frame_access)
         set_audit_handler("pickle.find_class", handle_unpickling)

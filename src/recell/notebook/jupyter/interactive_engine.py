@@ -264,7 +264,7 @@ class InteractiveEngine:
         """Remove the restored `step`, so that its cell executes, if its imports cannot be repeated."""
         runtime = self.executor.runtime
         try:
-            if has_pending_local_imports(step.origin):
+            if has_pending_local_imports(step.origin, runtime.process_settings):
                 runtime.synchronize_process(step.state)
         except RepeatedImportError as error:
             if error.origins == [step.origin]:

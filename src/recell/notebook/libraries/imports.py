@@ -1,5 +1,6 @@
 """Recording the imports of a cell, and repeating those of a restored one."""
 
+import contextlib
 import sys
 from collections.abc import Iterable
 
@@ -9,14 +10,16 @@ from recell.libraries.packages import is_audited
 from recell.notebook.libraries.accessors import import_on_access
 from recell.notebook.libraries.changes import LibraryChanges
 from recell.notebook.libraries.deferred_imports import DeferredImports
+from recell.notebook.libraries.local_modules import hash_local_module
 from recell.notebook.libraries.names import get_library
 from recell.notebook.libraries.replaced_variables import ReplacedVariable, describe_replacement
 from recell.notebook.libraries.tracker import LibraryTracker
 from recell.notebook.process.settings import ProcessSettings, encode_variables
-from recell.notebook.records import Import
+from recell.notebook.records import Import, ReadKind
 from recell.notebook.replay.lineage import INTERPRETER, get_setting_library, is_state_setting
 from recell.notebook.state import Origin, State
 from recell.tracing.library_state.plugins import PluginCalls
+from recell.tracing.scope import suspend_tracing
 
 
 class CellImports:
@@ -74,11 +77,35 @@ def list_repeated_imports(origin: Origin) -> list[Import]:
     ]
 
 
-def has_pending_local_imports(origin: Origin) -> bool:
+def has_pending_local_imports(origin: Origin, process_settings: ProcessSettings) -> bool:
     return any(
-        item.module not in sys.modules and is_local_module(item.module)
+        _find_import_settings(origin, item.module, process_settings) is not None
         for item in list_repeated_imports(origin)
     )
+
+
+def _find_import_settings(
+    origin: Origin, module_name: str, process_settings: ProcessSettings
+) -> dict[str, bytes] | None:
+    """Return the settings, from the end or the start of `origin`, with which it found `module_name`.
+
+    Return None if the module is loaded or is not local.
+    """
+    if module_name in sys.modules:
+        return None
+    digests = {
+        item.state
+        for item in origin.record.dependencies
+        if item.read.kind is ReadKind.LOCAL_MODULE and item.read.name.partition(" ")[0] == module_name
+    }
+    candidates = []
+    for settings in (origin.state.settings | origin.record.settings, origin.state.settings):
+        with suspend_tracing(), process_settings.use_import_paths(settings):
+            if is_local_module(module_name):
+                if hash_local_module(module_name) in digests:
+                    return settings
+                candidates.append(settings)
+    return next(iter(candidates), None)
 
 
 def repeat_import(
@@ -88,8 +115,12 @@ def repeat_import(
     if item.accessors:
         import_on_access(item.module, item.accessors)
         return
-    # A library may keep what it reads at import, so the import needs the variables of its own time.
-    with process_settings.use_variables(origin.state.settings | dict(item.environment)) as is_different:
+    settings = _find_import_settings(origin, item.module, process_settings)
+    with (
+        contextlib.nullcontext() if settings is None else process_settings.use_import_paths(settings),
+        # A library may keep what it reads at import, so the import needs the variables of its own time.
+        process_settings.use_variables(origin.state.settings | dict(item.environment)) as is_different,
+    ):
         imports.add_import(item.module)
         if is_different:
             imports.complete_imports([item.module])

@@ -80,6 +80,8 @@ class InternalWrites:
         self._persistent_names, self._names = AttributeNames(), AttributeNames()
         self._initial_modules: dict[str, Any] | None = None
         self._snapshots: dict[object, _Snapshot] = {}
+        # The keys in `_snapshots` of lists that are known caches, such as that of Pillow's plugins.
+        self._cached_list_keys: set[object] = set()
         # By package, the instances among the default values of options. Settings copy only containers.
         self._default_options: dict[str, list[object]] = {}
         for package in OPTION_STORES:
@@ -147,12 +149,18 @@ class InternalWrites:
 
     @contextlib.contextmanager
     def exclude_import(self) -> Iterator[None]:
-        """Ignore the entries that importing a library in this context assigns in `sys.modules`."""
-        initial = self._initial_modules
+        """Ignore what importing a library in this context changes in `sys.modules` and in cached lists."""
+        initial, snapshots = self._initial_modules, self._snapshots
         previous = {} if initial is None else sys.modules.copy()
+        # Nested imports find no keys, so only the outermost one compares the lists.
+        keys, self._cached_list_keys = self._cached_list_keys, set()
+        unchanged_keys = [key for key in keys & snapshots.keys() if not snapshots[key].has_changed()]
         try:
             yield
         finally:
+            self._cached_list_keys |= keys
+            for key in unchanged_keys:
+                snapshots[key] = snapshots[key]._replace(items=snapshots[key].read_items())
             if initial is not None:
                 items = sys.modules.copy().items()
                 initial.update(item for item in items if previous.get(item[0], previous) is not item[1])
@@ -194,6 +202,8 @@ class InternalWrites:
         }
 
     def _add_part(self, key: int, package: str, part: Any, is_named: bool) -> None:
+        if key not in self._watch.nodes and type(part) is list:
+            self._cached_list_keys |= {key, (key, "rows")}
         if key in self._watch.nodes or type(part) is list:
             # The watch judges the keys of a dictionary, to which its library may add lazily.
             part = part.copy() if type(part) is dict else part
@@ -262,6 +272,11 @@ def _read_deeply(roots: Iterable[object]) -> list[Any]:
     items, array_type = level.copy(), getattr(sys.modules.get("numpy"), "ndarray", None)
     for _ in range(_MAX_DEPTH):
         parents = list(itertools.compress(level, map(_holds_data.__getitem__, map(type, level))))
+        for parent in parents:
+            if type(parent).__dictoffset__:
+                # The first access to `__dict__` makes it the referent in place of the attributes.
+                with contextlib.suppress(AttributeError):
+                    get_attribute_dict(parent)
         level = gc.get_referents(*(item for item in parents if type(item) is not CACHED_FUNCTION_TYPE))
         for parent in parents:
             if type(parent) is CACHED_FUNCTION_TYPE:

@@ -65,6 +65,7 @@ class ModuleState:
         self._cached_inputs: dict[Any, tuple[set[Observation], set[str]]] = {}
         install_source_loader(self._handle_load)
         wrap_function("importlib", "import_module", self._import_by_name)
+        wrap_function("pydoc", "safeimport", self._import_by_name)
 
     def import_reachable_modules(self) -> None:
         """Hash the new modules. That performs the imports in their functions, which may read files."""

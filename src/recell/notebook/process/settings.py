@@ -131,6 +131,23 @@ class ProcessSettings:
         finally:
             self.apply_settings(applied)
 
+    @contextlib.contextmanager
+    def use_import_paths(self, settings: dict[str, bytes]) -> Iterator[None]:
+        """Apply `sys.path` and, if it still exists, the working directory in `settings` temporarily."""
+        applied, directory = self._applied, settings.get(WORKING_DIRECTORY, b"")
+        differences = {MODULE_PATH: settings.get(MODULE_PATH, b"")}
+        is_moved = directory != applied.get(WORKING_DIRECTORY, b"")
+        if is_moved and os.path.isdir(os.path.join(self._directory, os.fsdecode(directory))):
+            differences[WORKING_DIRECTORY] = directory
+            # The finder of a relative entry is bound to the working directory of its first use.
+            for entry in [entry for entry in sys.path_importer_cache.copy() if not os.path.isabs(entry)]:
+                sys.path_importer_cache.pop(entry, None)
+        self.apply_settings(applied | differences)
+        try:
+            yield
+        finally:
+            self.apply_settings(applied)
+
     def set_umask(self, set_mask: Callable[[int], int], mask: int, /) -> int:
         """The wrapper of `os.umask`, which is `set_mask`."""
         previous_mask, self._umask = set_mask(mask), b"%o" % mask

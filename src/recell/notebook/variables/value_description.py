@@ -115,7 +115,7 @@ def _describe_together(values: list[object], namespace: dict[str, Any]) -> Value
         _get_type_name(values[0]),
         size,
         _create_preview(values[0]) if size <= _MAX_PREVIEWED_SIZE else "",
-        global_names=sorted(serialized.global_names),
+        global_names=sorted(serialized.global_names | _list_lookup_names(serialized.objects)),
         modules=sorted(serialized.modules | serialized.local_modules),
         has_notebook_code=serialized.has_code,
         is_definition=serialized.has_code
@@ -144,6 +144,11 @@ def _describe_together(values: list[object], namespace: dict[str, Any]) -> Value
         serialized.label_bounds,
         serialized.array_uses,
     )
+
+
+def _list_lookup_names(objects: dict[int, object]) -> set[str]:
+    """Return the marker that `list_global_names` uses, if `objects` includes `sys.modules`."""
+    return {"__import__"} if id(sys.modules) in objects else set()
 
 
 def _hash_partial_content(values: list[object], namespace: dict[str, Any]) -> bytes:
@@ -243,7 +248,7 @@ def search_references(
     }
     return (
         objects,
-        global_names,
+        global_names | _list_lookup_names(visited),
         {name for name in modules if type(name) is str and not is_core(get_package(name))},
     )
 

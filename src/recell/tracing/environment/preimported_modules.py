@@ -85,14 +85,22 @@ def _repeat_import(name: str, imported_names: Iterable[str]) -> None:
     repeated_imports.add(name)
 
 
+def _list_inserted_entries(directory: str) -> list[str]:
+    """Return the task's entries of `sys.path` that may precede those of the client in `directory`."""
+    defaults = {directory, *_INITIAL_SEARCH_PATH}
+    end_index = max((sys.path.index(entry) for entry in defaults if entry in sys.path), default=0)
+    prepended = list(takewhile(lambda entry: entry != directory, sys.path))
+    return prepended + [entry for entry in sys.path[len(prepended) : end_index] if entry not in defaults]
+
+
 def _find_replacement(name: str, path: str) -> str | None:
     """Return the file that the task has for module `name`, if its content differs from that at `path`.
 
     The untraced calls bypass the task's staged writes.
     """
     new_path = path
-    prepended = list(takewhile(lambda entry: state.view and entry != state.view.directory, sys.path))
-    if "." not in name and state.view and (spec := PathFinder.find_spec(name, prepended)) and spec.origin:
+    entries = _list_inserted_entries(state.view.directory) if state.view else []
+    if "." not in name and state.view and (spec := PathFinder.find_spec(name, entries)) and spec.origin:
         # A task's `sys.path` starts with the notebook's directory, even if the client's does not.
         default_spec = PathFinder.find_spec(name, [state.view.directory, *_INITIAL_SEARCH_PATH])
         if not default_spec or default_spec.origin != spec.origin:

@@ -156,7 +156,7 @@ KNOWN_CACHES = dict.fromkeys(_EXEMPT_PACKAGES, ".") | {
         format_options iinfo._max_vals iinfo._min_vals ufunc_domain+ ufunc_fills+ vectorize.*
         """,
     "numpy_groupies": ".npg_numba",
-    "openpyxl": "ALL_TEMP_FILES TIME_FORMATS _TYPES",
+    "openpyxl": "ALL_TEMP_FILES Sequence.idx_base TIME_FORMATS _TYPES",
     "os": "supports_dir_fd supports_effective_ids supports_fd supports_follow_symlinks",
     "packaging": "Version.*",
     "pandas": """

@@ -15,7 +15,14 @@ from recell.tracing.library_state.owners import find_defining_package
 
 # These register their callbacks by themselves, when they are first used.
 _AUTOMATIC_PACKAGES = (ENGINE_PACKAGES - {"__main__"}) | {"matplotlib"}
-_DEFAULT_FIGURE_FORMAT = {"fmt": "png", "base64": True, "bbox_inches": "tight"}
+_FIGURE_CLASS_NAME = ("matplotlib.figure", "Figure")
+# The formats for which IPython passes other keywords than their name and `base64`.
+_FORMAT_KEYWORDS: dict[str, dict[str, Any]] = {
+    "jpeg": {"fmt": "jpg", "base64": True},
+    "png2x": {"base64": True},
+    "retina": {"base64": True},
+    "svg": {"fmt": "svg"},
+}
 
 
 def read_shell_settings(shell: Any) -> Items:
@@ -64,14 +71,31 @@ def _describe_callbacks(shell: Any) -> Items:
     for name, callbacks in groups.items():
         if descriptions := [_describe_callback(item) for item in callbacks if not _is_automatic(item)]:
             items["callbacks", name] = tuple(descriptions)
+    figure_keywords = {}
     for mime_type, formatter in shell.display_formatter.formatters.items():
         printers = {(cls.__module__, cls.__name__): item for cls, item in formatter.type_printers.items()}
         for class_name, printer in (printers | formatter.deferred_printers).items():
-            if isinstance(printer, functools.partial) and printer.keywords != _DEFAULT_FIGURE_FORMAT:
+            if isinstance(printer, functools.partial):
                 items[mime_type, class_name] = _describe_callback(printer), repr(printer.keywords)
+                if class_name == _FIGURE_CLASS_NAME and _is_automatic(printer):
+                    figure_keywords[mime_type, class_name] = printer.keywords
             elif not _is_automatic(printer):
                 items[mime_type, class_name] = _describe_callback(printer)
+    if _matches_figure_configuration(shell, list(figure_keywords.values())):
+        return {key: item for key, item in items.items() if key not in figure_keywords}
     return items
+
+
+def _matches_figure_configuration(shell: Any, keywords: list[dict[str, Any]]) -> bool:
+    """Return whether `keywords` are those of the printers that loading the inline backend registers."""
+    section: dict[str, Any] = dict.get(shell.config, "InlineBackend", {})
+    formats = section.get("figure_format") or section.get("figure_formats", "png")
+    options = section.get("print_figure_kwargs", {"bbox_inches": "tight"})
+    if not isinstance(formats, str | list | tuple | set) or not isinstance(options, dict):
+        return False  # A profile can assign a LazyConfigValue.
+    names = [formats] if isinstance(formats, str) else map(str, formats)
+    expected = [_FORMAT_KEYWORDS.get(name, {"fmt": name, "base64": True}) | options for name in names]
+    return set(map(repr, keywords)) == set(map(repr, expected))
 
 
 def _describe_callback(callback: Any) -> object:

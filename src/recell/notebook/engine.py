@@ -167,14 +167,24 @@ class Engine:
         if not self.files.can_restore_logs(outcome):
             return Miss(reason="its log file is not open")
         try:
+            if path := self.files.find_missing_parent(outcome):
+                return self._reject_cell(outcome, f"its output directory {path} is missing")
             step = self.adopt_cell(index, source.text, outcome)
         except ContentMissingError:
             self.index.discard_cell(outcome)
             return Miss(reason=LOST_RESULTS)
         except OutputConflictError as error:
-            return Miss(reason=f"its output {error.args[0]} has another type or is not writable")
+            return self._reject_cell(
+                outcome, f"its output {error.args[0]} has another type or is not writable"
+            )
         self.files.restore_logs(outcome)
         return step
+
+    def _reject_cell(self, cell: SavedCell, reason: str) -> Miss:
+        """Return a miss, and keep `cell` from winning against the execution that follows."""
+        if lookup := self.index.lookups.get(cell.record.code):
+            lookup.rejected_entries.add(cell.entry)
+        return Miss(reason=reason)
 
     def _find_cell_before_own_patches(self, source: CellSource, cell_id: str) -> SavedCell | None:
         """Return the last execution of `source` if only the imports that its libraries made have outdated it.

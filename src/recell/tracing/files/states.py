@@ -31,6 +31,8 @@ _POSIX_FILE_SYSTEMS = frozenset({"btrfs", "ext4", "gpfs", "lustre", "overlay", "
 _UNLISTED_NAMES = frozenset({"__pycache__", ".ipynb_checkpoints", ".DS_Store"})
 # The fields that are inputs if an unaudited library reads them.
 LIBRARY_TIME_FIELDS = ("st_ctime_ns", "st_mtime_ns")
+# Stands for the `st_mode` of a file that the work only passed on to a copy. An import does not check it.
+COPIED_MODE_FIELD = "copied_mode"
 
 
 def guard_racy_read(path: str, status: os.stat_result) -> bytes:
@@ -101,7 +103,8 @@ def matches_probe_state(recorded: bytes, present: bytes) -> bool:
 
 def get_metadata_state(status: os.stat_result | None, field: str) -> bytes:
     """Return the name and value of one field of `status`."""
-    return f"{field}={getattr(status, field, None)}".encode() if status else ABSENT
+    attribute = "st_mode" if field == COPIED_MODE_FIELD else field
+    return f"{field}={getattr(status, attribute, None)}".encode() if status else ABSENT
 
 
 def read_link(path: str) -> bytes:

@@ -8,7 +8,7 @@ from typing import Any
 
 from recell.tracing.files.states import LIBRARY_TIME_FIELDS, get_file_id, get_library_field
 from recell.tracing.hooks.callers import is_library_code, is_unaudited_call, is_user_call
-from recell.tracing.hooks.patching import Function, wrap_function
+from recell.tracing.hooks.patching import Function, call_untraced, wrap_function
 from recell.tracing.observations.identity import USER_ID
 from recell.tracing.outputs.accounts import is_foreign
 from recell.tracing.recording.access_log import NoteKind
@@ -44,6 +44,8 @@ def install_metadata_hooks() -> None:
     wrap_function("os", "access", _test_access)
     wrap_function("os", "getxattr", _read_extended_attributes)
     wrap_function("os", "listxattr", _read_extended_attributes)
+    wrap_function("shutil", "copymode", _copy_mode)
+    wrap_function("shutil", "copystat", _copy_mode)
     status_type.__repr__ = functools.partialmethod(_expose_status, status_type.__repr__)
 
 
@@ -104,6 +106,13 @@ def _record_path_fields(path: Any, *fields: str) -> None:
     with contextlib.suppress(OSError):
         for field in fields:
             _record_field(os.stat(path), field)
+
+
+def _copy_mode(original: Function, src: Any, dst: Any, **kwargs: Any) -> Any:
+    if is_recording():
+        with contextlib.suppress(OSError):
+            add_note(NoteKind.MODE_COPY, get_file_id(call_untraced(os.stat, src)))
+    return original(src, dst, **kwargs)
 
 
 def _read_extended_attributes(original: Function, /, *args: Any, **kwargs: Any) -> Any:

@@ -8,12 +8,13 @@ import posix
 import stat
 from collections.abc import Collection, Iterable, Mapping, Sequence
 
-from recell.formats.trace import EffectKind, FileEffect, Observation, ObservationKind
+from recell.formats.trace import EffectKind, FileEffect, Observation, ObservationKind, View
 from recell.tracing.files.states import get_status
 from recell.tracing.locations.paths import PathMapper, is_covered, strip_selector
 from recell.tracing.outputs.errors import OutputConflictError
-from recell.tracing.outputs.permissions import FILE_ONLY, REPLACES_ENTRY
+from recell.tracing.outputs.permissions import FILE_ONLY, REPLACES_ENTRY, WRITTEN_THROUGH
 from recell.tracing.outputs.trees import list_kept_paths, map_requests
+from recell.tracing.scope import suspend_tracing
 
 _PATH_KINDS = (ObservationKind.FILE, ObservationKind.PROBE, ObservationKind.LISTING, ObservationKind.LINK)
 _FILE_TYPES = {EffectKind.WRITE: stat.S_IFREG, EffectKind.SYMLINK: stat.S_IFLNK}
@@ -35,7 +36,7 @@ def select_preconditions(
 
 
 def check_deletions(effects: Sequence[FileEffect], mapper: PathMapper) -> list[FileEffect]:
-    """Raise OutputConflictError if one of `effects` unlinks a path that is a directory.
+    """Raise OutputConflictError if one of `effects` unlinks a directory, or a link that the work wrote to.
 
     If `effects` also create that directory, they have been applied before. Return them without that deletion.
     """
@@ -44,10 +45,36 @@ def check_deletions(effects: Sequence[FileEffect], mapper: PathMapper) -> list[F
     subjects = {
         mapper.require_path(item.path): item.path for item in deletions if not is_covered(item.path, trees)
     }
-    directories = {subjects[path] for path, kind in _get_file_types(subjects).items() if kind == stat.S_IFDIR}
+    written_paths = {mapper.require_path(item.path) for item in effects if item.mode & WRITTEN_THROUGH}
+    types = _get_file_types(subjects.keys() | written_paths)
+    if links := [path for path in written_paths if types.get(path) == stat.S_IFLNK]:
+        raise OutputConflictError(min(links))
+    directories = {subject for path, subject in subjects.items() if types.get(path) == stat.S_IFDIR}
     if conflicts := directories - {item.path for item in effects if item.kind is EffectKind.MAKE_DIRECTORY}:
         raise OutputConflictError(mapper.require_path(min(conflicts)))
     return [item for item in effects if item.kind is not EffectKind.DELETE or item.path not in directories]
+
+
+def find_missing_parent(effects: Sequence[FileEffect], view: View) -> str | None:
+    """Return an absent directory in which the saved `effects` write a file or link, and do not create.
+
+    The work would fail there. Under an import, the author's directories are assumed, and created as needed.
+    """
+    if view.namespace or view.sandbox:
+        return None
+    mapper, paths = PathMapper(view), {kind: set[str]() for kind in EffectKind}
+    for item in effects:
+        paths[item.kind].add(mapper.require_path(item.path))
+    parents = {os.path.dirname(path) for kind in _FILE_TYPES for path in paths[kind]}
+    replaced_trees = paths[EffectKind.DELETE] | paths[EffectKind.SYMLINK]
+    required = sorted(
+        path
+        for path in parents - list_kept_paths(paths[EffectKind.MAKE_DIRECTORY])
+        if not is_covered(path, replaced_trees)
+    )
+    with suspend_tracing():
+        pairs = zip(required, map_requests(os.path.isdir, required), strict=True)
+    return next((path for path, is_directory in pairs if not is_directory), None)
 
 
 def resolve_destinations(

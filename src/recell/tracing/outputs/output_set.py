@@ -15,6 +15,7 @@ from recell.tracing.outputs.overlay import Overlay
 from recell.tracing.outputs.permissions import (
     EXACT_MODE,
     FILE_ONLY,
+    ORIGINAL_MODE_SHIFT,
     REPLACES_ENTRY,
     REPLACES_INPUT,
     infer_creation_mode,
@@ -35,7 +36,8 @@ class OutputSet:
     `creation_times` has that of the first change of those that did not exist.
     `on_change` is called with each path that is about to change, or with "" if any may.
     `list_writes` puts a directory of each file system that has written files in `directories_by_device`,
-    and one that has a file which a quota may have truncated in `suspect_directories`.
+    and one that has a file which a quota may have truncated in `suspect_directories`. It puts the sizes and
+    permissions of the written files in `file_sizes` and `file_modes`.
     """
 
     def __init__(
@@ -47,6 +49,9 @@ class OutputSet:
         self.on_change: Callable[[str], None] = lambda path: None
         self.directories_by_device: dict[int, str] = {}
         self.suspect_directories: dict[int, str] = {}
+        self.file_sizes: set[int] = set()
+        self.file_modes: set[int] = set()
+        self.has_made_hard_links = False
         self._assigned_modes: set[tuple[int, int]] = set()
         self._temporary_prefix = temporary_prefix
         self._overlay = overlay
@@ -165,6 +170,14 @@ class OutputSet:
         """Return the physical paths of the outputs that did not exist before."""
         return {path for path, output in self._outputs.items() if output.is_new}
 
+    def find_hard_link(self) -> str:
+        """Return a file that the work linked, and that still has another name. No effect describes that."""
+        for physical_path in self._replaced_types if self.has_made_hard_links else ():
+            status = get_status(self._overlay.locate(physical_path), follow_symlinks=False)
+            if status and stat.S_ISREG(status.st_mode) and status.st_nlink > 1:
+                return self._outputs[physical_path].path
+        return ""
+
     def get_names(self, directory: str) -> set[str]:
         """Return the names of the outputs in `directory`."""
         return self._names.get(self.resolve_directory(directory), set()) if self._outputs else set()
@@ -194,7 +207,10 @@ class OutputSet:
                 writes.append(Write(EffectKind.SYMLINK, path, os.readlink(location)))
             elif status and stat.S_ISREG(status.st_mode):
                 mode = self._get_mode(status, location != physical_path)
-                mode |= REPLACES_ENTRY * (physical_path in self._replaced_types)
+                if physical_path in self._replaced_types:
+                    mode |= REPLACES_ENTRY | (status.st_mode & 0o777) << ORIGINAL_MODE_SHIFT
+                self.file_sizes.add(status.st_size)
+                self.file_modes.add(stat.S_IMODE(status.st_mode))
                 self.directories_by_device[status.st_dev] = os.path.dirname(path)
                 if may_be_truncated(status.st_size):
                     self.suspect_directories[status.st_dev] = os.path.dirname(path)

@@ -256,12 +256,16 @@ class Overlay:
         ranks = {path: rank for rank, path in enumerate(consumed_paths, 1)}
         paths = self._locations.keys() - self._deleted_paths - set(kept_paths)
         obstacles = []
+        paths_by_inode: dict[int, str] = {}
         for path in sorted(paths, key=lambda path: (path in self._leaf_paths, ranks.get(path, 0), path)):
             status = get_status(path, follow_symlinks=False)
             if status and stat.S_ISDIR(status.st_mode) == (path in self._leaf_paths):
                 obstacles.append((path, f"{path}.recell-replaced-{os.urandom(4).hex()}"))
                 os.rename(*obstacles[-1])
-            self._materialize_file(path) if path in self._leaf_paths else self.materialize_directory(path)
+            if path in self._leaf_paths:
+                self._materialize_file(path, paths_by_inode)
+            else:
+                self.materialize_directory(path)
         for path in sorted(self._deleted_paths, reverse=True):
             moved_paths = (new + path.removeprefix(old) for old, new in obstacles if is_covered(path, [old]))
             if path not in created_paths:
@@ -276,8 +280,10 @@ class Overlay:
         """Remove everything that is staged."""
         remove_entries(self._area.close())
 
-    def _materialize_file(self, path: str) -> None:
+    def _materialize_file(self, path: str, paths_by_inode: dict[int, str]) -> None:
+        """`paths_by_inode` has the first real path of each staged inode, to which its other names link."""
         location, status = self._locations[path], get_status(path, follow_symlinks=False)
+        first_path = paths_by_inode.setdefault(os.stat(location).st_ino, path)
         status = status if status and stat.S_ISREG(status.st_mode) else None
         mode = self.get_mode(os.stat(location)) or EXACT_MODE | stat.S_IMODE(os.stat(location).st_mode)
         if status and must_overwrite_in_place(path, status):
@@ -290,7 +296,7 @@ class Overlay:
                 permissions = read_permissions(path if status else temporary_path)
                 os.unlink(temporary_path)
                 try:
-                    os.link(location, temporary_path)
+                    os.link(location if first_path == path else first_path, temporary_path)
                 except OSError:  # The staging area is on another file system.
                     shutil.copy2(location, temporary_path)
                 apply_permissions(permissions, temporary_path)

@@ -13,6 +13,8 @@ import posix
 import stat
 from typing import NamedTuple
 
+from recell.tracing.outputs.accounts import capture_account
+
 # In `FileEffect.mode`: the work set these permissions with chmod. Otherwise they are an argument of `open`.
 EXACT_MODE = 1 << 16
 # The work put the file at its path by a rename or after an unlink, so it would replace a link there.
@@ -21,6 +23,10 @@ REPLACES_ENTRY = 1 << 17
 REPLACES_INPUT = 1 << 18
 # The deletion is an unlink, which would not remove a directory.
 FILE_ONLY = 1 << 19
+# The work wrote to the path before it removed that entry, so it would have followed a link there.
+WRITTEN_THROUGH = 1 << 20
+# With REPLACES_ENTRY, the nine bits from this one on are the permissions with which the work left the file.
+ORIGINAL_MODE_SHIFT = 21
 
 
 class Permissions(NamedTuple):
@@ -74,6 +80,13 @@ def adjust_mode(path: str, mode: int, status: os.stat_result | None) -> None:
     present_mode = final_mode = stat.S_IMODE(status.st_mode) if status else -1
     if mode & EXACT_MODE:
         final_mode = mode & 0o7777
+    elif status and (original_mode := mode >> ORIGINAL_MODE_SHIFT & 0o777) == present_mode != 0:
+        return
+    elif status and original_mode and not has_default_acl(os.path.dirname(path)):
+        # The work created a new inode, perhaps under a stricter umask than this process has.
+        if present_mode != (default_mode := mode & 0o777 & ~capture_account().umask):
+            with contextlib.suppress(OSError):  # The file is another user's, or has no modes.
+                os.chmod(path, default_mode & original_mode)
     elif status:
         final_mode |= (present_mode & 0o444) >> 2 & mode
         final_mode &= 0o7777 if mode & 0o077 else 0o7700

@@ -41,6 +41,7 @@ from recell.tracing.outputs.handoff import (
 )
 from recell.tracing.outputs.permissions import (
     EXACT_MODE,
+    ORIGINAL_MODE_SHIFT,
     REPLACES_INPUT,
     Permissions,
     adjust_mode,
@@ -213,7 +214,7 @@ class Publisher:
         return [path for path, item in versions if item and indices.get(item.digest, 0) > candidates[path]]
 
     def _find_equal_files(self, effects: dict[str, FileEffect]) -> set[str]:
-        """Return the paths that already have their content, after giving them any exact mode."""
+        """Return the paths that already have their content, after giving them the mode that the work would."""
         self._files.discard_stamps(effects)
         stamps = {
             path: stamp
@@ -224,7 +225,7 @@ class Publisher:
         paths = {path for path, item in versions if item and item.digest == get_digest(effects[path].content)}
         map_requests(
             lambda path: adjust_mode(path, effects[path].mode, os.stat(path)),
-            [path for path in paths if effects[path].mode & EXACT_MODE],
+            [path for path in paths if effects[path].mode & (EXACT_MODE | 0o777 << ORIGINAL_MODE_SHIFT)],
         )
         return paths
 

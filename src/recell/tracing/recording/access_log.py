@@ -44,6 +44,7 @@ class NoteKind(enum.IntEnum):
     EXCLUSIVE_DIRECTORY = 36  # the work created the path, which must have no other work's entries
     BEGIN_IMPORT = 45  # until the matching END_IMPORT, the body of a local module runs
     END_IMPORT = 46
+    MODE_COPY = 57  # the permissions of the file "<device>:<inode>" were copied
     KEEP_STAGED = 30  # from now on, a call that would end staging fails
 
 

@@ -20,6 +20,7 @@ from recell.tracing.files.states import (
     ABSENT,
     ABSENT_OR_DIRECTORY,
     ABSENT_OR_FILE,
+    COPIED_MODE_FIELD,
     DIRECTORY,
     LIBRARY_TIME_FIELDS,
     get_directory_signature,
@@ -51,13 +52,16 @@ MAX_REHASHED_COUNT = 32
 class InputSet:
     """A path that is among `outputs` is no input, and neither is any while `ignore_depth` is positive.
 
-    `caller` is making the system call that is being recorded.
+    `caller` is making the system call that is being recorded. `creation_modes` are the arguments with which
+    the work created files, and it `has_set_attributes` if it changed any through a descriptor.
     """
 
     def __init__(self, policy: PathPolicy, overlay: Overlay, outputs: OutputSet, log: AccessLog) -> None:
         self.ignore_depth = 0
         self.caller = STRICT_CALLER
         self.exclusive_directories: set[str] = set()
+        self.creation_modes: set[int] = set()
+        self.has_set_attributes = False
         self._policy, self._overlay, self._outputs, self._log = policy, overlay, outputs, log
         self._inputs: dict[tuple[ObservationKind, str], Observation] = {}
         self._listings: dict[tuple[str, str], Observation] = {}
@@ -200,7 +204,7 @@ class InputSet:
             for write in log.writes
             if write.kind is EffectKind.MAKE_DIRECTORY and write.path in self.exclusive_directories
         ]
-        log.inputs += self._observe_metadata()
+        log.inputs += self._observe_metadata() + self._observe_copied_modes()
         if self._recheck_delay:
             log.rehashed_paths, log.recheck_time = set(), time.monotonic() + self._recheck_delay
         self._report_event(WorkEnded(is_volatile=bool(log.volatile_reasons or log.connections)))
@@ -251,6 +255,27 @@ class InputSet:
         file_ids = {file_id for file_id, fields in fields_by_file.items() if fields - library_fields.keys()}
         if file_ids.difference(map(get_file_id, filter(None, statuses))):
             self._log.mark_volatile("read the status of a file that it did not examine itself")
+        return observations
+
+    def _observe_copied_modes(self) -> list[Observation]:
+        """Find the files whose permissions an output may have got.
+
+        Native code reports no copy. So a file counts if the work read it, requested its permissions for
+        another, and replaced it or left an output of its size.
+        """
+        outputs, observations = self._outputs, []
+        file_ids = {note.subject for note in self._log.notes if note.kind == NoteKind.MODE_COPY}
+        for path, status in self._first_statuses.items() if outputs.file_modes else ():
+            mode = stat.S_IMODE(status.st_mode)
+            is_final = mode in outputs.file_modes and stat.S_ISREG(status.st_mode)
+            is_requested = mode in self.creation_modes or (is_final and self.has_set_attributes)
+            if (is_final and get_file_id(status) in file_ids) or (
+                is_requested
+                and self.has_read(path)
+                and (status.st_size in outputs.file_sizes or path in outputs.change_times)
+            ):
+                state = get_metadata_state(status, COPIED_MODE_FIELD)
+                observations.append(Observation(ObservationKind.METADATA, path, state))
         return observations
 
     def _get_reader(self) -> StatusReader:

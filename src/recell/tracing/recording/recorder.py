@@ -9,6 +9,8 @@ import stat
 import time
 from typing import Protocol
 
+from msgspec.structs import replace
+
 from recell.formats.trace import EffectKind, ObservationKind
 from recell.tracing.environment.programs import find_program
 from recell.tracing.files.states import (
@@ -27,7 +29,7 @@ from recell.tracing.outputs.destination_space import DestinationSpace
 from recell.tracing.outputs.hidden_entries import remove_hidden_entries
 from recell.tracing.outputs.output_set import OutputSet
 from recell.tracing.outputs.overlay import Overlay
-from recell.tracing.outputs.permissions import REPLACES_ENTRY
+from recell.tracing.outputs.permissions import REPLACES_ENTRY, WRITTEN_THROUGH
 from recell.tracing.outputs.staging_area import StagingArea
 from recell.tracing.outputs.update_gate import (
     UpdatedFile,
@@ -325,6 +327,7 @@ class Recorder:
         self.paths.has_made_symlinks |= source is None
         if not os.path.lexists(self.outputs.locate(destination)):
             self.outputs.add_entry(destination)
+            self.outputs.has_made_hard_links |= source is not None
             if source and self._close_watch:
                 self._close_watch.add_link(*map(self.outputs.resolve_parents, (source, destination)))
 
@@ -456,7 +459,15 @@ class Recorder:
         self.overlay.is_writing = False
         self._classify_updates()
         log = self.log
-        log.writes = self.outputs.list_writes(self.list_consumed_paths())
+        log.writes = [
+            replace(write, mode=write.mode | WRITTEN_THROUGH)
+            if write.kind in (EffectKind.DELETE, EffectKind.SYMLINK)
+            and write.path in self._written_through_paths
+            else write
+            for write in self.outputs.list_writes(self.list_consumed_paths())
+        ]
+        if path := self.outputs.find_hard_link():
+            log.mark_volatile(f"created the hard link {path}")
         for write in log.writes:  # Publishing such a file would replace a link, and skip the first write.
             if (
                 write.kind == EffectKind.WRITE

@@ -183,6 +183,7 @@ class SyscallHandler:
         return self._handle_probe(call)
 
     def _handle_descriptor_metadata(self, call: Call) -> int | None:
+        self.recorder.inputs.has_set_attributes = True
         if self.recorder.keeps_changes_staged or self.recorder.policy.has_sandbox:
             with contextlib.suppress(FileNotFoundError):  # The kernel reports a bad descriptor.
                 return 0 if self._is_real_entry(call.get_descriptor_path(call.arguments[0]), "/") else None
@@ -423,6 +424,8 @@ class SyscallHandler:
                 )
                 self._boundary.prepare_open(path, flags)
             replaced_path = self.recorder.record_open(path, flags)
+            if replaced_path and flags & os.O_CREAT and mode & 0o777 != 0o666:
+                self.recorder.inputs.creation_modes.add(mode & 0o777)
             if replaced_path and flags & os.O_EXCL:
                 self._boundary.add_exclusive_creation(path, mode == 0o600 and bool(flags & os.O_RDWR))
         if not (replaced_path or flags & os.O_PATH or flags & os.O_ACCMODE == os.O_WRONLY):

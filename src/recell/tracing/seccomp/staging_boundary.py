@@ -6,13 +6,14 @@ without staging. An open with O_RDWR may only read, as a SQLite query does. It e
 change that finds its file modified or locked, or when the attempt ends.
 """
 
+import contextlib
 import os
 import stat
 import time
 from collections.abc import Collection
 
 from recell.tracing.files.states import ABSENT, get_signature, get_status
-from recell.tracing.outputs.accounts import is_foreign
+from recell.tracing.outputs.accounts import AccountError, is_foreign
 from recell.tracing.outputs.hidden_entries import remove_directory
 from recell.tracing.outputs.orphaned_files import detach_orphaned_writer
 from recell.tracing.outputs.update_gate import UpdateRequest, is_write_only_update
@@ -238,9 +239,14 @@ class StagingBoundary:
         can_restart = self.is_staging and self._recorder.gate and self._is_enabled()
         if self._has_used_lock and can_restart and self._has_unguarded_input():
             self._request_restart()
-        if not (self.is_staging and self._updates and self._is_enabled()) or self._must_stay_staged():
+        if not (self.is_staging and self._is_enabled()) or self._must_stay_staged():
             return
-        if path := next(filter(self._is_modified, self._updates), ""):
+        if path := self._recorder.outputs.find_hard_link():  # The client would publish separate files.
+            self._log.mark_volatile(f"created the hard link {path}")
+            with contextlib.suppress(AccountError):  # The user's own account repeats the attempt.
+                self._recorder.check_unstaging()
+                self._apply_changes()
+        elif path := next(filter(self._is_modified, self._updates), ""):
             if self._overlay.has_changes():
                 self._log.mark_volatile(_UPDATE_REASON.format(path))
                 self._apply_changes()

@@ -18,6 +18,11 @@ def run_task(function):
     return recell.task(function).submit().result()"""
 UNREPEATABLE = "sample = os.urandom(8)\nitems = (item for item in sample)"
 CONSUMER = "print(len(list(globals()['ite' + 'MS'.lower()])))"
+UPDATE = """with open('data/a', 'r+') as file:
+    text = file.read()
+    file.seek(0)
+    file.write(str(int(text) + 20))
+del file"""
 INITIAL = {"a": "1", "b": "2", "tree": None, "tree/c": "3"}
 
 
@@ -66,6 +71,16 @@ def read_tree(project):
             {"a": "1++", "d": "+"},
             [],
         ),
+        (
+            [
+                "run_task(lambda: os.symlink('a', 'data/link') "
+                "or Path('data', str(len(os.listdir('data')))).write_text('5'))"
+            ],
+            {"link": "1", "4": "5"},
+            [],
+        ),
+        ([UPDATE], {"a": "21"}, []),
+        ([UPDATE, UPDATE + "\npass"], {"a": "41"}, []),
         (["run_task(lambda: run_task(append_row))\nappend_row()"], {"a": "1++"}, []),
     ],
 )
@@ -149,12 +164,12 @@ def test_file_that_another_process_has_changed_is_kept(tmp_path):
 @pytest.mark.parametrize(
     "source",
     [
-        "with open('data/a', 'r+') as file:\n    text = file.read()\n    file.seek(0)\n"
-        "    file.write(str(int(text) + 20))\ndel file",
+        "def update():\n    with open('data/a', 'r+') as file:\n        text = file.read()\n"
+        "        file.seek(0)\n        file.write(str(int(text) + 20))\nrun_task(update)",
         "try:\n    run_task(lambda: append_row() or 1 / 0)\nexcept ZeroDivisionError:\n    pass",
         "append_row()\nPath('large').write_bytes(Path('large').read_bytes()[1:]);",
     ],
-    ids=["update", "failed task", "large input"],
+    ids=["update by a task", "failed task", "large input"],
 )
 def test_uncaptured_change_is_made_once(project, source):
     os.truncate(project.write_file("large", "1"), MAX_CONTENT_SIZE + 1)
@@ -167,12 +182,19 @@ def test_backup_stays_with_an_update_that_cannot_be_undone(project):
     run_task(lambda: shutil.copy('data/a', 'data/backup'))
 with open('data/a', 'r+') as file:
     file.write('9')"""
-    run_with_restart(project, [source, CONSUMER])
+    with open(project.directory / "data/a"):
+        run_with_restart(project, [source, CONSUMER])
     assert read_tree(project) == INITIAL | {"a": "9", "backup": "1"}
 
 
 def test_directory_that_became_a_link_keeps_its_files(project):
     source = "os.rename('data/tree', 'archive')\nos.symlink('../archive', 'data/tree')"
-    result = run_with_restart(project, [source, CONSUMER], exit_code=1)
-    assert "has already replaced or removed the input" in result.process.stderr
+    run_with_restart(project, [source, CONSUMER])
+    assert (project.directory / "data/tree").is_symlink()
     assert (project.directory / "data/tree/c").read_text() == "3"
+
+
+def test_updated_file_that_another_process_has_open_is_not_restored(project):
+    with open(project.directory / "data/a"):
+        result = run_with_restart(project, [UPDATE, CONSUMER])
+    assert "cannot be undone" in result.process.stderr

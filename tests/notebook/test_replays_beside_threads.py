@@ -143,6 +143,38 @@ def test_replay_precedes_rewrite_of_its_input(project, prefix, condition):
     assert (project.directory / "names.txt").read_text() == "BERN"
 
 
+NATIVE_TRUNCATION = "__import__('ctypes').CDLL(None).creat(path.encode(), 0o644)"
+
+
+def build_export_cell(truncation):
+    return f"""def export(path):
+    if path:
+        {truncation}
+        text = next(items).upper()
+        with open(path, 'w') as file: file.write(text)
+export('names.txt')"""
+
+
+@pytest.mark.parametrize(
+    "truncation",
+    [f"os.close({NATIVE_TRUNCATION})", "os.system(': > names.txt')", "os.system('rm names.txt')"],
+)
+def test_replay_reads_copy_of_input_that_native_code_replaced(project, tmp_path, truncation):
+    project.environment["RECELL_HOME"] = str(tmp_path / "home")
+    project.write_file("names.txt", "bern")
+    restore_and_execute(project, [IMPORTS, EXPENSIVE + READER], [build_export_cell(truncation)])
+    assert (project.directory / "names.txt").read_text() == "BERN"
+    assert not list(tmp_path.glob("home/backups/inputs-*"))
+
+
+def test_copy_of_replaced_input_is_kept_after_refusal(project, tmp_path):
+    project.environment["RECELL_HOME"] = str(tmp_path / "home")
+    project.write_file("names.txt", "bern")
+    cells = [IMPORTS, f"{EXPENSIVE}{READER}\nsample = os.urandom(8)"]
+    find_refusal(project, cells, [build_export_cell(f"os.close({NATIVE_TRUNCATION})")])
+    assert [path.read_text() for path in tmp_path.glob("home/backups/inputs-*/*")] == ["bern"]
+
+
 def test_thread_keeps_objects_that_replay_rebinds(project):
     setup = "config = {'scale': 1}\nfor index in range(5000): pass\n" + SLOW_CELL + "\nconfig['scale'] = 2"
     cells = [POLLER.replace("scale", "config['scale']"), "print(list(items))", JOIN]
@@ -248,7 +280,13 @@ REFUSED_CELL = "import os, pathlib, shutil\nsample = os.urandom(8)\nitems = (x f
 
 
 @pytest.mark.parametrize(
-    "removal", ["pathlib.Path('work/input').unlink()", "shutil.rmtree('work')", "os.system('rm -r work')"]
+    "removal",
+    [
+        "pathlib.Path('work/input').unlink()",
+        "shutil.rmtree('work')",
+        "os.system('rm -r work')",
+        "import ctypes; ctypes.CDLL(None).unlink(b'work/input')",
+    ],
 )
 @pytest.mark.parametrize("uses_kernel", [False, True])
 def test_cleanup_after_refusal_keeps_moved_input(project, removal, uses_kernel):

@@ -47,6 +47,7 @@ from recell.tracing.observations.validation import Validator
 from recell.tracing.options.configuration import latest_configuration
 from recell.tracing.options.error_modes import capture_error_modes
 from recell.tracing.options.tasks import capture_options
+from recell.tracing.outputs.accounts import capture_account
 from recell.tracing.scope import share_staged_writes, state, suspend_tracing
 from recell.tracing.view import capture_view
 
@@ -100,6 +101,7 @@ class Session:
             options, modes = capture_options(context.view if context else None), capture_error_modes()
             sources = (
                 os.getcwd(),
+                capture_account(),
                 sys.argv[1:],
                 dict(vars(os.environ)["_data"]),
                 context,
@@ -313,7 +315,7 @@ class Session:
             context.observations += observations
             context.effects += summary.effects
             context.task_tree = summary.tree
-            context.updated_files += log.list_updated_files()
+            context.updated_files += log.list_updated_files() + log.list_unstaged_creations()
             context.volatile_reasons += summary.volatile_reasons
             if summary.effects:
                 context.volatile_reasons += self._describe_parent_conflicts(log, summary, context.view)

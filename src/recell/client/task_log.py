@@ -66,7 +66,10 @@ class TaskLog:
         return self._count_tasks(self.batches)
 
     def list_updated_files(self) -> list[UpdatedFile]:
-        return [item for batch in self.batches for item in batch.updated_files]
+        return [item for batch in self.batches for item in batch.updated_files if not item.is_output]
+
+    def list_unstaged_creations(self) -> list[UpdatedFile]:
+        return [item for batch in self.batches for item in batch.updated_files if item.is_output]
 
     def describe_first_failure(self) -> str:
         """Return the call and the traceback of a task that has failed, or "" if none has."""

@@ -137,13 +137,15 @@ class UpdatedFile(msgspec.Struct, array_like=True, frozen=True):
     """The root-relative `path` had `signature` and `digest` before an update in place.
 
     Both are empty if the file was absent. `digest` is also empty if it was not computed.
-    `is_read` says that the work also opened the file for reading.
+    `is_read` says that the work also opened the file for reading. If it `is_output`, a task created
+    the entry without staging, and it is no update.
     """
 
     path: str
     signature: bytes = b""
     digest: bytes = b""
     is_read: bool = False
+    is_output: bool = False
 
 
 class Effects(msgspec.Struct, omit_defaults=True):

@@ -319,6 +319,8 @@ class Executor:
             if (path := mapper.to_path(item.path))
         ]
         self._engine.completed_work.record_updates(cell.index, log, task_updates)
+        subjects = (item.path for item in cell.tasks.list_unstaged_creations())
+        log.unstaged_creations = list(filter(None, map(mapper.to_path, subjects)))
         return log
 
     def find_replaced_input(self, first_index: int, cell: RunningCell | None) -> str | None:

@@ -138,6 +138,12 @@ def add_note(kind: NoteKind, subject: str = "", detail: str = "", working_direct
         state.send_note(note)
 
 
+def send_instruction(note: Note) -> None:
+    """Deliver `note` to the supervisor now. That of a suspended thread would arrive when the work ends."""
+    with resume_tracing():
+        state.send_note(note)
+
+
 def add_path_note(kind: NoteKind, path: AnyPath, detail: str = "") -> None:
     """Add a note about `path`, which stays relative if it is."""
     subject = os.fsdecode(path) or "."

@@ -204,6 +204,9 @@ class ResultWriter:
                 )
                 for path in set(log.modified_in_place).intersection(log.opened_for_update)
             ]
+            updated_files += [
+                UpdatedFile(mapper.to_subject(path), is_output=True) for path in log.unstaged_creations
+            ]
             return VolatileResult(task_id, entry, reasons, has_modified_in_place, updated_files, searches)
         return TaskResult(task_id, entry)
 

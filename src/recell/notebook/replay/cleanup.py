@@ -1,7 +1,8 @@
 """Keeps the files that a cell removes while it handles the refusal of a replay.
 
 A fresh run never raises ReplayError. The error may have skipped the statements that copied a file, and a
-`finally` block would then delete the only copy.
+`finally` block would then delete the only copy. These hooks name the kept files in the error. The supervisor
+renames those that native code removes (`set_removal_protection`).
 """
 
 import contextlib

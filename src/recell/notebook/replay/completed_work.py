@@ -15,7 +15,6 @@ import stat
 import tempfile
 from collections.abc import Iterable, Iterator
 from io import BytesIO
-from typing import TYPE_CHECKING
 
 import msgspec
 from msgspec.structs import replace
@@ -31,23 +30,27 @@ from recell.notebook.dependencies import resolve_reads
 from recell.notebook.records import CellRecord
 from recell.notebook.replay.file_rollback import EntryChange, FileRollback, read_entry_version
 from recell.notebook.state import State
+from recell.tracing.files.mounts import find_device_mount
 from recell.tracing.files.signatures import get_signature, get_signature_size
 from recell.tracing.locations.paths import is_covered
-
-if TYPE_CHECKING:
-    from recell.tracing.recording.access_log import AccessLog
+from recell.tracing.outputs.previous_entries import MAX_TOTAL_SIZE
+from recell.tracing.recording.access_log import AccessLog, PreviousEntry
 
 # The starts of the volatile reasons that leave nothing in the process. Any other cell executes again.
 _EXTERNAL_PREFIXES = ("modified ", "used the network", "connected to", "sent a datagram", "read ", "wrote ")
 
 
 class FileUpdate(msgspec.Struct):
-    """The cell at `index` updated `path`, which had `signature` and `digest`. An absent file has neither."""
+    """The cell at `index` updated `path`, which had `signature` and `digest`. An absent file has neither.
+
+    `previous` has the earlier content, if it was captured and no other process was seen to write the file.
+    """
 
     index: int
     path: str
     signature: bytes
     digest: bytes
+    previous: PreviousEntry | None = None
 
 
 class CompletedCell(msgspec.Struct):
@@ -89,7 +92,7 @@ class CompletedWork(msgspec.Struct):
         """Return whether the cell at `index` updated a file in place, which a replay would do again."""
         return any(update.index == index for update in self.updates)
 
-    def record_updates(self, index: int, log: "AccessLog", task_updates: Iterable[FileUpdate] = ()) -> None:
+    def record_updates(self, index: int, log: AccessLog, task_updates: Iterable[FileUpdate] = ()) -> None:
         """Is called when the cell at `index`, whose accesses are in `log`, has ended."""
         paths = list_replaced_paths(log)
         subjects = (item.subject for item in log.inputs if paths and item.kind is ObservationKind.FILE)
@@ -99,6 +102,7 @@ class CompletedWork(msgspec.Struct):
             for path in log.modified_in_place
             if path in log.opened_for_update  # Otherwise the handle is an earlier cell's.
         ]
+        self._attach_previous_entries(updates, log)
         # Of concurrent appends, the first found the smallest file.
         ordered = sorted([*updates, *task_updates], key=lambda item: (_get_size(item), item.digest))
         earliest = {item.path: item for item in reversed(ordered)}
@@ -107,6 +111,21 @@ class CompletedWork(msgspec.Struct):
                 self.updates = [item for item in self.updates if item.path != path]
             self.updates.append(update)
         self.record_versions({*earliest, *log.modified_in_place, *log.logged_texts})
+
+    def _attach_previous_entries(self, updates: list[FileUpdate], log: AccessLog) -> None:
+        """Give `updates` their earlier contents from `log`, up to MAX_TOTAL_SIZE per run."""
+        if not log.entries_before_update:
+            return
+        from recell.tracing.outputs.close_watch import find_overwritten_paths
+
+        shared_paths = find_overwritten_paths(log, ())
+        total_size = sum(item.previous.size for item in self.updates if item.previous)
+        for update in updates:
+            entry, path = log.entries_before_update.get(update.path), os.path.realpath(update.path)
+            is_private = path in log.closed_versions and path not in shared_paths
+            if entry and is_private and total_size + entry.size <= MAX_TOTAL_SIZE:
+                update.previous = entry
+                total_size += entry.size
 
     def record_versions(self, paths: Iterable[str]) -> None:
         """Record that this run has made the present version of each of `paths` by an update in place."""
@@ -135,7 +154,7 @@ class CompletedWork(msgspec.Struct):
         for path, changes in self.entry_changes.items():
             if indices := [index for index in changes if index >= first_index]:
                 merged[path] = replace(changes[max(indices)], previous=changes[min(indices)].previous)
-        rollback = FileRollback(merged)
+        rollback = FileRollback(merged | self._list_restorable_updates(first_index, merged))
         updates = self._list_remaining_updates(first_index, rollback)
         # A file that a later cell replaced or removed no longer has the update.
         if all(
@@ -147,6 +166,32 @@ class CompletedWork(msgspec.Struct):
             return rollback
         return FileRollback({})
 
+    def _list_restorable_updates(
+        self, first_index: int, changes: dict[str, EntryChange]
+    ) -> dict[str, EntryChange]:
+        """Return the files outside `changes` whose updates only their earlier content can undo.
+
+        A process that has such a file open, as a database connection does, may have cached its pages.
+        """
+        import psutil
+
+        from recell.tracing.outputs.close_watch import is_file_closed
+
+        updates = [item for item in self.updates if item.index >= first_index]
+        excluded_paths = {os.path.realpath(item.path) for item in updates if not item.previous}.union(changes)
+        earliest = {os.path.realpath(item.path): item for item in reversed(updates)}
+        # Closing a descriptor of a file would release this process's POSIX locks on it.
+        excluded_paths.update(item.path for item in (psutil.Process().open_files() if earliest else ()))
+        return {
+            path: EntryChange(update.previous, self.signatures[update.path], is_published=False)
+            for path, update in earliest.items()
+            if update.previous
+            and path not in excluded_paths
+            and find_device_mount(update.previous.inode[0]).is_local
+            and not _has_previous_prefix(update)
+            and is_file_closed(path)
+        }
+
     def _list_remaining_updates(self, first_index: int, rollback: FileRollback) -> list[FileUpdate]:
         """Return the first update of each file from `first_index` on, unless `rollback` undoes it."""
         earliest = {item.path: item for item in reversed(self.updates) if item.index >= first_index}
@@ -154,7 +199,8 @@ class CompletedWork(msgspec.Struct):
             update
             for update in earliest.values()
             if (path := os.path.realpath(update.path)) not in rollback.paths
-            or not any(first_index <= index <= update.index for index in self.entry_changes[path])
+            or min((index for index in self.entry_changes.get(path, ()) if index >= first_index), default=0)
+            > update.index
         ]
 
     def prepare_execution(self, index: int) -> list[str]:
@@ -204,7 +250,7 @@ class CompletedWork(msgspec.Struct):
             )
 
 
-def list_replaced_paths(log: "AccessLog") -> set[str]:
+def list_replaced_paths(log: AccessLog) -> set[str]:
     """Return the files that the work of `log` wrote whole, and the trees that it removed."""
     return {write.path for write in log.writes if write.kind is not EffectKind.MAKE_DIRECTORY}
 

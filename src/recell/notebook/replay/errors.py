@@ -6,6 +6,8 @@ from collections.abc import Iterator, Sequence
 from recell.formats.errors import ContentMissingError
 from recell.notebook.state import Origin
 from recell.tracing.hooks.faults import record_fault
+from recell.tracing.recording.access_log import Note, NoteKind
+from recell.tracing.scope import send_instruction, state
 
 
 class ReplayError(ContentMissingError):
@@ -36,12 +38,19 @@ class RepeatedImportError(ReplayError):
         self.module_names = module_names
 
 
+def set_removal_protection(*, is_enabled: bool) -> None:
+    """While it `is_enabled`, the supervisor renames the files that the running cell removes (cleanup.py)."""
+    if state.view is not None and not state.staging_directory:
+        send_instruction(Note(NoteKind.KEEP_REMOVED_FILES if is_enabled else NoteKind.ALLOW_REMOVALS))
+
+
 @contextlib.contextmanager
 def record_engine_errors() -> Iterator[None]:
     """Record an error of restoration as a fault, because the cell whose read caused it may catch it."""
     try:
         yield
     except ReplayError:  # `Replayer.failure` keeps those that matter.
+        set_removal_protection(is_enabled=True)
         raise
     except Exception as error:
         record_fault(f"received {type(error).__name__} while a saved value was restored")

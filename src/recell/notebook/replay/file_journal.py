@@ -49,6 +49,8 @@ class FileJournal:
         entries = published | own
         for path in published.keys() & own.keys():
             entries[path] = min(published[path], own[path], key=lambda entry: entry.capture_time)
+        for parent, name in map(os.path.split, log.unstaged_creations if log else []):
+            entries.setdefault(os.path.join(os.path.realpath(parent), name), PreviousEntry())
         paths = [
             path
             for path in entries

@@ -39,15 +39,26 @@ class FileRollback:
     """The plan that undoes `changes`. `paths` are those that it restores, and nobody else has changed."""
 
     def __init__(self, changes: dict[str, EntryChange]) -> None:
-        replaced_trees = _find_replaced_trees(changes) | _find_attributed_directories(changes)
+        # These links are removed first. Until then, a path below one leads to another file.
+        links = {
+            path
+            for path, item in changes.items()
+            if stat.S_ISDIR(item.previous.mode) and not item.previous.is_incomplete
+            if os.path.islink(path) and read_entry_version(path) == item.version
+        }
+        hidden_paths = {path for path in changes if links and is_covered(os.path.dirname(path), links)}
+        replaced_trees = _find_replaced_trees(changes) - links | _find_attributed_directories(changes)
         lost_trees = replaced_trees | {path for path, item in changes.items() if item.previous.is_incomplete}
         self._changes = {
             path: item
             for path, item in changes.items()
-            if not is_covered(path, lost_trees) and read_entry_version(path) == item.version
+            if not is_covered(path, lost_trees)
+            and (path in hidden_paths or read_entry_version(path) == item.version)
         }
         self._backup_directory = str(get_home_directory() / "backups" / f"discarded-{os.urandom(4).hex()}")
-        self._present = {path: _read_entry(path) for path in self._changes}
+        self._present = {
+            path: PreviousEntry() if path in hidden_paths else _read_entry(path) for path in self._changes
+        }
         self._moved_files = self._find_moved_files()
         self.paths = set(filter(self._can_restore, self._changes))
         self.paths -= {location for path, location in self._moved_files.items() if path not in self.paths}

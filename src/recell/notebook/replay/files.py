@@ -1,8 +1,8 @@
 """Keeping a replay, or the repeated import of a local module, away from the real files.
 
 The files that a restored cell wrote are already in place, and later cells may have replaced them. A replay
-therefore writes to the tracer's staging area, which is then discarded. Nothing can show it an earlier version
-of an input, so it is refused if one has changed.
+therefore writes to the tracer's staging area, which is then discarded. It is refused if an input has changed,
+unless input_copies.py has the earlier version, which is then staged too.
 
 A replay may start in the middle of another cell, whose observation is paused meanwhile. It is refused
 while a thread or program is busy whose writes cannot be kept out of the staging area.
@@ -10,6 +10,7 @@ while a thread or program is busy whose writes cannot be kept out of the staging
 
 import contextlib
 import os
+import shutil
 import threading
 from collections.abc import Callable, Iterator
 
@@ -20,6 +21,7 @@ from recell.notebook.engine import Engine, Step
 from recell.notebook.process.background_work import BackgroundWork
 from recell.notebook.read_handles import add_handles
 from recell.notebook.replay.errors import ReplayError, UnavailableInputError
+from recell.notebook.replay.input_copies import input_copies
 from recell.notebook.state import Origin
 from recell.notebook.temporary_directories import list_directory_paths
 from recell.tracing.locations.paths import PathMapper, format_subject, is_covered, is_utf8
@@ -28,7 +30,7 @@ from recell.tracing.outputs.effects import discard_staged
 from recell.tracing.outputs.log_files import mute_log_files
 from recell.tracing.recording.access_log import AccessLog, NoteKind, PausedWork
 from recell.tracing.recording.policy import ConcurrentWork
-from recell.tracing.scope import add_note, resume_tracing, suspend_tracing
+from recell.tracing.scope import add_note, is_recording, resume_tracing, suspend_tracing
 from recell.tracing.scope import state as tracing_state
 from recell.tracing.tracer import Tracer
 from recell.tracing.view import capture_view
@@ -48,7 +50,13 @@ def isolate_files(
     if engine.completed_work.has_updated_files(origin.index):
         raise ReplayError("it updates a file in place", [origin])
     written_paths = _list_written_paths(engine, step)
+    copies: dict[str, str] = {}
     for change in engine.index.find_changed_inputs(step.cell.entry):
+        if change.kind is ObservationKind.FILE and not origin.record.task_count:  # Tasks read the real files.
+            path = PathMapper(engine.session.get_view()).to_path(change.subject)
+            if path and (location := input_copies.find_copy(path, change.state)):
+                copies[path] = location
+                continue
         is_own_output = change.kind is ObservationKind.PROBE and change.subject in written_paths
         if change.kind in _FILE_KINDS and not is_own_output:
             error_type = UnavailableInputError if step.is_unchecked else ReplayError
@@ -66,6 +74,8 @@ def isolate_files(
     with _discard_writes(engine, tracer, background_work, origin) as work:
         if has_task_outputs and (work.has_changed_files or has_submitted_tasks):
             raise ReplayError("the running cell may have changed the files that its tasks wrote", [origin])
+        for path, location in copies.items():
+            _stage_copy(location, path, origin)
         yield
     if has_task_outputs:
         engine.install_effects([step.cell])
@@ -87,6 +97,15 @@ def isolate_imports(
     for change in () if step.is_unchecked else engine.index.find_changed_inputs(step.cell.entry):
         if change.kind is ObservationKind.FILE and change.subject in subjects:
             raise ReplayError(f"{format_subject(change.subject)} has changed since it ran", [origin])
+
+
+def _stage_copy(location: str, path: str, origin: Origin) -> None:
+    """Show the replay of `origin` the file `location` at `path`."""
+    if tracing_state.staging_directory and is_recording():
+        with contextlib.suppress(OSError):
+            shutil.copyfile(location, path)
+            return
+    raise ReplayError(f"{path} has changed since it ran", [origin])
 
 
 def _reject_updates(engine: Engine, step: Step) -> None:

@@ -2,6 +2,9 @@
 
 An expensive cell is not replayed in advance for code that may never execute (nested_reads.py). Once its input
 has changed, the replay would be refused, and the error would leave the file truncated.
+
+Native code, programs and other threads cannot wait for a replay. So the supervisor copies the input before
+they replace it, and the later replay reads that copy (input_copies.py).
 """
 
 import contextlib
@@ -14,6 +17,7 @@ from typing import Any
 from recell.formats.trace import ObservationKind
 from recell.notebook.cell_source import CellSource
 from recell.notebook.engine import Engine
+from recell.notebook.replay.input_copies import input_copies
 from recell.notebook.replay.nested_reads import predict_nested_reads
 from recell.notebook.restored_datasets import unlink_listeners
 from recell.notebook.runtime import Runtime
@@ -34,10 +38,17 @@ class InputGuard:
     def watch_writes(self) -> Iterator[None]:
         unlink_listeners.append(self._replay_readers)
         try:
+            with suspend_tracing():
+                for path in self._names_by_path:
+                    input_copies.request_copy(path)
             with use_audit_handler("open", self._handle_open):
                 yield
         finally:
             unlink_listeners.remove(self._replay_readers)
+            for path, location in input_copies.release_copies(bool(self._runtime.replayer.failure)).items():
+                self._engine.session.notify(
+                    f"the cell replaced {path}; its previous content is in {location}"
+                )
 
     def _handle_open(self, path: Any, mode: object, flags: int) -> None:
         if flags & os.O_ACCMODE and not isinstance(path, int) and is_recording() and self._is_in_cell():
@@ -52,13 +63,24 @@ class InputGuard:
     def _replay_readers(self, paths: set[str] | None) -> None:
         """Load the variables whose replays read a file in the trees `paths`."""
         for path in paths if paths and self._is_in_cell() else ():
+            if path in self._names_by_tree:
+                input_copies.cancel_copies(path)
             for name in sorted(self._names_by_tree.pop(path, set()) - self._tracker.writes):
                 with self._runtime.replayer.defer_failure():
                     self._runtime.variables.load_variables([name], self._tracker.writes)
 
     @functools.cached_property
     def _names_by_tree(self) -> dict[str, set[str]]:
-        """The conditional reads, by the physical path of each input of their replays and of its parents."""
+        """As `_names_by_path`, also by each parent of those paths."""
+        names: dict[str, set[str]] = {}
+        for path, path_names in self._names_by_path.items():
+            for tree in (path, *iterate_ancestors(path)):
+                names.setdefault(tree, set()).update(path_names)
+        return names
+
+    @functools.cached_property
+    def _names_by_path(self) -> dict[str, set[str]]:
+        """The conditional reads, by the physical path of each input of their replays."""
         engine, state = self._engine, self._runtime.variables.state
         names: dict[str, set[str]] = {}
         for name in predict_nested_reads(self._source, state)[1].intersection(state.bindings):
@@ -66,6 +88,5 @@ class InputGuard:
                 mapper = PathMapper(engine.session.get_view())
                 for item in engine.index.load_observations(engine.steps[origin.position].cell.entry):
                     if item.kind is ObservationKind.FILE and (path := mapper.to_path(item.subject)):
-                        for tree in (path := os.path.realpath(path), *iterate_ancestors(path)):
-                            names.setdefault(tree, set()).add(name)
+                        names.setdefault(os.path.realpath(path), set()).add(name)
         return names

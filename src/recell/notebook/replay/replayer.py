@@ -29,7 +29,12 @@ from recell.notebook.replay.decision import (
     list_versions,
     plan_replay,
 )
-from recell.notebook.replay.errors import RepeatedImportError, ReplayError, UnavailableInputError
+from recell.notebook.replay.errors import (
+    RepeatedImportError,
+    ReplayError,
+    UnavailableInputError,
+    set_removal_protection,
+)
 from recell.notebook.replay.lineage import (
     UNHASHED_CHANGE,
     get_setting_library,
@@ -137,8 +142,10 @@ class Replayer:
     def suppress_failure(self) -> Iterator[None]:
         """Ignore the ReplayError of a replay whose objects may never be needed."""
         failure = self.failure
-        with contextlib.suppress(ReplayError):
+        try:
             yield
+        except ReplayError:
+            set_removal_protection(is_enabled=failure is not None)
         self.failure = failure
 
     @contextlib.contextmanager

@@ -31,8 +31,12 @@ _POSIX_FILE_SYSTEMS = frozenset({"btrfs", "ext4", "gpfs", "lustre", "overlay", "
 _UNLISTED_NAMES = frozenset({"__pycache__", ".ipynb_checkpoints", ".DS_Store"})
 # The fields that are inputs if an unaudited library reads them.
 LIBRARY_TIME_FIELDS = ("st_ctime_ns", "st_mtime_ns")
-# Stands for the `st_mode` of a file that the work only passed on to a copy. An import does not check it.
+# Stands for the `st_mode` of a file that the work only passed on to a copy.
 COPIED_MODE_FIELD = "copied_mode"
+# Identifies an output that a cell left with several names, which publishing would turn into separate files.
+LINKED_INODE_FIELD = "linked_inode"
+# These differ at every site, so an import does not check them.
+SITE_FIELDS = (COPIED_MODE_FIELD, LINKED_INODE_FIELD)
 
 
 def guard_racy_read(path: str, status: os.stat_result) -> bytes:
@@ -103,6 +107,8 @@ def matches_probe_state(recorded: bytes, present: bytes) -> bool:
 
 def get_metadata_state(status: os.stat_result | None, field: str) -> bytes:
     """Return the name and value of one field of `status`."""
+    if status and field == LINKED_INODE_FIELD:
+        return f"{field}={status.st_ino},{status.st_nlink},{status.st_mtime_ns}".encode()
     attribute = "st_mode" if field == COPIED_MODE_FIELD else field
     return f"{field}={getattr(status, attribute, None)}".encode() if status else ABSENT
 

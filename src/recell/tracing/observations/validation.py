@@ -34,7 +34,7 @@ from recell.tracing.files.mounts import get_mount_table
 from recell.tracing.files.snapshot import FileSnapshot
 from recell.tracing.files.states import (
     ABSENT,
-    COPIED_MODE_FIELD,
+    SITE_FIELDS,
     get_directory_signature,
     get_metadata_state,
     hash_listing,
@@ -317,8 +317,8 @@ class Validator:
 
     def _list_assumed_states(self, observation: Observation, state: bytes) -> list[bytes]:
         is_metadata = observation.kind is ObservationKind.METADATA
-        if self._view.namespace and is_metadata and _get_field(observation) == COPIED_MODE_FIELD:
-            return [observation.state]  # The partner's umask determines the modes of the inputs.
+        if self._view.namespace and is_metadata and _get_field(observation) in SITE_FIELDS:
+            return [observation.state]
         if (
             self._assumptions
             and withheld_variables

@@ -270,16 +270,25 @@ def _start_event_reader(process_id: int) -> _EventReader:
     return _EventReader()
 
 
+def is_file_closed(path: str) -> bool:
+    """Return True only if Linux confirms that no process has `path` open."""
+    return _request_lease(path) is None
+
+
 def _is_file_open(path: str) -> bool:
-    """Return whether Linux refuses a write lease on `path`, as it does while any process has it open."""
+    return isinstance(_request_lease(path), BlockingIOError)
+
+
+def _request_lease(path: str) -> OSError | None:
+    """Return the error of a write lease on `path`, which Linux refuses while any process has it open."""
     try:
         with open(os.open(path, os.O_RDONLY | os.O_NONBLOCK), "rb", buffering=0) as file:
             # An open during the lease signals its holder. Unlike SIGIO, SIGURG is ignored by default.
             fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
             fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
     except OSError as error:
-        return isinstance(error, BlockingIOError)
-    return False
+        return error
+    return None
 
 
 def read_version(path: str) -> _Version:

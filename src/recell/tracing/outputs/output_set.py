@@ -1,10 +1,12 @@
 """The paths whose state one cell or task has determined, and their final changes."""
 
+import contextlib
 import os
 import posix
+import shutil
 import stat
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
 from recell.formats.trace import EffectKind
@@ -34,6 +36,7 @@ class OutputSet:
 
     `change_times` has the monotonic time of the last change of each, by the path that the work used.
     `creation_times` has that of the first change of those that did not exist.
+    `copy_destinations` says where to copy a physical path before it first becomes an output.
     `on_change` is called with each path that is about to change, or with "" if any may.
     `list_writes` puts a directory of each file system that has written files in `directories_by_device`,
     and one that has a file which a quota may have truncated in `suspect_directories`. It puts the sizes and
@@ -49,6 +52,7 @@ class OutputSet:
         self.on_change: Callable[[str], None] = lambda path: None
         self.directories_by_device: dict[int, str] = {}
         self.suspect_directories: dict[int, str] = {}
+        self.copy_destinations: dict[str, str] = {}
         self.file_sizes: set[int] = set()
         self.file_modes: set[int] = set()
         self.has_made_hard_links = False
@@ -104,6 +108,25 @@ class OutputSet:
         """Return what the outputs replaced. A file that was only updated in place is no output."""
         entries = self._previous_entries.entries if self._previous_entries else {}
         return {path: entry for path, entry in entries.items() if path in self._outputs and is_utf8(path)}
+
+    def get_updated_entries(self, paths: Iterable[str]) -> dict[str, PreviousEntry]:
+        """Return the captured entries, with content, of those of `paths` that are no outputs."""
+        entries = self._previous_entries.entries if self._previous_entries else {}
+        return {
+            path: entry
+            for path in paths
+            if (entry := entries.get(self.resolve_parents(path)))
+            and entry.content is not None
+            and not self.is_determined(path)
+        }
+
+    def has_removed_entries(self) -> bool:
+        """Return whether an entry that preceded the work is gone, or is now a link."""
+        return any(
+            os.path.islink(location := self._overlay.locate(path)) or not os.path.exists(location)
+            for path, types in self._replaced_types.items()
+            if types - {stat.S_IFLNK} and not self._outputs[path].is_new
+        )
 
     def add_entry(self, path: str, is_new: bool | None = None) -> None:
         """Record that `path` is about to be replaced by another entry, or opened if `is_new` is given."""
@@ -170,13 +193,14 @@ class OutputSet:
         """Return the physical paths of the outputs that did not exist before."""
         return {path for path, output in self._outputs.items() if output.is_new}
 
-    def find_hard_link(self) -> str:
-        """Return a file that the work linked, and that still has another name. No effect describes that."""
-        for physical_path in self._replaced_types if self.has_made_hard_links else ():
-            status = get_status(self._overlay.locate(physical_path), follow_symlinks=False)
-            if status and stat.S_ISREG(status.st_mode) and status.st_nlink > 1:
-                return self._outputs[physical_path].path
-        return ""
+    def list_hard_links(self) -> dict[str, os.stat_result]:
+        """If the work made hard links, return its files that have several names. No effect describes that."""
+        return {
+            output.path: status
+            for path, output in (self._outputs.items() if self.has_made_hard_links else ())
+            if (status := get_status(self._overlay.locate(path), follow_symlinks=False))
+            if stat.S_ISREG(status.st_mode) and status.st_nlink > 1
+        }
 
     def get_names(self, directory: str) -> set[str]:
         """Return the names of the outputs in `directory`."""
@@ -239,6 +263,10 @@ class OutputSet:
     def _add_output(self, path: str, is_new: bool) -> None:
         physical_path = self.resolve_parents(path)
         self.capture_previous_entry(path)
+        if destination := self.copy_destinations.pop(physical_path, ""):
+            with contextlib.suppress(OSError):  # The reader checks the copy's digest.
+                os.makedirs(os.path.dirname(destination), 0o700, exist_ok=True)
+                shutil.copyfile(physical_path, destination)
         self.change_times[path] = time.monotonic()
         if is_new:
             self.creation_times.setdefault(path, self.change_times[path])

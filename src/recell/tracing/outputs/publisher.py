@@ -214,7 +214,7 @@ class Publisher:
         return [path for path, item in versions if item and indices.get(item.digest, 0) > candidates[path]]
 
     def _find_equal_files(self, effects: dict[str, FileEffect]) -> set[str]:
-        """Return the paths that already have their content, after giving them the mode that the work would."""
+        """Return the paths that already have their content, after giving them the mode of their effect."""
         self._files.discard_stamps(effects)
         stamps = {
             path: stamp

@@ -45,6 +45,9 @@ class NoteKind(enum.IntEnum):
     BEGIN_IMPORT = 45  # until the matching END_IMPORT, the body of a local module runs
     END_IMPORT = 46
     MODE_COPY = 57  # the permissions of the file "<device>:<inode>" were copied
+    KEEP_REMOVED_FILES = 58  # until ALLOW_REMOVALS, an unlink renames its file instead
+    ALLOW_REMOVALS = 59
+    COPY_BEFORE_CHANGE = 60  # the physical path is copied to `detail`, if any, before it is replaced
     KEEP_STAGED = 30  # from now on, a call that would end staging fails
 
 
@@ -106,6 +109,7 @@ class AccessLog(msgspec.Struct, omit_defaults=True):
     `modified_in_place` lists files that were appended to or updated: repeating the work is unsafe.
     `versions_before_update` has their earlier signature and, if it was computed, their digest.
     `previous_entries` has what the outputs of a cell replaced, by physical path, if the policy asks for it.
+    `entries_before_update` likewise has the files of `modified_in_place` whose content was captured.
     `transient_paths` may be locks: they were opened with O_CREAT and no data, or created and removed again.
     `logged_texts` were written to log files that earlier work left open (outputs/log_files.py).
     `updatable_inputs` existed, and were opened both for an update and for reading.
@@ -116,6 +120,7 @@ class AccessLog(msgspec.Struct, omit_defaults=True):
     `new_paths` were created by a cell, and `temporary_trees` are those that it removed again from TMPDIR.
     Removing `staged_paths` discards a task's files, and `staging_failure` says why they cannot be trusted.
     A task that `is_unstaged` has already made all its `writes` on the real files.
+    Its `unstaged_creations` did not exist before. None is listed if it removed an entry or replaced an input.
     `denied_path` is one that a task could use only under its user's own account, and `unverified_path`
     one that it took for absent because it could not enter the working directory.
     For a cell, `overwritten_paths` were changed by another process after the cell closed them, and
@@ -146,9 +151,11 @@ class AccessLog(msgspec.Struct, omit_defaults=True):
     modified_in_place: list[str] = []
     versions_before_update: dict[str, tuple[bytes, bytes]] = {}
     previous_entries: dict[str, PreviousEntry] = {}
+    entries_before_update: dict[str, PreviousEntry] = {}
     logged_texts: dict[str, str] = {}
     volatile_reasons: list[str] = []
     new_paths: list[str] = []
+    unstaged_creations: list[str] = []
     temporary_trees: list[str] = []
     staging_directory: str = ""
     staged_paths: list[str] = []

@@ -17,6 +17,7 @@ from recell.tracing.files.states import (
     ABSENT,
     ABSENT_OR_DIRECTORY,
     ABSENT_OR_FILE,
+    LINKED_INODE_FIELD,
     get_metadata_state,
     get_signature,
     get_status,
@@ -125,6 +126,8 @@ class Recorder:
             self._import_depth += 1 if note.kind == NoteKind.BEGIN_IMPORT else -1
         elif note.kind == NoteKind.OWN_ACCOUNT:
             self.log.denied_path = self.log.denied_path or note.subject
+        elif note.kind == NoteKind.COPY_BEFORE_CHANGE:
+            self.outputs.copy_destinations[note.subject] = note.detail
         elif note.kind == NoteKind.KEEP_STAGED:
             self.log.notes.add(note)
         elif self.inputs.ignore_depth:
@@ -466,8 +469,9 @@ class Recorder:
             else write
             for write in self.outputs.list_writes(self.list_consumed_paths())
         ]
-        if path := self.outputs.find_hard_link():
-            log.mark_volatile(f"created the hard link {path}")
+        for path, status in self.outputs.list_hard_links().items():
+            state = get_metadata_state(status, LINKED_INODE_FIELD)
+            self.inputs.add_input(ObservationKind.METADATA, path, state)
         for write in log.writes:  # Publishing such a file would replace a link, and skip the first write.
             if (
                 write.kind == EffectKind.WRITE
@@ -489,6 +493,8 @@ class Recorder:
             log.new_paths = self.outputs.list_new_paths()
             log.creation_times = {path: self.outputs.creation_times[path] for path in log.new_paths}
             log.temporary_trees = list(filter(self.outputs.is_temporary, log.new_paths))
+        if log.is_unstaged and not (self.list_consumed_paths() or self.outputs.has_removed_entries()):
+            log.unstaged_creations = sorted(filter(is_utf8, self.outputs.list_created_paths()))
         log.knows_location |= bool(log.commands)
         self.paths.complete_log()
         self.inputs.complete_log()
@@ -567,6 +573,7 @@ class Recorder:
         add_cell_outputs(log)
         log.change_times = self.outputs.change_times
         log.previous_entries = self.outputs.get_previous_entries()
+        log.entries_before_update = self.outputs.get_updated_entries(log.modified_in_place)
         if close_watch := vars(self).get("_close_watch"):
             log.overwritten_paths, log.closed_versions = close_watch.close()
         existing_paths = (

@@ -9,6 +9,7 @@ from collections.abc import Callable
 import msgspec
 
 from recell.tracing.environment.programs import POOL_PROCESS
+from recell.tracing.files.states import get_status
 from recell.tracing.locations.paths import MODULE_SEARCH_PATTERN, is_utf8
 from recell.tracing.outputs.accounts import AccountError
 from recell.tracing.outputs.update_gate import RevokedAttemptError
@@ -54,6 +55,8 @@ class SyscallHandler:
         self._tentative_opens = TentativeOpens(recorder.inputs)
         self._module_searches = ModuleSearches()
         self._programs: dict[int, str] = {}
+        self._keeps_removed_files = False
+        self._kept_paths: set[str] = set()
         self._command_callers: dict[int, Caller] = {}
         # The kernel reports a descriptor's physical path; this is the path by which it was opened.
         self._logical_directories: dict[str, str] = {}
@@ -206,6 +209,8 @@ class SyscallHandler:
     def _handle_note(self, note: Note) -> None:
         if note.kind == NoteKind.UNSTAGE:
             self._stop_staging(note.subject)
+        elif note.kind in (NoteKind.KEEP_REMOVED_FILES, NoteKind.ALLOW_REMOVALS):
+            self._keeps_removed_files = note.kind == NoteKind.KEEP_REMOVED_FILES
         elif note.kind == NoteKind.SUBMISSION:
             if self._boundary.is_staging and self.recorder.outputs.has_visible_changes():
                 self._boundary.stop_staging("wrote files before it submitted tasks", can_keep_open=True)
@@ -332,6 +337,10 @@ class SyscallHandler:
             # Lock files and journals are shared with other processes, so their removal is too.
             self.recorder.record_transient_removal(path)
             return None
+        if self._keeps_removed_files and not (is_directory or self._overlay.directory):
+            status = get_status(path, follow_symlinks=False)
+            if status and stat.S_ISREG(status.st_mode) and status.st_size:
+                return self._keep_file(path)
         self._boundary.prepare_removal(path)
         self.recorder.record_removal(path, is_directory)
         return self._stage_change(
@@ -339,6 +348,19 @@ class SyscallHandler:
         )
 
     _handle_rmdir = _handle_unlink
+
+    def _keep_file(self, path: str) -> int:
+        """Rename `path` instead of unlinking it. A loop that empties its directory must end."""
+        if path in self._kept_paths:
+            return -errno.EPERM
+        self._kept_paths.add(destination := f"{path}-{os.urandom(4).hex()}")
+        self.recorder.log.mark_volatile(f"removed {path} after a replay was refused")
+        self.recorder.record_rename(path, destination)
+        try:
+            os.rename(path, destination)
+        except OSError as error:
+            return -(error.errno or errno.EIO)
+        return 0
 
     def _handle_rename(self, call: Call) -> int | None:
         flags = 0 if call.syscall.flags_index is None else call.options[call.syscall.flags_index] & 0xFF

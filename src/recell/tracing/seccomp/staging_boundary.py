@@ -241,7 +241,7 @@ class StagingBoundary:
             self._request_restart()
         if not (self.is_staging and self._is_enabled()) or self._must_stay_staged():
             return
-        if path := self._recorder.outputs.find_hard_link():  # The client would publish separate files.
+        if path := min(self._recorder.outputs.list_hard_links(), default=""):  # Publishing would copy it.
             self._log.mark_volatile(f"created the hard link {path}")
             with contextlib.suppress(AccountError):  # The user's own account repeats the attempt.
                 self._recorder.check_unstaging()

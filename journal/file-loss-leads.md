@@ -20,7 +20,7 @@ entry of `SCENARIOS` in `tests/outputs/test_repeated_runs.py`, which runs as a c
 | An append that wrote nothing is no input | Fixed | Scenario "header is appended once" |
 | A replay's `os.utime` changes the real file | Fixed | `tests/notebook/test_replay_isolation.py` |
 
-Differential runs still differ from plain Python in these ways, none of which loses content:
+Differential runs also differed from plain Python in these ways, none of which loses content. [bugs/](bugs) has their fixes.
 
 - Reused work creates a missing parent of its output, where the write would have failed. A partner's import depends on that.
 - A reused copy has the mode that its source had at first, and a rename over a file keeps that file's mode.

@@ -13,4 +13,4 @@ moves the input back. The old name becomes free, so no lock file blocks the next
 
 **Cost.** A kernel leaves the renamed files for the user to delete. A cleanup program, such as one that stops a server, does not run after a refusal.
 
-**Left.** Native code raises no event in the process, so its removals still run (`known_replay_affects_running_code.py --native-cleanup`).
+Native removals have [their own fix](native-cleanup-deleted-input.md).

@@ -12,5 +12,4 @@
 
 **Cost.** That replay is needless if the branch is never taken.
 
-**Left.** The writes of native code, programs and other threads give no such notice (`known_conditional_read_replays_too_late.py --native`). Replaying in advance
-covers them, but was undone for its cost (unexecuted-code-replayed-earlier-cell.md).
+Native writes have [their own fix](native-truncation-preceded-replay.md).

@@ -8,7 +8,7 @@ parent directory whose absence would have failed the call.
 **Cause.** A result records only the content and mode of each output.
 
 **Fix.** The mode of a moved entry is an input. A hard link to a file that the task did not write is an unstaged change, as a symbolic link is.
-The missing parent stays open: see [the leads](../file-loss-leads.md).
+The missing parent has [its own fix](reused-write-created-its-parent.md).
 
 **Test.** `test_moved_file_keeps_its_present_mode` and `test_hard_link_to_an_input_shares_its_inode` in `tests/outputs/test_unstaged_changes.py`.
 

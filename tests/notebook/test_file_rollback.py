@@ -168,8 +168,10 @@ def test_file_that_another_process_has_changed_is_kept(tmp_path):
         "        file.seek(0)\n        file.write(str(int(text) + 20))\nrun_task(update)",
         "try:\n    run_task(lambda: append_row() or 1 / 0)\nexcept ZeroDivisionError:\n    pass",
         "append_row()\nPath('large').write_bytes(Path('large').read_bytes()[1:]);",
+        "run_task(lambda: os.symlink('a', 'link') or os.unlink('link') "
+        "or Path('data/a').write_text('2' + Path('data/a').read_text()))",
     ],
-    ids=["update by a task", "failed task", "large input"],
+    ids=["update by a task", "failed task", "large input", "unstaged task"],
 )
 def test_uncaptured_change_is_made_once(project, source):
     os.truncate(project.write_file("large", "1"), MAX_CONTENT_SIZE + 1)

@@ -3,7 +3,7 @@
 --missing-parent: a reused write creates its directory, where the call fails. The control keeps the directory.
   Cause: a result records the content and mode of each output, and no more.
 --repeated-append, --repeated-log: a run that goes back to an earlier cell repeats a task's append, or a line of a log.
-  Both are fixed. The control's first cell needs no replay.
+  The control's first cell needs no replay.
 --unstaged-task: that run keeps the numbered file of a task that ended staging with a symbolic link, and writes another.
   Cause: the previous entries of an unstaged task are not captured.
 --copy-mode: a reused copy has the mode that its source had at first. The control does not change the mode.

@@ -6,7 +6,7 @@ from collections import defaultdict
 import pytest
 
 from recell.execution import protocol
-from recell.execution.messages import Call, Failed, Failure, Saved, Volatile
+from recell.execution.messages import Ancestor, Call, Failed, Failure, Saved, Volatile
 from recell.execution.queue.records import TaskState
 from recell.execution.queue.task_queue import MAX_LOST_WORKER_COUNT, TaskQueue
 from recell.execution.queue.workers import MAX_PENDING_WAKE_COUNT
@@ -44,8 +44,10 @@ class QueueDriver:
         depth=0,
         arguments=(),
         affinities=None,
+        timeout=None,
+        parent_attempt_id=None,
     ):
-        group = protocol.EncodedGroup(group_id, "f", environment or {}, 0, True, b"data")
+        group = protocol.EncodedGroup(group_id, "f", environment or {}, 0, True, b"data", timeout=timeout)
         self.batch_count += 1
         first_id = self.batch_count << 32
         calls = [
@@ -55,6 +57,7 @@ class QueueDriver:
                 rejected,
                 call_id,
                 (affinities or {}).get(number),
+                [Ancestor(0, parent_attempt_id)] if parent_attempt_id else (),
             )
             for call_id, number in enumerate(numbers, first_id)
         ]
@@ -193,6 +196,64 @@ def test_failure_does_not_reach_a_call_with_another_view(driver):
     driver.complete_attempts("worker", protocol.TaskFailure(task_id, Failure("no such file")))
     assert driver.outcomes == {"alice": [Failed(0, Failure("no such file"))]}
     assert driver.pull_tasks("worker") == [task_id]
+
+
+def test_failure_reaches_only_the_calls_that_preceded_its_attempt(driver):
+    driver.submit_calls("alice", [1]), driver.submit_calls("bob", [1])
+    [task_id] = driver.pull_tasks("worker")
+    driver.submit_calls("carol", [1])
+    driver.complete_attempts("worker", protocol.TaskFailure(task_id, Failure("malformed")))
+    assert driver.outcomes == {user: [Failed(0, Failure("malformed"))] for user in ("alice", "bob")}
+    assert driver.pull_tasks("worker") == [task_id]
+
+
+def test_result_of_a_lost_worker_counts_as_merged(driver):
+    driver.submit_calls("alice", [1])
+    [task_id] = driver.pull_tasks("paused")
+    driver.queue.remove_worker("paused")
+    driver.pull_tasks("worker")
+    driver.complete_attempts("paused", protocol.TaskResult(task_id, ENTRY))
+    assert driver.outcomes["alice"] == [Saved(0, [ENTRY], executed=True, is_merged=True)]
+
+
+@pytest.mark.parametrize("is_orphaned", [False, True])
+@pytest.mark.parametrize(("first_timeout", "expected_count"), [(None, 1), (2, 1), (1, 0)])
+def test_timeout_limits_the_wait_for_another_calls_attempt(
+    driver, is_orphaned, first_timeout, expected_count
+):
+    driver.submit_calls("alice", [1], timeout=first_timeout)
+    task_ids = driver.pull_tasks("first")
+    if is_orphaned:
+        driver.queue.remove_client("alice")
+    driver.submit_calls("bob", [1], group_id=b"other", timeout=1)
+    driver.queue.advance_time(0.9)
+    assert driver.pull_tasks("second") == []
+    driver.queue.advance_time(0.2)
+    assert len(driver.pull_tasks("second")) == expected_count
+    assert driver.revocations == ({"first": task_ids} if is_orphaned and expected_count else {})
+
+
+@pytest.mark.parametrize("has_disconnected", [False, True])
+def test_killed_parent_cancels_only_its_own_unshared_tasks(driver, has_disconnected):
+    driver.submit_calls("parent", [1, 2], depth=1, parent_attempt_id=b"killed")
+    driver.submit_calls("other", [2], depth=1, parent_attempt_id=b"running")
+    driver.submit_calls("lost", [3], depth=1, parent_attempt_id=b"lost")
+    while driver.pull_tasks("worker"):
+        pass
+    for client in ["lost", "parent"] if has_disconnected else ["lost"]:
+        driver.queue.remove_client(client)
+    driver.queue.cancel_nested_calls(b"killed")
+    driver.read_outbox()
+    assert driver.revocations == {"worker": [create_key(1)]}
+
+
+def test_cancellation_after_a_failover_revokes_only_its_own_unshared_tasks(driver):
+    driver.pull_tasks("worker")
+    driver.queue.reclaim_tasks("worker", {create_key(1): 7, create_key(2): 8, create_key(3): 7})
+    driver.submit_calls("bob", [3])
+    driver.queue.cancel_calls(create_key(number) + (7).to_bytes(8) for number in (1, 2, 3))
+    driver.read_outbox()
+    assert driver.revocations == {"worker": [create_key(1)]}
 
 
 def test_each_call_of_a_volatile_task_executes(driver):

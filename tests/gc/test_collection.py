@@ -4,11 +4,12 @@ import asyncio
 
 import pytest
 
+from recell.client.lost_results import flag_entries, was_result_discarded
 from recell.cluster.catalog_messages import SESSION_TIMEOUT, ImportRecord, PinKind
 from recell.cluster.gc import messages, schedule, traversal
 from recell.cluster.gc.client import call_collector
 from recell.cluster.replication.backfill import Backfill
-from recell.formats.content import get_digest, make_stored_content
+from recell.formats.content import INLINE_TAG, get_digest, make_stored_content
 from recell.formats.entry import DIGEST_ONLY, Entry, EntryKind, make_key
 from recell.formats.errors import ClusterUnavailableError, SessionExpiredError
 from recell.formats.task_tree import TaskTable, encode_task_tree
@@ -256,6 +257,26 @@ async def test_unreferenced_task_that_a_session_reuses_keeps_its_nested_tasks():
         await user.lookup(EntryKind.TASK, 1)
         await user.collect_garbage()
         assert await user.lookup(EntryKind.TASK, 0) == nested
+
+
+@simulated
+async def test_superseded_entry_keeps_its_result_for_the_session_that_reused_it():
+    async with create_gc_cluster() as cluster:
+        reader, writer = [await SimulatedUser.connect(cluster, name) for name in ("alice", "bob")]
+        entry = Entry(b"", await writer.put_result(0))
+        await writer.publish(EntryKind.TASK, 0, entry)
+        await writer.collect_garbage(keep_unused=DAY)
+        blob_count = count_blobs(cluster)
+        await reader.catalog.open_session()
+        assert await reader.lookup(EntryKind.TASK, 0) == entry
+        await flag_entries(writer.store, [(make_key(EntryKind.TASK, compute_fingerprint(0)), entry)])
+        await writer.publish(EntryKind.TASK, 0, Entry(b"", INLINE_TAG))
+        assert not await was_result_discarded(writer.store, compute_fingerprint(0), "")
+        await writer.collect_garbage()
+        assert count_blobs(cluster) == blob_count > 0
+        await reader.catalog.close_session()
+        await writer.collect_garbage()
+        assert count_blobs(cluster) == 0
 
 
 def corrupt_blob(node, key, digest):

@@ -67,6 +67,8 @@ class Batch(ResultColumn):
         self.written_files: WrittenFiles | None = None
         self.discard_results: ResultDiscarder | None = None
         self.force_id = b""
+        # Is called with the arguments of `set_results`, before any thread can read those results.
+        self.on_results: Callable[[Sequence[int], Sequence[Content]], None] | None = None
         self.executed_count = 0
         self.first_missed_fingerprint = b""
         self.observations: set[Observation] = set()
@@ -81,6 +83,11 @@ class Batch(ResultColumn):
         self.retry_counts: dict[int, int] = collections.defaultdict(int)
         self._group: TaskGroup | None = None
         self._prefix = b""
+
+    def set_results(self, indices: Sequence[int], results: Sequence[Content]) -> None:
+        if self.on_results and indices:
+            self.on_results(indices, results)
+        super().set_results(indices, results)
 
     def has_run_program(self) -> bool:
         return any(item.kind is ObservationKind.PROGRAM for item in self.observations.copy())

@@ -2,14 +2,17 @@
 
 import asyncio
 import contextlib
+import itertools
 from typing import TYPE_CHECKING
 
+from recell.client.failures import TaskError
 from recell.client.lost_results import discard_tasks, load_task_results
 from recell.client.matching import find_matches
 from recell.cluster.imports import wait_for_task_entries
-from recell.formats.content import INLINE_TAG
-from recell.formats.digest import Digest, hash_parts
-from recell.formats.entry import SHARED_NAMESPACE, Entry, EntryKind, make_key
+from recell.execution.force_markers import make_execution_marker, make_force_marker
+from recell.execution.task_context import get_task_context
+from recell.formats.digest import Digest
+from recell.formats.entry import SHARED_NAMESPACE, EntryKind, make_key
 from recell.formats.errors import ContentMissingError
 from recell.formats.trace import View
 
@@ -18,27 +21,31 @@ if TYPE_CHECKING:
 
 
 class ForcedTasks:
-    """Handles each call once, so that equal calls of the cell share their new result.
-
-    An index entry marks each handled call for the cell's tasks, which handle their own calls.
-    """
+    """Keeps the results that this execution of the cell has computed, which its equal calls share."""
 
     def __init__(self, session: "Session") -> None:
         self._session, self._force_id = session, session.assign_force_id()
         self._lock = asyncio.Lock()
+        self._marker = make_execution_marker(self._force_id)
+        self._is_nested = get_task_context() is not None
+        self._has_marker = False
+
+    def end_execution(self) -> None:
+        """Keep obsolete attempts of the cell's tasks, such as those on a paused worker, from discarding."""
+        if self._has_marker:
+            store = self._session.store
+            store.run(store.client.discard([self._marker]))
 
     async def discard_results(self, fingerprints: list[Digest], view: View) -> None:
         """Discard the results that would answer `fingerprints` in `view`, and those of their nested tasks."""
         async with self._lock:
-            keys = {item: make_key(EntryKind.TASK, hash_parts(self._force_id, item)) for item in fingerprints}
-            markers = await self._session.store.client.lookup(list(keys.values()))
-            new_fingerprints = [item for item, entries in zip(keys, markers, strict=True) if not entries]
+            if not (self._is_nested or self._has_marker):
+                await self._session.store.client.publish([self._marker])
+                self._has_marker = True
             namespaces = {self._session.namespace, SHARED_NAMESPACE}
             for namespace in namespaces:
                 await wait_for_task_entries(self._session.store.client, namespace)
-                await self._discard_matches(new_fingerprints, view, namespace, namespaces)
-            marker = Entry(b"", INLINE_TAG)
-            await self._session.store.client.publish([(keys[item], marker) for item in new_fingerprints])
+                await self._discard_matches(list(dict.fromkeys(fingerprints)), view, namespace, namespaces)
 
     async def _discard_matches(
         self, fingerprints: list[Digest], view: View, namespace: str, namespaces: set[str]
@@ -52,6 +59,16 @@ class ForcedTasks:
                 for fingerprint, match in zip(fingerprints, matches, strict=True)
                 if match and (fingerprint, match[0].variant) not in visited
             }
+            markers = [
+                make_force_marker(self._force_id, make_key(EntryKind.TASK, fingerprint), entry)[0]
+                for (fingerprint, _), entry in entries.items()
+            ]
+            for name in list(itertools.compress(entries, await store.client.lookup(markers))):
+                del entries[name]
+            if entries and self._is_nested and not (await store.client.lookup([self._marker[0]]))[0]:
+                raise TaskError(
+                    "The execution of the `%%recell force` cell that submitted this task has ended"
+                )
             with contextlib.suppress(ContentMissingError):
                 nested = await load_task_results(store.contents, [item.tasks for item in entries.values()])
                 await discard_tasks(store.client, nested, namespaces)

@@ -143,7 +143,8 @@ def _fill_selections(
     }
     outdated_trees = store.run(find_outdated_trees(store, list(trees), view.namespace)) if trees else set()
     for selection, entries in zip(selections, entry_lists, strict=True):
-        for entry in entries:
+        remaining = iter(entries)
+        for entry in remaining:
             observations = records.get(entry.observations)
             if observations is None:
                 selection.lost_entry = entry
@@ -160,6 +161,8 @@ def _fill_selections(
                 continue
             selection.changes = sorted(changed.intersection(observations))
             selection.rejected_variants.append(entry.variant)
+        # If the selected entry is unusable, the queue must not answer the call because a later one exists.
+        selection.rejected_variants += [entry.variant for entry in remaining]
     return records
 
 

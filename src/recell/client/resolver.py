@@ -23,7 +23,7 @@ from recell.execution.queue_client import QueueClient
 from recell.execution.submission import Submission
 from recell.execution.task_context import list_ancestors
 from recell.formats.digest import hash_parts
-from recell.formats.entry import DIGEST_ONLY, NONDETERMINISTIC, EntryKind, make_key
+from recell.formats.entry import DIGEST_ONLY, NONDETERMINISTIC, SELECTOR, Entry, EntryKind, Key, make_key
 from recell.formats.errors import ContentMissingError
 from recell.tracing.environment.library_inputs import find_required_versions
 from recell.tracing.locations.paths import format_subject
@@ -80,21 +80,36 @@ class Resolver:
             if submission.pending_count:
                 submission.cancel()
 
+    async def wait_for_cancellations(self) -> None:
+        if "_queue" in vars(self):
+            await self._queue.wait_for_cancellations()
+
     async def resolve_tasks(self, parts: list[tuple[Batch, list[int]]]) -> None:
         misses: Misses = {}
         keys, imported_keys = [], []
+        checked_entries: dict[Key, list[Entry]] = {}
         for batch, indices in parts:
             fingerprints = batch.compute_fingerprints(indices)
             if batch.definition.group.cache:
+                batch_keys = [_TASK_PREFIX + fingerprint for fingerprint in fingerprints]
                 if batch.discard_results:
+                    entry_lists = await self._store.client.lookup(batch_keys)
+                    checked_entries.update(zip(batch_keys, entry_lists, strict=True))
                     await batch.discard_results(fingerprints, batch.definition.group.view)
-                keys += [_TASK_PREFIX + fingerprint for fingerprint in fingerprints]
+                keys += batch_keys
                 if batch.namespace:
                     await wait_for_task_entries(self._store.client, batch.namespace)
                     imported_keys += [
                         make_key(EntryKind.TASK, item, batch.namespace) for item in fingerprints
                     ]
+            elif batch.discard_results:  # The tasks' nested calls need the marker that this publishes.
+                await batch.discard_results([], batch.definition.group.view)
         found = await self._store.client.lookup(keys + imported_keys, is_provisional=not imported_keys)
+        for index, key in enumerate(keys) if checked_entries else ():
+            if key in checked_entries:  # `discard_results` may have missed an entry that is newer.
+                found[index] = [
+                    item for item in found[index] if item.flags & SELECTOR or item in checked_entries[key]
+                ]
         shared_entries, imported_entries = iter(found), iter(found[len(keys) :])
         for batch, indices in parts:
             if not batch.definition.group.cache:
@@ -182,11 +197,13 @@ class Resolver:
     ) -> None:
         if outcomes.volatile or outcomes.failed:  # They may have written in place.
             self._session.files.invalidate_all()
-        finished_indices, results = [], []
+        finished_indices, results, forced_indices = [], [], []
         for saved in outcomes.saved:
             entry = saved.entries[0]
-            if entry.variant or entry.effects or entry.flags or entry.tasks:
-                own_time = submission_time if saved.executed and not saved.is_merged else 0.0
+            own_time = submission_time if saved.executed and not saved.is_merged else 0.0
+            if batch.discard_results and not own_time:  # The attempt may have begun before the forced cell.
+                forced_indices.append(indices[saved.index])
+            elif entry.variant or entry.effects or entry.flags or entry.tasks:
                 self._candidates.append(
                     Candidate(batch, indices[saved.index], saved.entries, saved.executed, own_time)
                 )
@@ -194,6 +211,9 @@ class Resolver:
                 batch.executed_count += saved.executed
                 finished_indices.append(indices[saved.index])
                 results.append(entry.result)
+        if forced_indices:
+            parts = [(batch, forced_indices)]
+            self._background.start_producer(self.resolve_tasks(parts), parts)
         for volatile in outcomes.volatile:
             index = indices[volatile.index]
             batch.volatile_reasons[index] = volatile.reasons

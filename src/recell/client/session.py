@@ -225,9 +225,12 @@ class Session:
     def add_batch(self, batch: "Batch") -> None:
         self.resume()
         if context := get_task_context():
+            from recell.client.nested_reports import report_batch
+
             context.authorize_submission()
             if self._log is None:
                 self._record_nested_tasks(context)
+            report_batch(batch, context)
         if self._log:
             share_staged_writes()
             self._log.batches.append(batch)
@@ -260,6 +263,8 @@ class Session:
         """Make the running cell reference the index entries in `table`, without counting them as tasks."""
         if self._log and table not in self._log.tables[-1:]:
             self._log.tables.append(table)
+            if context := get_task_context():
+                context.report_tables([table])
 
     def add_random_task(self, batch: "Batch", index: int) -> None:
         counts = self._random_fingerprints
@@ -288,6 +293,7 @@ class Session:
                 pending = TaskLog(self)
                 pending.batches = list(self.evaluator.pending_batches)
                 pending.wait() if should_wait else pending.cancel()
+                self.store.run(self.evaluator.resolver.wait_for_cancellations())
                 self.evaluator.resolver.private_worker.stop()
                 self.print_task_output()
                 failure_lists = list(self.evaluator.resolver.unlogged_failures.values())
@@ -303,6 +309,8 @@ class Session:
 
     def _record_nested_tasks(self, context: TaskContext) -> None:
         log = self._log = TaskLog(self)
+        with suspend_tracing():
+            context.report_tables([])
         if context.force_id:
             from recell.client.forced_tasks import ForcedTasks
 

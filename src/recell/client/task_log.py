@@ -1,6 +1,6 @@
 """The tasks that one cell, or one task with nested submits, used."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import CancelledError
 from typing import TYPE_CHECKING, cast
 
@@ -58,6 +58,9 @@ class TaskLog:
         # Is set for a forced cell, whose tasks must not be reused.
         self.discard_results: ResultDiscarder | None = None
         self.force_id = b""
+        self.on_finish: Callable[[], None] = lambda: (
+            None
+        )  # Is called by `summarize`, once no task is pending.
         self.unfinished_polls: dict[object, set[int]] = {}
         self.awaited_segments: set[tuple[object, range]] = set()  # Only those after an unfinished poll.
         self._session = session
@@ -111,6 +114,7 @@ class TaskLog:
         from recell.client.awaited_inputs import has_unawaited_poll
 
         self.wait()
+        self.on_finish()
         observations: set[Observation] = set()
         versions: set[tuple[str, str]] = set()
         effects: list[FileEffect] = []

@@ -64,6 +64,8 @@ class EncodedGroup(msgspec.Struct, array_like=True, frozen=True):
     cache: bool
     data: bytes
     worker_owner: str = ""
+    timeout: float | None = None
+    is_forced: bool = False
 
 
 class CallBatch(msgspec.Struct, array_like=True):
@@ -117,6 +119,10 @@ class BatchUpdate(msgspec.Struct, omit_defaults=True):
 
 SUBMIT = Method("queue.submit", SubmitRequest, None)
 CANCEL = Method("queue.cancel", CancelRequest, None)
+CANCEL_CALLS = Method("queue.cancel_calls", list[TaskId], None)
+"""Takes the unique task ids of calls that were cancelled while their claims moved to this queue."""
+CANCEL_NESTED = Method("queue.cancel_nested", bytes, None)
+"""Takes the `Ancestor.attempt_id` of a parent task that its worker has killed."""
 UPDATE_BATCHES = Method("queue_client.update_batches", list[BatchUpdate], None)
 
 

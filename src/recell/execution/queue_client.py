@@ -1,6 +1,7 @@
 """Submits calls to the task queues, and resubmits them until each has an outcome."""
 
 import asyncio
+import contextlib
 import itertools
 import random
 from collections.abc import Callable, Iterable, Sequence
@@ -40,6 +41,8 @@ MIN_ACCEPTED_DURATION = 10.0
 # Seconds without a suitable worker until the user is told, and until an environment mismatch is an error.
 BLOCKAGE_NOTICE_DELAY = 1.5
 ENVIRONMENT_TIMEOUT = 30.0
+# Seconds for which an exiting client waits for a failover, to cancel its calls at the new primaries.
+CANCELLATION_TIMEOUT = 15.0
 
 
 class EnvironmentMismatchError(ClusterError):
@@ -70,6 +73,7 @@ class QueueClient:
         self._unsent: dict[str, list[RoutedBatch]] = {}
         self._connections: list[Connection] = []
         self._background = BackgroundTasks()
+        self._cancellations: set[asyncio.Task[None]] = set()
         self._last_group: tuple[TaskGroup, protocol.EncodedGroup] | None = None
         self._primaries = store.routes.primaries
         store.pool.register(protocol.UPDATE_BATCHES, self._apply_updates)
@@ -102,6 +106,11 @@ class QueueClient:
         for window in self._windows.values():
             window.backlog.clear()
         self._withdraw_batches(list(self._batches.values()), interrupt=False)
+
+    async def wait_for_cancellations(self) -> None:
+        """Return once the queues know of all cancelled calls, or after CANCELLATION_TIMEOUT."""
+        if self._cancellations:
+            await asyncio.wait(self._cancellations, timeout=CANCELLATION_TIMEOUT)
 
     # Sending
 
@@ -279,6 +288,7 @@ class QueueClient:
 
     async def _resubmit_calls(self, submission: Submission, indexes: set[int], error: RecellError) -> None:
         store, now = self._store, asyncio.get_running_loop().time()
+        submission.unrouted_indexes |= indexes
         if submission.failure_time is None or isinstance(error, protocol.QueueFullError):
             submission.failure_time = now
         store.record_failure(str(error), now - submission.failure_time)
@@ -296,6 +306,7 @@ class QueueClient:
             self._fail_submission(submission, final_error)
             return
         await asyncio.sleep(RESUBMIT_DELAY)
+        submission.unrouted_indexes -= indexes
         if submission.pending_count:
             for index in indexes:
                 submission.calls[index].is_resubmitted = True
@@ -314,7 +325,35 @@ class QueueClient:
         submission.pending_count = 0
         # Deferred, because the group's other submissions are usually cancelled in the same step.
         asyncio.get_running_loop().call_soon(self._fill_window, submission.group.id)
-        self._withdraw_batches(list(submission.batches.values()), interrupt=interrupt)
+        batches = list(submission.batches.values())
+        self._withdraw_batches(batches, interrupt=interrupt)
+        if interrupt:
+            task = self._background.start_task(self._confirm_cancellation(submission, batches))
+            self._cancellations.add(task)
+            task.add_done_callback(self._cancellations.discard)
+
+    async def _confirm_cancellation(self, submission: Submission, batches: list[RoutedBatch]) -> None:
+        """Cancel at their new primaries the calls whose queues may not have received CANCEL."""
+
+        async def send_request(address: str, unique_ids: list[protocol.TaskId]) -> list[None]:
+            await asyncio.sleep(RESUBMIT_DELAY)
+            await self._store.connections.call(address, protocol.CANCEL_CALLS, unique_ids)
+            return [None] * len(unique_ids)
+
+        indexes = set(submission.unrouted_indexes)
+        for batch in batches:
+            with contextlib.suppress(RecellError):
+                if batch.connection:
+                    await batch.connection.call(protocol.CANCEL, protocol.CancelRequest([batch.id], True))
+                    continue
+            indexes.update(
+                index for index in batch.indexes if batch.connection or submission.calls[index].is_resubmitted
+            )
+        if calls := [submission.calls[index] for index in sorted(indexes)]:
+            with contextlib.suppress(RecellError):
+                await self._store.route_items(
+                    [call.key for call in calls], list(map(protocol.get_unique_task_id, calls)), send_request
+                )
 
     def _withdraw_batches(self, batches: list[RoutedBatch], *, interrupt: bool) -> None:
         batch_ids: dict[Connection, list[int]] = {}

@@ -63,6 +63,8 @@ class QueueService:
         FileRequestRouter(self._queue.workers, self._queue.counters).register(server)
         server.register(protocol.SUBMIT, self._submit_batches)
         server.register(protocol.CANCEL, self._cancel_batches)
+        server.register(protocol.CANCEL_CALLS, lambda ids, _: self._edit_queue().cancel_calls(ids))
+        server.register(protocol.CANCEL_NESTED, lambda id_, _: self._edit_queue().cancel_nested_calls(id_))
         server.register(protocol.REGISTER_WORKER, self._register_worker)
         server.register(protocol.HEARTBEAT, lambda _, peer: self._queue.record_heartbeat(peer))
         server.register(protocol.UPDATE_CACHE, lambda update, peer: self._queue.update_cache(peer, update))
@@ -192,9 +194,13 @@ class QueueService:
         self._queue.counters["saved_tasks_total"] += saved_count
 
     async def _drop_invalidated_results(self, completion: protocol.Completion, peer: Connection) -> None:
-        """An attempt whose call no longer waits may have begun before its task was invalidated."""
+        """An attempt whose call no longer waits may have begun before its task was invalidated.
+
+        So may one whose nested call was submitted again, because the parent's attempt may be obsolete.
+        """
         task_ids = {result.task_id for result in completion.results}
-        if late_ids := list(task_ids.difference(self._queue.select_awaited(peer, task_ids))):
+        awaited_ids = self._queue.select_awaited(peer, task_ids, excludes_resubmitted_nested=True)
+        if late_ids := list(task_ids.difference(awaited_ids)):
             keys = [make_retired_key(protocol.get_task_key(task_id)) for task_id in late_ids]
             dropped_ids = set(itertools.compress(late_ids, await self._index.client.lookup(keys)))
             for item in completion.results:
@@ -257,7 +263,7 @@ class QueueService:
         """Commit the held results whose calls were submitted again, as if they were reported only now."""
         results_by_epoch: dict[int, list[protocol.TaskResult]] = {}
         if held_results := self._held_results.take_results(task_ids):
-            call_ids = {call.id for call in self._queue.table.list_calls(task_ids)}
+            call_ids = {call.id for call in self._queue.table.list_calls(task_ids) if not call.ancestors}
             for held in held_results:
                 if held.call_id in call_ids:
                     results_by_epoch.setdefault(held.gc_epoch, []).append(held.result)

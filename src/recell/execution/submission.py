@@ -78,6 +78,7 @@ class Submission(msgspec.Struct, eq=False):
 
     Calls before `next_index` have entered the window. `failure_time` and `blockage_time` are when the
     present outage, and the present lack of a suitable worker, began.
+    The calls at `unrouted_indexes` are waiting to be submitted again.
     """
 
     group: EncodedGroup
@@ -92,6 +93,7 @@ class Submission(msgspec.Struct, eq=False):
     failure_time: float | None = None
     blockage_time: float | None = None
     notices: set[str] = set()
+    unrouted_indexes: set[int] = set()
 
     @property
     def running_count(self) -> int:
@@ -143,5 +145,13 @@ def encode_group(group: TaskGroup) -> EncodedGroup:
     data = msgspec.msgpack.encode(group)
     group_id = hash_parts(group.function)[:FUNCTION_ID_SIZE] + hash_parts(data)[:GROUP_ID_SIZE]
     return EncodedGroup(
-        group_id, group.name, group.environment, group.retries, group.cache, data, group.worker_owner
+        group_id,
+        group.name,
+        group.environment,
+        group.retries,
+        group.cache,
+        data,
+        group.worker_owner,
+        group.timeout,
+        bool(group.force_id),
     )

@@ -11,6 +11,7 @@ import msgspec
 
 from recell.execution.messages import Ancestor, Outcomes
 from recell.formats.content import NO_CONTENT, Content
+from recell.formats.task_tree import TaskTable
 from recell.formats.trace import FileEffect, Observation, UpdatedFile, View
 
 
@@ -25,6 +26,7 @@ class TaskContext(msgspec.Struct):
     view: View
     set_blocked: Callable[[bool], None]
     acquire_lock: Callable[[], None]
+    report_nested_tasks: Callable[[bytes, list[TaskTable]], None]
     finalizers: list[Callable[[], None]] = []
     observations: list[Observation] = []
     effects: list[FileEffect] = []
@@ -54,6 +56,13 @@ class TaskContext(msgspec.Struct):
         if not self.has_lock:
             self.acquire_lock()
             self.has_lock = True
+
+    def report_tables(self, tables: list[TaskTable]) -> None:
+        """Give the worker what it needs to cancel and to list the nested tasks if this process dies."""
+        if not self.attempt_id:
+            with self.wait_lock:
+                self.attempt_id = self.attempt_id or os.urandom(16)
+        self.report_nested_tasks(self.attempt_id, tables)
 
     def count_waits(self, change: int) -> None:
         """The slot is free for as long as any thread or future of the task waits."""

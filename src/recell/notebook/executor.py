@@ -166,7 +166,8 @@ class Executor:
             execution.tracker.read_variables(self._list_transformer_globals())
             tasks = scopes.enter_context(self._session.record_tasks())
             if source.is_forced and not view.sandbox:
-                tasks.discard_results = ForcedTasks(self._session).discard_results
+                forced = ForcedTasks(self._session)
+                tasks.discard_results, tasks.on_finish = forced.discard_results, forced.end_execution
             self._running_tasks.append(tasks)
             scopes.callback(self._running_tasks.remove, tasks)
             scopes.enter_context(self._tracer.observe(view))

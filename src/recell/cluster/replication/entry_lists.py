@@ -22,6 +22,16 @@ def make_retired_key(key: Key) -> Key:
     return bytes([EntryKind.RETIRED]) + key[1:]
 
 
+def make_receiving_key(key: Key, new: Entry | None) -> Key | None:
+    """Return the RETIRED key that keeps an entry which the swap for `new` discards or flags.
+
+    Only a discarded entry goes to `make_retired_key(key)`, which also records that it was invalidated.
+    """
+    if new is None:
+        return make_retired_key(key)
+    return make_retired_key(make_variant_key(key, new.variant)) if new.flags & DIGEST_ONLY else None
+
+
 class EntryLists:
     """`lists` has every key that an operation may read.
 
@@ -54,10 +64,11 @@ class EntryLists:
         for holder, copy in zip(holders, copies, strict=True):
             if copy:
                 self._replace_entry(holder, copy, new)
-        # A session may have hit an entry that is now discarded. Under a RETIRED key in the same partition,
-        # the entry keeps its blobs from GC until every such session has ended.
-        if new is None and expected not in (retired := self.lists[make_retired_key(key)]):
-            self._set_list(make_retired_key(key), [*retired, expected])
+        # A session may have hit `expected`, and a publication supersedes a flagged `new`. Under a RETIRED
+        # key in the same partition, `expected` keeps its blobs from GC until every such session has ended.
+        retired_key = make_receiving_key(key, new)
+        if retired_key and expected not in (retired := self.lists[retired_key]):
+            self._set_list(retired_key, [*retired, expected])
 
     def copy_to_archive(self, archival: Archival, version: bytes) -> None:
         """The first step of `archival`. `version` exceeds that of every earlier call."""

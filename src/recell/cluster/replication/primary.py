@@ -15,7 +15,7 @@ from typing import NamedTuple
 from recell.cluster.concurrency import run_concurrently
 from recell.cluster.gc.use_times import select_outdated
 from recell.cluster.placement import ObjectName
-from recell.cluster.replication.entry_lists import EntryLists, make_retired_key
+from recell.cluster.replication.entry_lists import EntryLists, make_receiving_key
 from recell.cluster.replication.messages import StreamKind
 from recell.cluster.replication.reconciler import Reconciler
 from recell.cluster.replication.records import decode_records, encode_entries, join_records
@@ -124,7 +124,7 @@ class Primary:
             raise InvalidInputError("A replacement entry must have the variant of the entry that it replaces")
         keys = [key for key, _, _ in swaps]
         variant_keys = [make_variant_key(key, expected.variant) for key, expected, _ in swaps]
-        retired_keys = [make_retired_key(key) for key, _, new in swaps if new is None]
+        retired_keys = list(filter(None, (make_receiving_key(key, new) for key, _, new in swaps)))
         operation, index = await self._read_entries([*keys, *variant_keys, *retired_keys], gc_epoch)
         for swap in swaps:
             index.swap_entry(*swap)

@@ -13,6 +13,7 @@ from recell.formats.blob import Blob
 from recell.formats.content import NO_CONTENT, Content
 from recell.formats.digest import Digest
 from recell.formats.entry import Entry, Key
+from recell.formats.task_tree import TaskTable
 from recell.formats.trace import FileEffect, Observation, UpdatedFile
 from recell.tracing.recording.access_log import AccessLog
 
@@ -181,6 +182,13 @@ class SetBlocked(_Message):
     is_blocked: bool
 
 
+class NestedTasks(_Message):
+    """The running attempt `attempt_id` submits tasks, and is about to receive the results in `tables`."""
+
+    attempt_id: bytes
+    tables: list[TaskTable]
+
+
 class UploadBlobs(_Message):
     """Answered once the upload has started, or once all uploads are durable if `wait_until_durable`."""
 
@@ -275,4 +283,4 @@ StoreRequest: TypeAlias = (
     | LookupEntries
     | PublishEntries
 )
-ProcessMessage: TypeAlias = Started | BatchFinished | SetBlocked | StoreRequest
+ProcessMessage: TypeAlias = Started | BatchFinished | SetBlocked | NestedTasks | StoreRequest

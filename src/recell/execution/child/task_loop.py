@@ -11,6 +11,7 @@ from recell.cluster.process_store import set_process_store_factory
 from recell.execution.child import channel
 from recell.execution.child.batch_inputs import BatchInputs
 from recell.execution.child.task_runner import TaskRunner
+from recell.execution.child.termination import TerminationCheck
 from recell.execution.child.thread_pools import threaded_packages
 from recell.execution.child.worker_store import WorkerStore
 from recell.execution.messages import TaskGroup
@@ -52,7 +53,10 @@ def serve_batches(
             if not runner.is_reusable or not _take_token(descriptors.tokens):
                 break
             set_running_call(batch.call_ids[index], batch.ancestor_lists[index] if batch.depth else ())
-            data = channel.encode_message(runner.run_task(inputs, arguments))
+            termination = TerminationCheck()
+            record = runner.run_task(inputs, arguments)
+            termination.exit_if_affected(has_failed=bool(record.details and record.details.failure))
+            data = channel.encode_message(record)
             runner.is_reusable &= not runner.group.needs_fresh_imports
             if store.detect_modified_input():
                 # The process ends without a record, so the task runs again as after any crash.

@@ -128,6 +128,7 @@ class TaskRunner:
             group.view,
             self._set_blocked,
             self._store.acquire_lock,
+            self._store.report_nested_tasks,
             [],
             details.observations,
             details.effects,

@@ -25,6 +25,7 @@ from recell.formats.digest import Buffer
 from recell.formats.entry import Entry, Key
 from recell.formats.errors import ClusterError, ContentMissingError
 from recell.formats.merkle import ChunkedLayout, ContentTree, build_tree, read_root
+from recell.formats.task_tree import TaskTable
 from recell.tracing.scope import make_absolute, mark_volatile, suspend_tracing
 
 UPLOAD_MESSAGE_SIZE = 4 * 1024 * 1024
@@ -40,6 +41,8 @@ class WorkerStore:
         self._lock = threading.RLock()
         self._mapped_files: dict[str, FileSignature] = {}
         self._process_id = os.getpid()
+        # The I/O thread may be in `report_nested_tasks` when a task forks.
+        os.register_at_fork(after_in_child=lambda: setattr(self, "_lock", threading.RLock()))
 
     def put(self, payloads: Sequence[Payload]) -> list[Content]:
         trees = [build_tree(payload) for payload in payloads]
@@ -107,6 +110,11 @@ class WorkerStore:
         """Wait for the AttemptLock of the running task. A forked process has no connection to ask on."""
         if os.getpid() == self._process_id:
             self._send_request(channel.AcquireLock(), NoneType)
+
+    def report_nested_tasks(self, attempt_id: bytes, tables: list[TaskTable]) -> None:
+        if os.getpid() == self._process_id:
+            with contextlib.suppress(ConnectionError):  # A nested task may finish after a failed parent.
+                self.send_message(channel.NestedTasks(attempt_id, tables))
 
     def upload_result(self, tree: ContentTree) -> None:
         """Pass a chunked result to the worker, which caches it and uploads it while the next task runs."""

@@ -14,9 +14,10 @@ class Delivery:
         self._outbox = outbox
 
     def deliver_entries(
-        self, tasks: TaskSet, group_id: GroupId, entries_by_id: dict[TaskId, list[Entry]]
+        self, tasks: TaskSet, group_id: GroupId, entries_by_id: dict[TaskId, list[Entry]], is_claimant: bool
     ) -> None:
-        owner = tasks.owner
+        """Unless the reporting worker `is_claimant`, its attempt may have begun before any waiting call."""
+        owner = tasks.owner if is_claimant else None
         self._table.set_state(tasks, TaskState.FINISHED)
         is_attributed = False
         for waiter in list(tasks.waiters):
@@ -29,10 +30,13 @@ class Delivery:
             ]
 
     def deliver_failure(self, owner: Waiter, failure: Failure) -> None:
-        """Fail the calls that share the group of `owner`. In another view the tasks may succeed."""
-        tasks = owner.tasks
+        """Fail `owner`, and the calls of its group that were waiting when the attempt began.
+
+        Nobody checks the inputs of a failure. In another view, or at a later time, the tasks may succeed.
+        """
+        tasks, group_id = owner.tasks, owner.batch.lane.group.id
         for waiter in list(tasks.waiters):
-            if waiter.batch.lane.group.id == owner.batch.lane.group.id:
+            if waiter is owner or (waiter.precedes_attempt and waiter.batch.lane.group.id == group_id):
                 self.answer_waiter(waiter).failed += [
                     Failed(waiter.get_index(task_id), failure) for task_id in tasks.ids
                 ]

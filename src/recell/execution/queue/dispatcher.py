@@ -218,7 +218,7 @@ class Dispatcher:
                     break
             owner = self._table.split_waiter(waiter, call_count)
             self._table.set_state(owner.tasks, TaskState.CLAIMED, worker)
-            owner.tasks.owner = owner
+            owner.tasks.begin_attempt(owner)
             lease.task_ids += owner.calls
             lease.calls += owner.calls.values()
             lease.gc_epoch = max(lease.gc_epoch, owner.batch.gc_epoch)

@@ -101,7 +101,7 @@ class Lane(msgspec.Struct, eq=False):
 
 
 class Batch(msgspec.Struct, eq=False):
-    """The unanswered calls of one CallBatch."""
+    """The unanswered calls of one CallBatch. If they are nested, `parent_attempt_id` submitted them."""
 
     client: Hashable
     id: int
@@ -110,14 +110,21 @@ class Batch(msgspec.Struct, eq=False):
     first_call_id: int
     waiters: "dict[Waiter, None]" = {}
     running_count: int = 0
+    parent_attempt_id: bytes = b""
 
 
 class Waiter(msgspec.Struct, eq=False):
-    """One unanswered call of `batch` for each task in `tasks`."""
+    """One unanswered call of `batch` for each task in `tasks`.
+
+    If it `precedes_attempt`, it was waiting when the running attempt was leased. With a timeout, it has
+    waited for `wait_time` seconds for that attempt.
+    """
 
     batch: Batch
     tasks: "TaskSet"
     calls: dict[TaskId, Call]
+    precedes_attempt: bool = False
+    wait_time: float = 0.0
 
     def get_index(self, task_id: TaskId) -> int:
         """Return the index by which outcomes name the call of `task_id`."""
@@ -137,6 +144,8 @@ class TaskSet(msgspec.Struct, eq=False):
     `lookup` is the only one that may end CHECKING, because an earlier one may have missed an entry.
     `owner` is the waiter whose group and view the claimant received. While a failover or a reconnect
     separates the claim from its calls, `owner_call_ids` identifies them.
+    `timeout` is the one that the claimant is known to enforce.
+    `parent_attempt_id` is that of the batch whose calls were removed last.
     A task has `input_size` bytes of large inputs on average, of which `holder` caches `held_size`.
     """
 
@@ -153,6 +162,13 @@ class TaskSet(msgspec.Struct, eq=False):
     holder: "WorkerRecord | None" = None
     input_size: int = 0
     held_size: int = 0
+    timeout: float | None = None
+    parent_attempt_id: bytes = b""
+
+    def begin_attempt(self, owner: Waiter) -> None:
+        self.owner, self.timeout = owner, owner.batch.lane.group.timeout
+        for waiter in self.waiters:
+            waiter.precedes_attempt = True
 
     def restore_owner(self) -> None:
         if (call_ids := self.owner_call_ids) and self.owner is None:

@@ -29,7 +29,7 @@ from recell.execution.queue.records import Batch, Lane, Lookup, TaskSet, TaskSta
 from recell.execution.queue.task_table import TaskTable
 from recell.execution.queue.workers import WorkerRegistry
 from recell.formats.content import get_size
-from recell.formats.entry import DIGEST_ONLY, Entry
+from recell.formats.entry import DIGEST_ONLY, KEY_SIZE, Entry
 
 MAX_CALL_COUNT = 500_000
 MAX_CRASH_COUNT = 3
@@ -105,6 +105,8 @@ class TaskQueue:
         self._check_capacity(user)
         lane = self.lanes.open_lane(user, group, depth, request.is_proxied, can_read_keys)
         batch = Batch(client, request.id, lane, gc_epoch, request.first_call_id)
+        if ancestors := request.calls[0].ancestors:
+            batch.parent_attempt_id = ancestors[-1].attempt_id
         self.table.add_batch(batch)
         batch.lane.submitted_count += len(request.calls)
         self.counters["calls_total"] += len(request.calls)
@@ -123,6 +125,23 @@ class TaskQueue:
             batch = self.table.batches.get(client, {}).get(batch_id)
             for waiter in list(batch.waiters) if batch else ():
                 self._withdraw_calls(waiter, interrupt=interrupt)
+
+    def cancel_calls(self, unique_ids: Iterable[TaskId]) -> None:
+        """Revoke the tasks that were leased for the calls `unique_ids`, unless another call waits."""
+        for unique_id in unique_ids:
+            for task in self.table.select_tasks([get_task_key(unique_id), unique_id]):
+                call_id = (task.owner_call_ids or {}).get(next(iter(task.ids)))
+                if not task.waiters and call_id == int.from_bytes(unique_id[KEY_SIZE:]):
+                    self._cancel_tasks(task)
+
+    def cancel_nested_calls(self, attempt_id: bytes) -> None:
+        """Interrupt the calls of the parent's attempt `attempt_id`, whether or not it has disconnected."""
+        for batch in [batch for lane in self.lanes if lane.depth for batch in lane.batches]:
+            if batch.parent_attempt_id == attempt_id:
+                self.cancel_batches(batch.client, [batch.id], interrupt=True)
+        for tasks in [tasks for worker in self.workers for tasks in worker.claims if not tasks.waiters]:
+            if tasks.parent_attempt_id == attempt_id:
+                self._cancel_tasks(tasks)
 
     def remove_client(self, client: Hashable) -> None:
         """Handle a disconnect. The client's running tasks finish, and the next run reuses them."""
@@ -246,10 +265,16 @@ class TaskQueue:
                     tasks.owner_call_ids = call_ids
                     tasks.restore_owner()
 
-    def select_awaited(self, peer: Hashable, task_ids: Iterable[TaskId]) -> list[TaskId]:
+    def select_awaited(
+        self, peer: Hashable, task_ids: Iterable[TaskId], *, excludes_resubmitted_nested: bool = False
+    ) -> list[TaskId]:
         """Return the tasks that `peer` still claims on behalf of a call that still waits."""
         return [
-            task_id for tasks in self._select_claims(peer, task_ids) if tasks.owner for task_id in tasks.ids
+            task_id
+            for tasks in self._select_claims(peer, task_ids)
+            if tasks.owner
+            if not (excludes_resubmitted_nested and tasks.owner_call_ids and tasks.owner.batch.lane.depth)
+            for task_id in tasks.ids
         ]
 
     def has_call(self, unique_id: TaskId) -> bool:
@@ -272,9 +297,9 @@ class TaskQueue:
         if not all(entry_lists):  # An entry was discarded after its commit.
             self.release_claims(peer, [task_id for task_id, entries in entries_by_id.items() if not entries])
         for tasks in self.table.select_tasks(filter(entries_by_id.get, entries_by_id)):
-            if tasks.claimant is not worker:
+            if not (is_claimant := tasks.claimant is worker):
                 self._revoke_claims(tasks)
-            self._delivery.deliver_entries(tasks, completion.group_id, entries_by_id)
+            self._delivery.deliver_entries(tasks, completion.group_id, entries_by_id, is_claimant)
         for volatile in completion.volatile:
             for tasks in self._select_answered(peer, volatile):
                 self._finish_volatile(tasks, volatile)
@@ -302,6 +327,8 @@ class TaskQueue:
                 self._outbox.expired_workers.append(worker.peer)
         self.workers.expire_wakes()
         self._expire_proxied_tasks(elapsed)
+        if any(lane.group.timeout for lane in self.lanes):
+            self._expire_merged_calls(elapsed)
         for lane in list(filter(self.workers.needs_own_account, self.lanes)):
             self._refuse_calls(lane)
         for lane in self.lanes:
@@ -374,6 +401,21 @@ class TaskQueue:
                     )
                 lane.recent_wait_time, lane.recent_claim_count = 0.0, 0
 
+    def _expire_merged_calls(self, elapsed: float) -> None:
+        """Give a call its own execution once it has waited for its timeout for another call's attempt."""
+        claims = [tasks for worker in (*self.workers, *self._proxies.values()) for tasks in worker.claims]
+        for waiter in [waiter for tasks in claims for waiter in tasks.waiters if waiter is not tasks.owner]:
+            tasks, lane = waiter.tasks, waiter.batch.lane
+            waiter.wait_time += elapsed
+            timeout = lane.group.timeout
+            if not timeout or waiter.wait_time <= timeout or (tasks.timeout and tasks.timeout <= timeout):
+                continue
+            # An attempt that continues could commit first, and a forced call would take that for its own.
+            if lane.group.is_forced and any(other.batch.lane is not lane for other in tasks.waiters):
+                continue
+            self._add_calls(waiter.batch, {get_unique_task_id(call): call for call in waiter.calls.values()})
+            self._withdraw_calls(waiter, interrupt=self._is_running(tasks))
+
     def _is_waiting_for_slots(self, lane: Lane) -> bool:
         task_cost = self.dispatcher.costs.get_cost(lane.group.id, may_estimate=False) or 0.0
         return (
@@ -400,8 +442,11 @@ class TaskQueue:
     def _withdraw_calls(self, waiter: Waiter, *, interrupt: bool) -> None:
         self.table.remove_waiter(waiter)
         if not (tasks := waiter.tasks).waiters and (interrupt or tasks.state is not _CLAIMED):
-            self._revoke_claims(tasks)
-            self.table.set_state(tasks, _FINISHED)
+            self._cancel_tasks(tasks)
+
+    def _cancel_tasks(self, tasks: TaskSet) -> None:
+        self._revoke_claims(tasks)
+        self.table.set_state(tasks, _FINISHED)
 
     def _is_running(self, tasks: TaskSet) -> bool:
         return tasks.claimant is not None and tasks.claimant.peer not in self._proxies

@@ -62,10 +62,11 @@ class TaskTable:
         """CLAIMED requires `claimant`, and FINISHED removes the tasks."""
         for waiter in tasks.waiters:
             self._uncount_calls(waiter)
+            waiter.precedes_attempt, waiter.wait_time = False, 0.0
         if tasks.claimant is not None:
             del tasks.claimant.claims[tasks]
         tasks.state, tasks.claimant = state, claimant
-        tasks.owner = tasks.owner_call_ids = tasks.lookup = None
+        tasks.owner = tasks.owner_call_ids = tasks.lookup = tasks.timeout = None
         if claimant is not None:
             claimant.claims[tasks] = None
         for waiter in tasks.waiters:
@@ -84,6 +85,7 @@ class TaskTable:
         self.call_count -= len(waiter.calls)
         self._uncount_calls(waiter)
         del waiter.tasks.waiters[waiter], waiter.batch.waiters[waiter]
+        waiter.tasks.parent_attempt_id = waiter.batch.parent_attempt_id
         if waiter.tasks.owner is waiter:
             waiter.tasks.owner = None
             waiter.tasks.owner_call_ids = {task_id: call.id for task_id, call in waiter.calls.items()}
@@ -106,6 +108,7 @@ class TaskTable:
             part.claimant.claims[part] = None
         for waiter in tasks.waiters:
             moved = _link_waiter(waiter.batch, part, dict(zip(ids, map(waiter.calls.pop, ids), strict=True)))
+            moved.precedes_attempt, moved.wait_time = waiter.precedes_attempt, waiter.wait_time
             if part.state is TaskState.QUEUED:
                 waiter.batch.lane.backlogs[part.holder].waiters[moved] = None
             if tasks.owner is waiter:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+from collections.abc import Callable
 
 import msgspec
 
@@ -31,7 +32,8 @@ from recell.formats.arguments import list_stored_contents
 from recell.formats.blob import decode_blob
 from recell.formats.content import Content, get_digest, get_size
 from recell.formats.errors import ContentMissingError, CorruptDataError
-from recell.formats.merkle import read_single_blob
+from recell.formats.merkle import build_tree, read_single_blob
+from recell.formats.task_tree import encode_task_tree
 from recell.rpc.connection import Connection
 from recell.tracing.outputs.update_gate import UpdatedFile, UpdateRequest
 
@@ -57,6 +59,7 @@ class WorkerResources(msgspec.Struct):
     processes: ProcessPool
     reporter: Reporter
     memory_limit: int | None
+    cancel_nested_calls: Callable[[bytes], None]
     shared_inputs: list[Input] = []
     """Those of the latest lease. They stay for the next one, even if they exceed the cache."""
 
@@ -74,8 +77,8 @@ class LeaseRun:
         self._process: TaskProcess | None = None
         self._finished_count = 0
         self._expected_duration = 0.0
-        self._has_large_download = False
         self._orphan_watch: asyncio.Task[None] | None = None
+        self._has_large_download = self._is_cancelled = False
         self._fork_clients: list[ForkClient] = []
         self._report_tasks: list[asyncio.Task[None]] = []
         self._loop = asyncio.get_running_loop()
@@ -128,6 +131,12 @@ class LeaseRun:
         self._resources.claims.release_claims(task_ids.intersection(self._lease.task_ids))
         self._lease.remove_tasks(task_ids)
 
+    def cancel_tasks(self, task_ids: set[TaskId]) -> None:
+        """Revoke `task_ids`, and cancel the nested calls of the one that is running."""
+        if not task_ids.isdisjoint(self._lease.task_ids):
+            self._is_cancelled |= self._find_running_task() in task_ids
+        self.revoke_tasks(task_ids)
+
     def preempt_tasks(self) -> None:
         """End a long lease after its present task."""
         if self._expected_duration <= LEASE_DURATION + OVERRUN_DURATION:
@@ -142,6 +151,9 @@ class LeaseRun:
             self._resources.slots.block_lease(self, self._lease.depth)
         else:
             self._resources.slots.resume_lease(self)
+
+    def expect_nested_tasks(self) -> None:
+        self._resources.slots.add_parent(self, self._lease.depth)
 
     async def serve_request(self, request: channel.StoreRequest) -> channel.StoreResponse:
         if not isinstance(request, channel.AcquireLock):
@@ -229,6 +241,8 @@ class LeaseRun:
             )
             process.start_batch(self._group.id, batch, self)
             kill_reason = await self._supervise_batch(process, overrun_time)
+            if process.parent_attempt_id and (kill_reason or self._is_cancelled):
+                self._resources.cancel_nested_calls(process.parent_attempt_id)
             process.revoke_unstarted()
             self._collect_records(process)
             if process.spool_offset > MAX_LEASE_RESULT_SIZE:
@@ -237,7 +251,12 @@ class LeaseRun:
             failure = process.describe_death(
                 self._lease.task_ids[0], self._group.definition.name, kill_reason
             )
-            self._add_attempts([failure])
+            if process.nested_tables:
+                tree = build_tree(encode_task_tree(process.nested_tables))
+                failure.failure = msgspec.structs.replace(failure.failure, task_tree=tree.content)
+                await self._resources.store.contents.put_trees([tree])
+            if failure.task_id in self._lease.task_ids:  # It may have been revoked during the upload.
+                self._add_attempts([failure])
 
     async def _supervise_batch(self, process: TaskProcess, overrun_time: float) -> str:
         """Wait until `process` is idle. Return the limit that the running task exceeded, if any."""

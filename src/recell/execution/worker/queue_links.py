@@ -38,6 +38,8 @@ class QueueListener(msgspec.Struct):
     on_change: Callable[[], None]
     has_free_slot: Callable[[], bool]
     list_cached_contents: Callable[[], list[Content]] = list
+    on_cancellation: Callable[[set[TaskId]], None] | None = None
+    """Replaces `on_revocation` for the tasks that a queue revokes, whose nested tasks are unwanted too."""
 
 
 class QueueLinks:
@@ -78,7 +80,8 @@ class QueueLinks:
         pool.register(protocol.WAKE, self._handle_wake)
         pool.register(protocol.PREEMPT, self._handle_preemption)
         pool.register(protocol.GRANT, self._handle_grant)
-        pool.register(protocol.REVOKE, lambda task_ids, _: listener.on_revocation(set(task_ids)))
+        on_cancellation = listener.on_cancellation or listener.on_revocation
+        pool.register(protocol.REVOKE, lambda task_ids, _: on_cancellation(set(task_ids)))
 
     @property
     def is_connected(self) -> bool:
@@ -130,6 +133,10 @@ class QueueLinks:
         self._info = replace(self._info, environment=environment, can_read_keys=can_read_keys)
         for connection in self._connections.values():
             connection.notify(protocol.REGISTER_WORKER, self._info)
+
+    def cancel_nested_calls(self, attempt_id: bytes) -> None:
+        for connection in self._connections.values():
+            connection.notify(protocol.CANCEL_NESTED, attempt_id)
 
     def report_modules(self, names: list[str]) -> None:
         for connection in self._connections.values():

@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 
 from recell.execution.child.channel import TaskDetails, TaskRecord
+from recell.execution.force_markers import make_force_marker
 from recell.execution.messages import Failure, TaskGroup
 from recell.execution.protocol import (
     Attempt,
@@ -17,6 +18,7 @@ from recell.execution.protocol import (
     TaskId,
     TaskResult,
     VolatileResult,
+    get_task_key,
 )
 from recell.execution.worker.abandonment import find_abandonment
 from recell.execution.worker.claims import Claims
@@ -109,6 +111,14 @@ class ResultWriter:
                 await loop.run_in_executor(self._executor, resolve_attempts)
             if blobs := [blob for record in records.values() for blob in record.blobs] + file_blobs:
                 await save_blobs(blobs)
+            if group.force_id:
+                await self._store.client.publish(
+                    [
+                        make_force_marker(group.force_id, get_task_key(item.task_id), item.entry)
+                        for item in attempts
+                        if isinstance(item, TaskResult)
+                    ]
+                )
             if offers:
                 await loop.run_in_executor(self._executor, self._offer_files, offers)
         finally:

@@ -91,6 +91,7 @@ class Worker:
             self._request_leases,
             lambda: self._resources.slots.free_count > 0,
             self._disk.list_contents,
+            self._cancel_tasks,
         )
         pool = ConnectionPool(client.config.credential)
         pool.register(PRELOAD, lambda names, _: processes.preload_in_background(names))
@@ -107,6 +108,7 @@ class Worker:
             processes,
             Reporter(store, self._links.claims, options.slot_count, self._counters, self._request_leases),
             options.memory_limit and options.memory_limit // options.slot_count,
+            self._links.cancel_nested_calls,
         )
 
     def register(self, server: HandlerTable) -> None:
@@ -122,7 +124,7 @@ class Worker:
             self._background.cancel_tasks()
 
     async def drain(self) -> None:
-        """Accept no more tasks, and return when the running ones are saved."""
+        """Accept only nested tasks, while a running one may need them, and return when all are saved."""
         self._is_draining = True
         self._links.announcer.announce_changes(CacheUpdate([], self._disk.list_contents()))
         self._preempt_leases()
@@ -173,20 +175,25 @@ class Worker:
             self._resources.processes.replace_fork_servers()
             self._links.announce_environment(get_installed_versions(), self._can_read_keys)
 
+    def _get_min_depth(self) -> int | None:
+        """Return the lowest nesting depth that a drain allows, or None if it allows no task."""
+        return self._resources.slots.min_nested_depth if self._is_draining else 0
+
     def _request_leases(self) -> None:
         resources = self._resources
         self._changed.notify_all()
         has_backlog = resources.reporter.pending_count >= MAX_PENDING_REPORTS * self._options.slot_count
-        if not (self._is_draining or has_backlog or resources.store.uploader.is_saturated):
+        min_depth = self._get_min_depth()
+        if not (min_depth is None or has_backlog or resources.store.uploader.is_saturated):
             self._links.request_leases(
                 resources.slots.free_count,
                 resources.slots.max_lease_duration,
                 resources.processes.list_preferred_groups(),
-                resources.slots.min_depth,
+                max(resources.slots.min_depth, min_depth),
             )
 
     def _start_lease(self, lease: Lease, queue: Connection) -> None:
-        if self._is_draining:
+        if (min_depth := self._get_min_depth()) is None or lease.depth < min_depth:
             self._links.claims.release_claims(lease.task_ids)
             return
         self._check_environment()
@@ -207,6 +214,10 @@ class Worker:
         self._resources.slots.shorten_leases()
         for run in self._runs:
             run.preempt_tasks()
+
+    def _cancel_tasks(self, task_ids: set[TaskId]) -> None:
+        for run in self._runs:
+            run.cancel_tasks(task_ids)
 
     def _revoke_tasks(self, task_ids: set[TaskId]) -> None:
         for run in self._runs:

@@ -43,6 +43,7 @@ class Slots:
         self._waiting: dict[Hashable, asyncio.Future[None]] = {}
         self._prefetch_timers: dict[Hashable, asyncio.TimerHandle] = {}
         self._blocked_depths: dict[Hashable, int] = {}
+        self._parent_depths: dict[Hashable, int] = {}
         self._excess_leases: dict[Hashable, int] = {}  # With their depths, oldest first.
         self._stall_timer: asyncio.TimerHandle | None = None
         self._is_stalled = False
@@ -69,6 +70,16 @@ class Slots:
         if len(self._blocked_depths) < limit:
             return 0
         return 1 if self._is_stalled else sorted(self._blocked_depths.values())[-limit] + 1
+
+    @property
+    def min_nested_depth(self) -> int | None:
+        """The lowest nesting depth of the tasks that the leases have submitted, if there are any."""
+        return min(self._parent_depths.values()) + 1 if self._parent_depths else None
+
+    def add_parent(self, lease: Hashable, depth: int) -> None:
+        """Record that a task of `lease` submits nested tasks."""
+        self._parent_depths[lease] = depth
+        self._on_change()
 
     def shorten_leases(self) -> None:
         """Record that a lease was too long, or that several groups compete for this worker."""
@@ -103,7 +114,7 @@ class Slots:
 
     def block_lease(self, lease: Hashable, depth: int) -> None:
         """Free the slot of a lease whose task waits for nested tasks."""
-        self._blocked_depths[lease] = depth
+        self._blocked_depths[lease] = self._parent_depths[lease] = depth
         self._free_slot(lease)
 
     def resume_lease(self, lease: Hashable) -> None:
@@ -115,6 +126,7 @@ class Slots:
 
     def remove_lease(self, lease: Hashable) -> None:
         self._blocked_depths.pop(lease, None)
+        self._parent_depths.pop(lease, None)
         self._excess_leases.pop(lease, None)
         self._free_slot(lease)
 

@@ -16,6 +16,7 @@ from recell.execution.protocol import MAX_LEASE_SIZE, GroupId, TaskFailure, Task
 from recell.execution.worker.fork_client import ForkClient
 from recell.execution.worker.process_tree import exceeds_memory
 from recell.formats.system_calls import create_anonymous_file
+from recell.formats.task_tree import TaskTable
 from recell.rpc.background import BackgroundTasks
 from recell.tracing.outputs.update_gate import GATE_MESSAGE, UpdatedFile, UpdateRequest
 
@@ -31,6 +32,8 @@ class BatchListener(Protocol):
     """Serves the requests that tasks make while they run."""
 
     def set_blocked(self, is_blocked: bool) -> None: ...
+
+    def expect_nested_tasks(self) -> None: ...
 
     async def serve_request(self, request: channel.StoreRequest) -> channel.StoreResponse: ...
 
@@ -54,6 +57,9 @@ class TaskProcess:
         self.foreign_patches: list[str] = []
         self.threaded_packages: list[str] = []
         self.group_id: GroupId = b""
+        # Those of NestedTasks. A process runs no further task after a parent.
+        self.parent_attempt_id = b""
+        self.nested_tables: list[TaskTable] = []
         self.is_reusable = True
         self.has_died = False
         self.idle: asyncio.Future[None] = asyncio.get_running_loop().create_future()
@@ -193,6 +199,11 @@ class TaskProcess:
             self._set_idle()
         elif self._listener is None:
             raise ConnectionAbortedError("the process sent a request between batches")
+        elif isinstance(message, channel.NestedTasks):
+            self.nested_tables += message.tables
+            if not self.parent_attempt_id:
+                self.parent_attempt_id = message.attempt_id
+                self._listener.expect_nested_tasks()
         elif isinstance(message, channel.SetBlocked):
             self._listener.set_blocked(message.is_blocked)
         else:

@@ -18,7 +18,11 @@ from recell.formats.entry import (
     make_key,
 )
 from recell.formats.errors import ContentMissingError
+from recell.formats.records import load_record
+from recell.formats.trace import Effects
 from recell.notebook.cell_index import CellIndex, SavedCell
+from recell.notebook.checkpoints import StoredCheckpoint
+from recell.tracing.locations.paths import is_covered
 
 
 def invalidate_cell(session: Session, cell: SavedCell) -> int:
@@ -48,6 +52,28 @@ def invalidate_cell(session: Session, cell: SavedCell) -> int:
     store.run(store.client.discard(cell_entries))
     CellIndex(session).discard_cell(cell)
     return len(tasks)
+
+
+def invalidate_file_writers(session: Session, checkpoint: StoredCheckpoint, cell: SavedCell) -> int:
+    """Apply `invalidate_cell` to the earlier executions that wrote the guarded files which `cell` kept.
+
+    They would otherwise restore the old content once such a file is deleted.
+    """
+    paths = {item.path for item in checkpoint.notebook.guarded_files if item.code == cell.record.code}
+    if not paths:
+        return 0
+    other_codes = {item.record.code for item in checkpoint.cells} - {cell.record.code}
+    task_count, visited = 0, {cell.entry}
+    for run in session.store.run(session.catalog.get_log(checkpoint.run.name)):
+        with contextlib.suppress(ContentMissingError):
+            for earlier in StoredCheckpoint(session.store, run).cells:
+                if earlier.entry in visited or earlier.record.code in other_codes:
+                    continue
+                visited.add(earlier.entry)
+                files = load_record(session.store, earlier.entry.effects, Effects).files
+                if any(is_covered(item.path, paths) for item in files):
+                    task_count += invalidate_cell(session, earlier)
+    return task_count
 
 
 async def _find_entries(

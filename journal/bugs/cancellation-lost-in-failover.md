@@ -1,0 +1,16 @@
+# An interrupt during a failover killed no task
+
+**Found by** the independent test of the core.
+
+**Symptom.** The task of an interrupted run kept its slot, because its store node was paused.
+
+**Cause.** CANCEL went once to the old primary, and the worker claimed the task at the new one.
+
+**Fix.** The client awaits an acknowledgement. Without one, it cancels the calls by id at their new primaries. A worker that
+claims its task there more than 0.25 s later is missed.
+
+**Test.** `test_cancellation_after_a_failover_revokes_only_its_own_unshared_tasks` in `tests/execution/test_task_queue.py`, and
+`history/interrupt_during_failover_is_lost.py` in `tests/known_bugs/scripts/`.
+
+**Cost.** The new method `queue.cancel_calls`, and one round trip per cancelled batch. During an outage, an interrupted client
+exits up to 15 s later.

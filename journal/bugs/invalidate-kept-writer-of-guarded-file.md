@@ -1,0 +1,15 @@
+# `invalidate` kept the execution that wrote a guarded file
+
+**Found by** the independent test of the core.
+
+**Symptom.** A cell or task wrote a file unless it existed, and the notebook ran twice. After `invalidate` and the file's
+deletion, the old content was restored.
+
+**Cause.** Only the last run's execution was discarded, which had found the file present.
+
+**Fix.** `invalidate` also discards the executions in the notebook's log that wrote the cell's guarded files, with their tasks. It
+does not find one that was pruned or that ran under another name; delete the file and use `%%recell force` then.
+
+**Test.** `history/invalidate_keeps_result_of_guarded_output.py` in `tests/known_bugs/scripts/`, also with `--task`.
+
+**Cost.** For a cell with a guarded file, `invalidate` reads every checkpoint of the notebook.

@@ -418,3 +418,23 @@ def test_large_memory_map_is_writable_and_a_returned_one_is_a_value(project):
         print(recell.task(lambda array: array.fill(7) or array.sum()).submit(scratch).result())
     """
     assert run_script(project, source).split() == ["True", "True", "28"]
+
+
+def test_file_that_a_result_kept_open_is_no_update_of_the_next_task(create_cluster, tmp_path, monkeypatch):
+    monkeypatch.setenv("RECELL_CLUSTER", str(create_cluster(stores=1, workers=1).cluster_file))
+    project = Project(tmp_path)
+    source = f"""
+        import numpy
+
+        @recell.task(retries=1)
+        def run_step(index):
+            if index % 2 == 0:
+                return numpy.memmap(f"{{index}}.bin", mode="w+", shape=4)
+            if not os.path.exists(path := f"{project.log_directory}/{{index}}"):
+                open(path, "w").close()
+                raise ValueError("first attempt")
+            return index
+
+        print([run_step.submit(index).result() for index in range(6)][1::2])
+    """
+    assert run_script(project, source) == "[1, 3, 5]"

@@ -115,6 +115,10 @@ class Tracer:
         with self._backend.pause_observation() as work, state.pause_observation():
             yield Tracer(self._backend, self._staging_root, self.transport, self.fallback_reason), work
 
+    def clear_open_handles(self) -> None:
+        """Attribute no change of a file that earlier observations left open to a later observation."""
+        self._open_handles.handles.clear()
+
     def __enter__(self) -> "Tracer":
         number = next(_observation_numbers)
         state.staging_directory = self._staging_prefix and f"{self._staging_prefix}{number}"

@@ -210,6 +210,7 @@ class TaskRunner:
         elif details.log and details.log.touched_files:
             value, values, keywords, serialized = None, [], {}, b""  # These may hold open files.
             self.is_reusable = not details.failure and self._release_files(details.log)
+            tracer.clear_open_handles()  # They are closed, or else the process exits.
         return record
 
     def _await_survivors(self) -> bool:

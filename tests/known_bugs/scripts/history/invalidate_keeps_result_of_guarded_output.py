@@ -3,6 +3,7 @@
 Promise: VERIFY-3, BRIEF-3.
 Trigger: a cell writes a file from an unobserved input unless the file exists, and the notebook has run twice. The user
 corrects the input, invalidates the cell, deletes the file and runs again. With `--task`, a task has the guard.
+With `--other-name`, the run that wrote the file had another notebook name.
 Cause: the two runs saved two variants, for the absent and the present file. `invalidate_cell`
 (notebook/saving/invalidation.py) discards only that of the last checkpoint, and not the one that wrote the file.
 Control: the notebook has run once.
@@ -26,8 +27,9 @@ def check_invalidation(root, is_control):
     call = "print(load_value.submit().result())" if "--task" in sys.argv else "print(load_value())"
     notebook = write_notebook(root / "analysis.ipynb", [DEFINITIONS, call])
     (cluster.ignored_directory / "database").write_text("1")
-    for _ in range(1 if is_control else 2):
-        cluster.require_command("run", notebook)
+    if not is_control:
+        cluster.require_command("run", notebook, *(["--name", "other"] if "--other-name" in sys.argv else []))
+    cluster.require_command("run", notebook)
     (cluster.ignored_directory / "database").write_text("5")
     print(cluster.require_command("invalidate", "analysis", "--cell", 2))
     (root / "extract.txt").unlink()

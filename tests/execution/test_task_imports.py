@@ -85,3 +85,15 @@ def test_flag_of_an_unsent_object_is_withheld(project):
         "print('has items twice' in message)",
     ]
     assert project.run(cells).texts[-1] == "True\n"
+
+
+def test_task_pickles_wrapped_functions_of_standard_library(project):
+    cells = [
+        "import os, pathlib, pickle, numpy, recell",
+        "@recell.task\n"
+        "def count_functions():\n"
+        "  functions = [os.path.exists, os.path.isfile, os.path.islink, pathlib.Path.exists]\n"
+        "  return numpy.sum([pickle.loads(pickle.dumps(item)) is item for item in functions])",
+        "print(count_functions.submit().result())",
+    ]
+    assert project.run(cells).texts[-1] == "4\n"

@@ -309,3 +309,8 @@ def test_named_but_uncalled_function_replays_no_expensive_cell(project):
     project.run(cells := [IMPORTS, EXPENSIVE + SLOW_CELL])
     cell = "def read_items(): return list(items)\nprint(read_items.__name__)"
     project.check([*cells, cell], executed=[3], replayed=[])
+
+
+def test_os_remove_as_class_attribute_is_not_bound(project):
+    cell = "class Storage: remove_file = os.remove\nopen('old', 'w').close()\nStorage().remove_file('old')"
+    assert project.run([IMPORTS, cell, "print(os.path.exists('old'))"]).texts[-1] == "False\n"

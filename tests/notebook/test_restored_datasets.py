@@ -151,3 +151,18 @@ def test_dataset_in_class_or_module_keeps_its_file(project, holder):
     source = f"{holder}\nholder.data = data\ndel data\nos.remove('data/a.nc')\n!true\n"
     source += "print(int(holder.data.t.sum()))\ndel holder.data"
     assert project.run([IMPORTS, OPEN, source]).texts[-1] == "3\n"
+
+
+@pytest.mark.parametrize(
+    "module_source",
+    [
+        "",
+        "import logging, sys\nlogger, stream = logging.getLogger(), sys.stdout",
+        "TABLE = [[index] for index in range(250_000)]",
+    ],
+    ids=["empty", "logger", "table"],
+)
+def test_local_module_does_not_keep_released_dataset_open(project, module_source):
+    project.write_file("helpers.py", module_source)
+    project.run([f"{IMPORTS}\nimport helpers", OPEN, f"{PRINT}\ndel data\n{REWRITE}"])
+    assert int(xr.load_dataset(project.directory / "data/a.nc").t.sum()) == 30

@@ -3,6 +3,7 @@
 import functools
 import inspect
 import os
+import sys
 from collections.abc import Callable
 from types import ModuleType
 from typing import Any
@@ -56,5 +57,15 @@ def replace_function(
             if original in functions:
                 functions.add(replacement)
         setattr(owner, name, replacement)
+        if get_package(module_name) in sys.stdlib_module_names and _find_definition(replacement) is original:
+            # Pickling by name would find `original` in another module or a base class, such as `genericpath`.
+            replacement.__module__, replacement.__qualname__ = module_name, qualified_name
 
     call_after_import(module_name, patch_module)
+
+
+def _find_definition(function: Function) -> object:
+    value: object = sys.modules.get(function.__module__)
+    for name in function.__qualname__.split("."):
+        value = getattr(value, name, None)
+    return value

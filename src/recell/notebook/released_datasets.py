@@ -3,7 +3,9 @@
 Such values are kept until the cell is captured, so their finalizers do not release the files' HDF5 locks.
 """
 
+import builtins
 import collections
+import contextlib
 import gc
 import sys
 import traceback
@@ -14,6 +16,7 @@ from typing import Any
 from recell.fingerprint.modules import is_user_module
 from recell.fingerprint.open_handles import DATASET_FILE_PREFIX, closed_managers
 from recell.formats.errors import LimitExceededError
+from recell.formats.module_names import get_package
 from recell.notebook.variables.live_variables import LiveVariables
 from recell.tracing.library_state.containers import get_attribute_dict
 
@@ -47,15 +50,22 @@ class ReleasedDatasets:
                 for item in self._iterate_managers(earlier_values)
                 if item not in closed_managers
             }
-            for manager in self._iterate_managers(self._list_present_values()) if managers else ():
-                managers.pop(manager._key, None)
-                if not managers:
-                    break
+            self._discard_held_managers(managers, enters_namespaces=False)
         except LimitExceededError:
             self._has_exceeded_limit = True
             return
+        # A module may reach a large table or a library's registry, which must not keep every file locked.
+        with contextlib.suppress(LimitExceededError):
+            self._discard_held_managers(managers, enters_namespaces=True)
         for manager in managers.values():
             manager.close()
+
+    def _discard_held_managers(self, managers: dict[object, Any], enters_namespaces: bool) -> None:
+        values = self._list_present_values() if managers else []
+        for manager in self._iterate_managers(values, enters_namespaces):
+            managers.pop(manager._key, None)
+            if not managers:
+                break
 
     def _list_present_values(self) -> list[Any]:
         values = list(self._variables.collect_namespace_values().values())
@@ -64,14 +74,14 @@ class ReleasedDatasets:
                 values += frame.f_locals.values()
         return values
 
-    def _iterate_managers(self, values: Iterable[Any]) -> Iterator[Any]:
+    def _iterate_managers(self, values: Iterable[Any], enters_namespaces: bool = False) -> Iterator[Any]:
         """Raises LimitExceededError after MAX_VISITED_OBJECT_COUNT objects."""
         manager_class = getattr(sys.modules.get("xarray.backends.file_manager"), "CachingFileManager", None)
-        visited_ids = {id(self._variables), id(self._variables.namespace.globals)}
+        visited_ids = {id(self._variables), id(self._variables.namespace.globals), id(vars(builtins))}
         pending = collections.deque(values)
         while pending:
             value = pending.popleft()
-            if id(value) in visited_ids or _is_library_namespace(value):
+            if id(value) in visited_ids or _is_excluded(value, enters_namespaces):
                 continue
             visited_ids.add(id(value))
             if len(visited_ids) > MAX_VISITED_OBJECT_COUNT:
@@ -84,10 +94,15 @@ class ReleasedDatasets:
                 pending += filter(gc.is_tracked, gc.get_referents(value))
 
 
-def _is_library_namespace(value: Any) -> bool:
-    """Return whether `value` is a class or a module, other than one of the notebook or its local modules."""
+def _is_excluded(value: Any, enters_namespaces: bool) -> bool:
+    """With `enters_namespaces`, a search covers the user's classes and modules, but not the shell.
+
+    The shell references the earlier values, and a module reaches it through any logger or stream.
+    """
+    if not enters_namespaces:
+        return issubclass(type(value), type | types.ModuleType)
     if issubclass(type(value), type):
-        return not is_user_module(str(value.__module__))
-    return issubclass(type(value), types.ModuleType) and not is_user_module(
-        str(get_attribute_dict(value).get("__name__"))
-    )
+        return not is_user_module(getattr(value, "__module__", None))
+    if issubclass(type(value), types.ModuleType):
+        return not is_user_module(get_attribute_dict(value).get("__name__"))
+    return get_package(str(getattr(type(value), "__module__", ""))) in ("IPython", "ipykernel", "recell")

@@ -13,20 +13,22 @@ from typing import Any
 
 from recell.notebook.replay.errors import ReplayError
 from recell.notebook.restored_datasets import unlink_listeners
+from recell.tracing.hooks.audit_events import set_audit_handler
 from recell.tracing.hooks.patching import Function, wrap_permanently
 from recell.tracing.scope import is_recording, state
 
 
 def install_cleanup_hooks() -> None:
-    wrap_permanently("os", "remove", _remove_file)
-    wrap_permanently("os", "unlink", _remove_file)
+    set_audit_handler("os.remove", _keep_removed_file)
     wrap_permanently("shutil", "rmtree", _remove_tree)
     unlink_listeners.append(_reject_program)
 
 
-def _remove_file(original: Function, /, path: Any, *, dir_fd: int | None = None) -> None:
-    if not _rename_entry(path, dir_fd, stat.S_IFREG):
-        original(path, dir_fd=dir_fd)
+def _keep_removed_file(path: Any, descriptor: int) -> None:
+    """Leave an empty file for the removal that follows. A wrapper of `os.remove` would bind as a method."""
+    dir_fd = None if descriptor < 0 else descriptor
+    if _rename_entry(path, dir_fd, stat.S_IFREG):
+        os.close(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600, dir_fd=dir_fd))
 
 
 def _remove_tree(original: Function, /, path: Any, *arguments: Any, **keywords: Any) -> None:

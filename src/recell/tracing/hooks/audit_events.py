@@ -12,7 +12,7 @@ def set_audit_handler(event: str, handler: Callable[..., None]) -> None:
     """Call `handler` with the arguments of each `event`. The frame that raised it is at depth 2."""
     if not _handlers:
         sys.addaudithook(_dispatch_event)
-    _handlers[event] = [handler]
+    _handlers.setdefault(event, []).append(handler)
 
 
 @contextlib.contextmanager

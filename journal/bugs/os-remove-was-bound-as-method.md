@@ -1,0 +1,11 @@
+# `os.remove` as a class attribute received `self`
+
+**Found by** the independent test of the fixes to replays and tasks.
+
+**Symptom.** After `class Storage: remove_file = os.remove`, a call through an instance raised TypeError.
+
+**Cause.** The fix of [cleanup-after-refusal-deleted-input](cleanup-after-refusal-deleted-input.md) replaced the built-in function with a Python function, which is a descriptor.
+
+**Fix.** An audit handler replaces the wrappers. After a refusal, it renames the file and leaves an empty one for the removal.
+
+**Test.** `test_os_remove_as_class_attribute_is_not_bound` in `tests/notebook/test_replays_beside_threads.py`.

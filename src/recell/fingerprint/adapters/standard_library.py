@@ -84,6 +84,15 @@ def _reduce_environ(value: object, encoder: Encoder) -> Reference:
     return Reference("os", "environb" if value is os.environb else "environ")
 
 
+@register_reducer("concurrent.futures._base.Future")
+def _reduce_future(value: Any, encoder: Encoder) -> Reduction | Reference:
+    """A future that has a result and no waiter or callback is data. Any other one fails by its lock."""
+    if value._state != "FINISHED" or value._exception is not None or value._waiters or value._done_callbacks:
+        return reduce_by_protocol(value)
+    state = {name: item for name, item in vars(value).items() if name != "_condition"}
+    return Reduction(type(value), (), state)
+
+
 _sentinels: dict[object, Reference | None] = {}
 
 

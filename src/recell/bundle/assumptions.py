@@ -23,7 +23,7 @@ from recell.tracing.files.states import (
     select_listed_names,
 )
 from recell.tracing.locations.paths import (
-    MODULE_SEARCH_PATTERN,
+    MODULE_SEARCH_PATTERNS,
     NOTEBOOK_ROOT,
     PathMapper,
     is_covered,
@@ -130,7 +130,7 @@ class AssumptionSelector:
                     or _has_only_known_names(item, known_names)
                 )
                 names = {name for name in recovered if not is_excluded(f"{directory}/{name}")}
-                if split_listing_subject(subject)[1] != MODULE_SEARCH_PATTERN:
+                if split_listing_subject(subject)[1] not in MODULE_SEARCH_PATTERNS:
                     listed_paths.update(f"{directory}/{name}" for name in names)
                 names |= _select_names(known_names, subject)
                 listings.append(
@@ -161,7 +161,7 @@ class AssumptionSelector:
                 for directory, pattern, _ in (
                     split_listing_subject(item.observation.subject) for item in listings
                 )
-                if pattern != MODULE_SEARCH_PATTERN
+                if pattern not in MODULE_SEARCH_PATTERNS
             },
             is_excluded,
         )
@@ -287,7 +287,9 @@ def _has_only_known_names(listing: Observation, known_names: dict[str, set[str]]
     directory, pattern, excluded_names = split_listing_subject(listing.subject)
     names = _select_names(known_names, listing.subject)
     entries = {name: f"{directory.rstrip('/')}/{name}" in known_names for name in names}
-    return pattern == MODULE_SEARCH_PATTERN or hash_listing(entries, pattern, excluded_names) == listing.state
+    return (
+        pattern in MODULE_SEARCH_PATTERNS or hash_listing(entries, pattern, excluded_names) == listing.state
+    )
 
 
 def _recover_names(

@@ -30,7 +30,7 @@ from recell.formats.task_tree import TaskTable
 from recell.formats.trace import EffectKind, Effects, FileEffect, Observation, ObservationKind, View
 from recell.tracing.files.states import ABSENT, get_status, hash_listing, list_directory, select_listed_names
 from recell.tracing.locations.paths import (
-    MODULE_SEARCH_PATTERN,
+    MODULE_SEARCH_PATTERNS,
     PathMapper,
     is_covered,
     iterate_ancestors,
@@ -228,7 +228,7 @@ class LoadedInputs(CheckpointInputs):
         directories = set()
         for item in self._dask_observations:
             subject, pattern, excluded_names = split_listing_subject(item.subject)
-            if item.kind is not ObservationKind.LISTING or pattern == MODULE_SEARCH_PATTERN:
+            if item.kind is not ObservationKind.LISTING or pattern in MODULE_SEARCH_PATTERNS:
                 continue
             path = self._mapper.to_path(subject) or ""
             entries = list_directory(path)

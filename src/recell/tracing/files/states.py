@@ -18,6 +18,7 @@ from recell.tracing.files.timestamps import (
     is_settled,
     wait_until_settled,
 )
+from recell.tracing.locations.paths import POOL_SEARCH_PATTERN
 
 ABSENT = b""
 DIRECTORY = b"d"
@@ -131,6 +132,8 @@ def list_directory(path: str) -> dict[str, bool]:
 def select_listed_names(names: Collection[str], pattern: str, excluded_names: Collection[str]) -> set[str]:
     """Return those of `names` that count in a listing with `pattern` and `excluded_names`."""
     matches = fnmatch.filter(set(names).difference(_UNLISTED_NAMES, excluded_names), pattern)
+    if pattern == POOL_SEARCH_PATTERN:
+        matches = [name for name in matches if "." not in name or name.endswith((".py", ".pyc", ".so"))]
     return {name for name in matches if not name.startswith(TEMPORARY_PREFIX)}
 
 

@@ -16,6 +16,9 @@ NOTEBOOK_ROOT = "."
 HOME_ROOT = "~"
 # The pattern of a listing that was used only to find Python modules. It matches every name.
 MODULE_SEARCH_PATTERN = "***"
+# That of a pool process's search of its initial directory. It matches only the names that a module can have.
+POOL_SEARCH_PATTERN = "****"
+MODULE_SEARCH_PATTERNS = (MODULE_SEARCH_PATTERN, POOL_SEARCH_PATTERN)
 
 _SELECTOR_SEPARATOR = "//"
 

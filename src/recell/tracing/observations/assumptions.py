@@ -35,7 +35,7 @@ from recell.tracing.files.states import (
     select_listed_names,
 )
 from recell.tracing.locations.paths import (
-    MODULE_SEARCH_PATTERN,
+    MODULE_SEARCH_PATTERNS,
     NOTEBOOK_ROOT,
     PathMapper,
     is_covered,
@@ -252,7 +252,7 @@ class _InputPaths:
     ) -> None:
         self._listed_patterns: dict[str | None, set[str]] = {}
         for directory, pattern, _ in map(split_listing_subject, listings):
-            if pattern != MODULE_SEARCH_PATTERN:
+            if pattern not in MODULE_SEARCH_PATTERNS:
                 self._listed_patterns.setdefault(mapper.to_path(directory), set()).add(pattern)
         self._unnamed_listings: dict[str | None, list[ListingNames]] = {}
         for listing in (item for item in layout.listings if item.has_unknown_names):
@@ -297,7 +297,7 @@ class _InputPaths:
         directory, pattern, excluded_names = split_listing_subject(listing.subject)
         directory = site_mapper.to_path(directory) or ""
         names = select_listed_names(self._names.get(directory, ()), pattern, excluded_names)
-        if pattern == MODULE_SEARCH_PATTERN:
+        if pattern in MODULE_SEARCH_PATTERNS:
             names = {name for name in names if self._is_module(f"{directory}/{name}")}
         missing = names and names.difference(
             list_directory(directory), view.assumed_entries.get(directory, ())
@@ -305,12 +305,14 @@ class _InputPaths:
         if missing:
             return os.path.join(directory, min(missing))
         # Without its names, only the digest shows that this site has all entries of the author's listing.
-        for unnamed in self._unnamed_listings.get(directory, ()) if pattern != MODULE_SEARCH_PATTERN else ():
+        for unnamed in (
+            self._unnamed_listings.get(directory, ()) if pattern not in MODULE_SEARCH_PATTERNS else ()
+        ):
             if not _has_listed_entries(directory, unnamed.observation, view):
                 return os.path.join(directory, split_listing_subject(unnamed.observation.subject)[1])
         # A bundle may have only the digest of a listing, which still shows that it was not empty.
         patterns = self._listed_patterns.get(directory)
-        if patterns and listing.state == ABSENT and pattern != MODULE_SEARCH_PATTERN:
+        if patterns and listing.state == ABSENT and pattern not in MODULE_SEARCH_PATTERNS:
             entries = list_directory(directory)
             if not any(
                 select_listed_names(entries, item, excluded_names)
@@ -326,7 +328,7 @@ class _InputPaths:
 
         A site that has added such a file has chosen its own set of inputs.
         """
-        if pattern == MODULE_SEARCH_PATTERN or directory not in self._unused_entries:
+        if pattern in MODULE_SEARCH_PATTERNS or directory not in self._unused_entries:
             return None
         if any(_is_subpattern(pattern, item) for item in self._author_patterns.get(directory, ())):
             return None
@@ -343,7 +345,7 @@ class _InputPaths:
         """Return the absent input that is or holds `directory`, unless the author's listing was empty."""
         if (
             self._empty_listings is None
-            or pattern == MODULE_SEARCH_PATTERN
+            or pattern in MODULE_SEARCH_PATTERNS
             or (directory, pattern) in self._empty_listings
         ):
             return None
@@ -403,7 +405,7 @@ def _is_subpattern(pattern: str, other_pattern: str) -> bool:
     example = re.sub(r"[*?]|\[!?.[^]]*]", "\0", pattern)
     if example != pattern and re.search(r"[?[]", other_pattern):
         return pattern == other_pattern
-    return other_pattern != MODULE_SEARCH_PATTERN and fnmatch.fnmatchcase(example, other_pattern)
+    return other_pattern not in MODULE_SEARCH_PATTERNS and fnmatch.fnmatchcase(example, other_pattern)
 
 
 def select_searches(observations: Iterable[Observation]) -> list[Observation]:

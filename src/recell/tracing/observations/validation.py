@@ -45,7 +45,7 @@ from recell.tracing.files.states import (
 from recell.tracing.files.status import StatusReader
 from recell.tracing.files.threads import map_file_operation
 from recell.tracing.locations.paths import (
-    MODULE_SEARCH_PATTERN,
+    MODULE_SEARCH_PATTERNS,
     NOTEBOOK_ROOT,
     PathMapper,
     format_subject,
@@ -135,7 +135,7 @@ class Validator:
                 return f"{format_subject(subject)} {change if is_present else 'missing'}"
             case ObservationKind.LISTING:
                 directory, pattern, _ = split_listing_subject(subject)
-                pattern = "*" if pattern == MODULE_SEARCH_PATTERN else pattern
+                pattern = "*" if pattern in MODULE_SEARCH_PATTERNS else pattern
                 return f"{format_subject(os.path.join(directory, pattern))} listing"
             case ObservationKind.LINK:
                 return f"{format_subject(subject)} link target"

@@ -8,6 +8,9 @@ listing only to look up the names of modules.
 import os
 from dataclasses import dataclass, field
 
+from recell.tracing.environment.programs import POOL_PROCESS
+from recell.tracing.locations.paths import MODULE_SEARCH_PATTERN, POOL_SEARCH_PATTERN
+
 _SEARCH_OPERATIONS = ("probe", "probe", "probe", "open")
 
 
@@ -16,6 +19,8 @@ class _Interpreter:
     """`script_directories` may be `sys.path[0]`. `latest_calls` has operations with their paths."""
 
     script_directories: set[str]
+    # The initial working directory of a pool's process, or "".
+    pool_directory: str
     latest_calls: list[tuple[str, str]] = field(default_factory=list)
     listed_directories: set[str] = field(default_factory=set)
     searched_directory: str = ""
@@ -35,7 +40,8 @@ class ModuleSearches:
         paths = [os.path.join(directory, item) for item in (program, *arguments[1:]) if item.endswith(".py")]
         if paths or os.path.basename(program).startswith("python"):
             directories = {os.path.dirname(os.path.realpath(path)) for path in paths}
-            self._interpreters[thread_id] = _Interpreter({directory, *directories})
+            pool_directory = directory if not paths and POOL_PROCESS.search(" ".join(arguments)) else ""
+            self._interpreters[thread_id] = _Interpreter({directory, *directories}, pool_directory)
 
     def add_call(self, thread_id: int, operation: str, path: str) -> None:
         """Take note of a call by an interpreter, other than a listing, with `path` as it was spelled."""
@@ -50,6 +56,14 @@ class ModuleSearches:
                 interpreter.searched_directory = path
                 interpreter.listed_directories.add(path)
 
-    def is_searching(self, thread_id: int) -> bool:
-        """Return whether the listing that the thread is about to make is a search for modules."""
-        return thread_id in self and bool(self._interpreters[thread_id].searched_directory)
+    def get_listing_pattern(self, thread_id: int) -> str:
+        """Return the pattern of the listing that the thread is about to make.
+
+        User code can make the calls of a search too, so all names count. Only a pool process is known to
+        search its working directory before it runs user code.
+        """
+        interpreter = self._interpreters.get(thread_id)
+        if interpreter is None or not interpreter.searched_directory:
+            return "*"
+        is_pool_search = interpreter.searched_directory == interpreter.pool_directory
+        return POOL_SEARCH_PATTERN if is_pool_search else MODULE_SEARCH_PATTERN

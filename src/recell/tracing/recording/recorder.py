@@ -23,7 +23,7 @@ from recell.tracing.files.states import (
     get_status,
     read_link,
 )
-from recell.tracing.locations.paths import MODULE_SEARCH_PATTERN, is_covered, is_utf8
+from recell.tracing.locations.paths import MODULE_SEARCH_PATTERNS, is_covered, is_utf8
 from recell.tracing.outputs.accounts import UNREACHABLE_ROOT_NAME, AccountError, has_permission, is_foreign
 from recell.tracing.outputs.close_watch import CloseWatch
 from recell.tracing.outputs.destination_space import DestinationSpace
@@ -149,7 +149,7 @@ class Recorder:
                 self.record_link_read(path)
             elif note.kind == NoteKind.GLOB:
                 self.check_access(path, os.R_OK)
-                self.record_listing(path, "*" if note.detail == MODULE_SEARCH_PATTERN else note.detail)
+                self.record_listing(path, "*" if note.detail in MODULE_SEARCH_PATTERNS else note.detail)
             elif note.kind == NoteKind.TREE_REMOVAL and self._close_watch:
                 self.outputs.change_times[path + "/"] = time.monotonic()
                 self.outputs.add_untraced_removal(path)

@@ -10,7 +10,7 @@ import msgspec
 
 from recell.tracing.environment.programs import POOL_PROCESS
 from recell.tracing.files.states import get_status
-from recell.tracing.locations.paths import MODULE_SEARCH_PATTERN, is_utf8
+from recell.tracing.locations.paths import is_utf8
 from recell.tracing.outputs.accounts import AccountError
 from recell.tracing.outputs.update_gate import RevokedAttemptError
 from recell.tracing.recording.access_checks import has_exhausted_descriptors
@@ -257,8 +257,7 @@ class SyscallHandler:
     def _handle_list(self, call: Call) -> int | None:
         path = self._get_listed_directory(call)
         if path and Tolerance.TREE not in self.recorder.inputs.caller.tolerance:
-            is_search = self._module_searches.is_searching(call.thread_id)
-            self.recorder.record_listing(path, MODULE_SEARCH_PATTERN if is_search else "*")
+            self.recorder.record_listing(path, self._module_searches.get_listing_pattern(call.thread_id))
             if entries := self.recorder.policy.assumed_entries.get(path):
                 return self._streams.read_entries(
                     call, self.recorder.outputs.resolve_directory(path), entries

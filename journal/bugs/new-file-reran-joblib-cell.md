@@ -1,0 +1,14 @@
+# Any new file beside the notebook executed a cell that used joblib
+
+**Found by** the independent test of the clients.
+
+**Symptom.** A later cell wrote a CSV file for each threshold, so every threshold edit executed the expensive cell with `joblib.Parallel`.
+
+**Cause.** The import system of joblib's processes lists their working directory, and all names in that listing were an input.
+
+**Fix.** In a pool's process, that one listing counts only names without a dot or with the suffix of a module. Other processes and directories keep
+the full listing, because a search is recognized by system calls that user code can make too.
+
+**Test.** `tests/notebook/test_pool_module_search.py`.
+
+**Cost.** None is known. A new directory or module beside the notebook still executes the cell.

@@ -12,3 +12,6 @@ the full listing, because a search is recognized by system calls that user code 
 **Test.** `tests/notebook/test_pool_module_search.py`.
 
 **Cost.** None is known. A new directory or module beside the notebook still executes the cell.
+
+**Still open.** With scikit-learn, `importlib.metadata` lists the directory too, and system calls do not distinguish that from a listing by user code
+(`jupyter/new_file_reruns_sklearn_cell.py` in `tests/known_bugs/scripts/`).

@@ -12,7 +12,7 @@ with ThreadPoolExecutor(2) as executor:
     futures = {executor.submit(list, range(size)): size for size in (4, 9)}
     results = [future.result() for future in futures]"""
     project.run([IMPORTS, source, "print(results)"])
-    edited = "results[0].append(7)\nprint(sorted((futures[item], item.result()) for item in as_completed(futures)))"
+    edited = "results[0].append(7)\nprint(sorted(item.result() for item in as_completed(futures)))"
     project.check([IMPORTS, source, edited], executed=[3])
 
 

@@ -276,3 +276,39 @@ def test_cell_computes_a_dataframe_that_an_earlier_cell_loaded(project):
     project.run(["import dask.dataframe as dd\ntable = dd.read_csv('counts.csv')"])
     cells = [f"import recell\nloaded = recell.load_checkpoint({project.name!r})['table']"]
     assert project.run([*cells, "print(loaded.value.sum().compute())"]).texts[1] == "3\n"
+
+
+def test_collection_of_another_kind_is_refused_after_a_later_change(project):
+    project.write_file("counts.csv", "1\n2\n")
+    imports = "import dask.bag as db, dask.dataframe as dd"
+    project.run(
+        [
+            imports,
+            "bag = db.read_text('counts.csv').map(int)",
+            "table = dd.read_csv('counts.csv', names=['n'])",
+        ]
+    )
+    reader = f"""
+import dask, recell
+from recell.formats.errors import InputChangedError
+checkpoint = recell.load_checkpoint({project.name!r})
+bag, column = checkpoint['bag'], checkpoint['table'].n
+totals = [
+    bag.to_dataframe(meta={{'n': int}}).n.sum(),
+    dask.delayed(sum)(bag.to_delayed()[0]),
+    bag.sum().to_delayed(),
+    column.values.sum(),
+    column.values.to_delayed()[0].sum(),
+    *dask.optimize(bag.sum(), dask.delayed(abs)(3)),
+    *dask.optimize(bag.sum().to_delayed()),
+]
+print(*(total.compute(scheduler='sync') for total in totals))
+with open('counts.csv', 'w') as file:
+    file.write('7\\n8\\n')
+for total in totals:
+    try:
+        print(total.compute(scheduler='sync'))
+    except InputChangedError:
+        print('refused')
+"""
+    assert project.run_python("-c", reader).stdout.split() == ["3"] * 8 + ["refused"] * 6 + ["3", "refused"]

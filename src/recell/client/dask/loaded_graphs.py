@@ -11,6 +11,7 @@ import weakref
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
+from dask.base import DaskMethodsMixin, collections_to_expr, unpack_collections
 from dask.core import flatten
 from dask.delayed import Delayed
 from dask.highlevelgraph import HighLevelGraph
@@ -56,8 +57,13 @@ def _list_roots(collection: Any) -> list[Any]:
 def _install_hook() -> None:
     patch_function("dask._expr", "Expr.simplify", _check_expression, is_optional=True)
     patch_function("dask._expr", "optimize_until", _bind_optimized, is_optional=True)
-    for name in ("FrameBase.to_delayed", "FrameBase.to_dask_array"):
+    for name in ("FrameBase.to_delayed", "FrameBase.to_dask_array", "FrameBase.map_partitions"):
         patch_function("dask.dataframe.dask_expr._collection", name, _bind_converted, is_optional=True)
+    for name in ("Bag.to_dataframe", "Bag.to_delayed", "Item.to_delayed"):
+        patch_function("dask.bag.core", name, _bind_converted, is_optional=True)
+    patch_function("dask.array.core", "Array.to_delayed", _bind_converted, is_optional=True)
+    for module_name in ("dask", "dask.base"):
+        patch_function(module_name, "optimize", _bind_optimized_collections, is_optional=True)
 
 
 def _bind_optimized(original: Any, expression: Any, stage: str) -> Any:
@@ -67,12 +73,36 @@ def _bind_optimized(original: Any, expression: Any, stage: str) -> Any:
     return optimized
 
 
-def _bind_converted(original: Any, frame: Any, /, *args: Any, **kwargs: Any) -> Any:
-    result, checks = original(frame, *args, **kwargs), _find_checks(frame.expr)
-    for collection in result if isinstance(result, list) else [result]:
-        for root in _list_roots(collection):
-            _inherit_checks(root, checks, {})
+def _bind_converted(original: Any, source: Any, /, *args: Any, **kwargs: Any) -> Any:
+    result = original(source, *args, **kwargs)
+    is_collection = isinstance(result, DaskMethodsMixin)
+    _copy_checks(source, [result] if is_collection else getattr(result, "flat", result))
     return result
+
+
+def _bind_optimized_collections(original: Any, /, *args: Any, **kwargs: Any) -> Any:
+    results = original(*args, **kwargs)
+    sources, copies = (
+        unpack_collections(*items, traverse=kwargs.get("traverse", True))[0] for items in (args, results)
+    )
+    for source, copy in zip(sources, copies, strict=False):
+        _copy_checks(source, [copy])
+    return results
+
+
+def _copy_checks(source: Any, copies: Iterable[Any]) -> None:
+    if not _bindings or _is_checking.get() or not isinstance(source, DaskMethodsMixin):
+        return
+    if checks := _find_checks(collections_to_expr([source])):
+        for copy in copies:
+            expression = getattr(copy, "__dict__", {}).get("_expr")
+            own_checks = {} if expression is None else _find_checks(expression)
+            if expression is None and not isinstance(copy.dask, HighLevelGraph):
+                # A plain dictionary has no layer that derived collections would share.
+                graph = HighLevelGraph.from_collections(copy.__dask_layers__()[0], copy.dask)
+                setattr(copy, "_dask" if isinstance(copy, Delayed) else "dask", graph)
+            for root in _list_roots(copy):
+                _inherit_checks(root, checks, own_checks)
 
 
 def _inherit_checks(

@@ -221,3 +221,19 @@ def test_intermediate_that_an_earlier_run_wrote_is_computed_again(tmp_path, writ
     assert list_differing_cells(verify_project(project)) == []
     project.run([definition, "limit = 2", guard + "\nis_ready = True"])
     assert verify_project(project, exit_code=1)["first_difference"]["name"].startswith("cache")
+
+
+@pytest.mark.parametrize("limits", [(1, 1), (1,)])
+def test_intermediate_whose_guard_is_in_an_earlier_cell_is_computed_again(tmp_path, limits):
+    project = Project(tmp_path)
+    cells = [
+        "import os, pathlib\nis_cached = os.path.exists('cache')",
+        "if not is_cached:\n    pathlib.Path('cache').write_text(str(limit))",
+        "print(open('cache').read())",
+    ]
+    for limit in limits:
+        project.run([f"limit = {limit}", *cells])
+    if len(limits) > 1:
+        assert list_differing_cells(verify_project(project)) == []
+    project.run(["limit = 2", *cells])
+    assert verify_project(project, exit_code=1)["first_difference"]["name"] == "cache"

@@ -70,9 +70,17 @@ class GuardedFiles:
         taken_codes = set(earlier_codes) - {code} if self._previous_files else ()
         if not (files := [item for item in self._previous_files if item.code not in taken_codes]):
             return []
-        observations = load_record(self._engine.session.store, entry.observations, list[Observation])
-        paths = {item.subject for item in observations if item.state != ABSENT}
-        return [replace(item, code=code) for item in files if item.path in paths]
+        store = self._engine.session.store
+        paths = _load_subjects(store, [step.cell], is_absent=False)
+        if own_paths := {item.path for item in files if item.code == code} - paths:
+            # The test for the file may be in an earlier cell.
+            earlier_cells = [other.cell for other in self._engine.steps[: step.origin.position]]
+            own_paths &= _load_subjects(
+                store, _list_upstream_cells(step.cell, earlier_cells), is_absent=False
+            )
+            for file in load_record(store, entry.effects, Effects).files:
+                own_paths -= {file.path, *iterate_ancestors(file.path)}
+        return [replace(item, code=code) for item in files if item.path in paths or item.path in own_paths]
 
     @functools.cached_property
     def _previous_entries(self) -> set[Entry]:
@@ -85,16 +93,40 @@ class GuardedFiles:
         engine = self._engine
         restored_entries = {step.cell.entry for step in engine.steps}
         files = list(engine.previous_checkpoint.notebook.guarded_files if engine.previous_checkpoint else ())
-        for cell in engine.list_previous_cells():
+        store, cells = engine.session.store, list(engine.list_previous_cells())
+        for index, cell in enumerate(cells):
             if cell.entry.effects and cell.entry not in restored_entries:
-                files += itertools.islice(_iterate_written_files(engine.session.store, cell), MAX_FILE_COUNT)
-        return files
+                guard_cells = [cell, *_list_upstream_cells(cell, cells[:index])]
+                absent_paths = _load_subjects(store, guard_cells, is_absent=True)
+                files += itertools.islice(_iterate_written_files(store, cell, absent_paths), MAX_FILE_COUNT)
+        # The cells that test, write and read a file each list it.
+        return list({(item.code, item.path, item.content): item for item in files}.values())
 
 
-def _iterate_written_files(store: ContentStore, cell: SavedCell) -> Iterator[GuardedFile]:
-    """Yield the files and directories that `cell` wrote after it had found them absent."""
+def _list_upstream_cells(cell: SavedCell, earlier_cells: list[SavedCell]) -> list[SavedCell]:
+    """Return those of `earlier_cells` from which the variables that `cell` reads are derived."""
+    selected, names = [], {item.read.name for item in cell.record.dependencies}
+    for other in reversed(earlier_cells):
+        if not names.isdisjoint(other.record.list_written_names()):
+            selected.append(other)
+            names.update(item.read.name for item in other.record.dependencies)
+    return selected
+
+
+def _load_subjects(store: ContentStore, cells: list[SavedCell], *, is_absent: bool) -> set[str]:
+    return {
+        item.subject
+        for cell in cells
+        for item in load_record(store, cell.entry.observations, list[Observation])
+        if (item.state == ABSENT) == is_absent
+    }
+
+
+def _iterate_written_files(
+    store: ContentStore, cell: SavedCell, absent_paths: set[str]
+) -> Iterator[GuardedFile]:
+    """Yield the files and directories among `absent_paths` that `cell` wrote."""
     observations = load_record(store, cell.entry.observations, list[Observation])
-    absent_paths = {item.subject for item in observations if item.state == ABSENT}
     inputs = [item for item in observations if item.kind is ObservationKind.FILE and item.state != ABSENT]
     dependencies = [
         replace(item, preview="") for item in cell.record.dependencies if item.read.kind in _VALUE_KINDS

@@ -58,10 +58,10 @@ class FreshExecution:
     def verify_cells(self) -> list[CellVerification]:
         """Execute and compare the cells, up to the first that fails."""
         results = []
-        cells = zip(list_code_cells(self._request.sources), list_saved_cells(self._checkpoint), strict=False)
-        for (index, source), (_, saved) in cells:
+        saved_cells = [saved for _, saved in list_saved_cells(self._checkpoint)]
+        for (index, source), saved in zip(list_code_cells(self._request.sources), saved_cells, strict=False):
             results.append(result := CellVerification(index))
-            self._verify_cell(source, saved, result)
+            self._verify_cell(source, saved, saved_cells[len(results) :], result)
             for difference in result.differences:
                 difference.cell = index
             if self._request.repeated_tasks is None and not self._request.hides_guarded_files:
@@ -74,12 +74,22 @@ class FreshExecution:
                 break
         return results
 
-    def _verify_cell(self, source: CellSource, saved: SavedCell, result: CellVerification) -> None:
+    def _verify_cell(
+        self, source: CellSource, saved: SavedCell, later_cells: list[SavedCell], result: CellVerification
+    ) -> None:
         executor = self._executor
         source_paths.add_source(source.text)
         hides_files = self._request.hides_guarded_files
         guarded_files = self._checkpoint.notebook.guarded_files if hides_files else []
-        self._files.begin_cell(saved, [item for item in guarded_files if item.code == saved.record.code])
+        self._files.begin_cell(
+            saved,
+            [item for item in guarded_files if item.code == saved.record.code],
+            {
+                item.path
+                for item in guarded_files
+                if any(item.code == cell.record.code for cell in later_cells)
+            },
+        )
         self._resolver.begin_cell(saved, result)
         cell, error = run_cell(self._shell, executor, self._sources, result.index)
         description = f"{type(error).__name__}: {error}" if error and not saved.record.has_failed() else ""
@@ -97,8 +107,11 @@ class FreshExecution:
         capture, counts = executor.capture_cell(cell, error), cell.tasks.get_counts()
         result.task_count, result.executed_task_count = counts.submitted, counts.executed
         result.has_unseeded_draws |= capture.record.has_unseeded_draws
+        fresh_groups = capture.record.groups
         self._compare_variables(saved.record, capture.record, result)
         self._files.finish_cell(saved, result)
+        if self._files.has_deferred_files():  # The saved variables say that those files exist.
+            capture.record.groups = fresh_groups
         result.differences += compare_outputs(saved_messages, capture.messages, not counts.submitted)
         if hides_files:  # The cell took another branch than `saved`.
             result.differences = list(filter(self._files.is_guarded, result.differences))

@@ -64,9 +64,16 @@ class NotebookFiles:
         self._guarded_effects: list[FileEffect] = []
         self._guarded_names: set[str] = set()
         self._hidden_subjects: set[str] = set()
+        # The hidden files that no cell has written yet, and that a later one may write.
+        self._deferred_subjects: set[str] = set()
 
-    def begin_cell(self, saved: SavedCell, guarded_files: Sequence[GuardedFile]) -> None:
-        """Hide `guarded_files` and the outputs that `saved` found absent, so that the cell computes them."""
+    def begin_cell(
+        self, saved: SavedCell, guarded_files: Sequence[GuardedFile], later_subjects: set[str]
+    ) -> None:
+        """Hide `guarded_files` and the outputs that `saved` found absent, so that the cell computes them.
+
+        `later_subjects` are the guarded files of later cells, which this cell may only test for.
+        """
         mapper, store = PathMapper(self._session.get_view()), self._session.store
         written = {item.path for item in load_record(store, saved.entry.effects, Effects).files}
         paths = [
@@ -81,10 +88,16 @@ class NotebookFiles:
         subjects = [item.path for item in guarded_files if item.content not in changes]
         self._hidden_subjects.update(subjects)
         guarded_paths = list(map(mapper.require_path, subjects))
-        self._guarded_names = set(map(format_subject, subjects))
-        self._guarded_effects = self._describe_existing_files(guarded_paths, mapper)
+        self._guarded_names = set(map(format_subject, [*subjects, *self._deferred_subjects]))
+        self._guarded_effects = [
+            item for item in self._guarded_effects if is_covered(item.path, self._deferred_subjects)
+        ] + self._describe_existing_files(guarded_paths, mapper)
+        self._deferred_subjects = later_subjects & self._deferred_subjects.union(subjects)
         install_files({}, paths + guarded_paths, store, self._session.digests)
         send_command(Command.BEGIN)
+
+    def has_deferred_files(self) -> bool:
+        return bool(self._deferred_subjects)
 
     def is_guarded(self, difference: Difference) -> bool:
         """Return whether `difference` is in one of the `guarded_files` of the current cell."""
@@ -109,7 +122,15 @@ class NotebookFiles:
     def finish_cell(self, saved: SavedCell, result: CellVerification) -> None:
         """Add the differences of the files to `result`, and continue with the files of `saved`."""
         session, mapper = self._session, PathMapper(self._session.get_view())
-        effects = self._guarded_effects + load_record(session.store, saved.entry.effects, Effects).files
+        self._deferred_subjects = {
+            subject
+            for subject in self._deferred_subjects
+            if not os.path.lexists(mapper.require_path(subject))
+        }
+        effects = [
+            item for item in self._guarded_effects if not is_covered(item.path, self._deferred_subjects)
+        ]
+        effects += load_record(session.store, saved.entry.effects, Effects).files
         updated_files = set(saved.record.updated_files)
         effects = [item for item in effects if item.path not in updated_files]
         entries, deleted_trees = collapse_effects(effects, mapper)

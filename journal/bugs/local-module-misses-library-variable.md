@@ -12,4 +12,4 @@
 
 **Test.** `test_local_module_gets_the_variable_that_a_library_set_in_the_task` in `tests/execution/test_task_imports.py`.
 
-**Cost.** Each such task executes the module's body and depends on its whole file, even if it reads no variable.
+**Cost.** If the module [reads the variable](library-variable-repeated-every-import.md), each such task executes its body and depends on its whole file.

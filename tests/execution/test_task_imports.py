@@ -97,3 +97,93 @@ def test_task_pickles_wrapped_functions_of_standard_library(project):
         "print(count_functions.submit().result())",
     ]
     assert project.run(cells).texts[-1] == "4\n"
+
+
+LOADER = "import os\ndef set_scale(): os.environ.setdefault('SCALE', '2')"
+
+
+def define_loading_task(expression, statement="import helpers"):
+    return (
+        "import os, loader, recell\n@recell.task\ndef compute_value(argument):\n"
+        f"  loader.set_scale()\n  {statement}\n  return {expression}"
+    )
+
+
+def test_library_variable_does_not_repeat_an_import_that_ignores_it(project):
+    project.write_file("site-packages/loader.py", LOADER)
+    task = define_loading_task("get_value(), os.urandom(8)", "from helpers import get_value")
+    cells, texts = [task, "print(compute_value.map(range(3)).result())"], []
+    for threshold in (1, 2):
+        source = (
+            f"print('imported')\ndef get_value(): return 5\ndef is_hot(value): return value > {threshold}"
+        )
+        project.write_file("helpers.py", source)
+        texts.append(project.run(cells).texts[-1])
+    assert texts[0].count("imported") == 1 and texts[0] == texts[1]
+
+
+def test_import_that_loads_the_same_variable_is_not_repeated(project):
+    project.write_file("site-packages/loader.py", LOADER)
+    project.write_file("config.py", "")
+    project.write_file(
+        "helpers.py", "import config, loader, os\nloader.set_scale()\nSCALE = os.getenv('SCALE')"
+    )
+    cells = ["import config", define_loading_task("helpers.SCALE"), "print(compute_value.submit(0).result())"]
+    assert project.run(cells).texts[-1] == "2\n"
+
+
+def test_import_is_repeated_for_a_module_that_another_task_imported(project):
+    project.write_file("site-packages/loader.py", LOADER)
+    project.write_file("settings.py", "import os\nSCALE = dict(os.environ).get('SCALE')")
+    project.write_file("helpers.py", "from settings import SCALE")
+    call = "print(compute_value.submit(0).result())"
+    cells = [
+        define_loading_task("settings.SCALE", "import settings"),
+        call,
+        define_loading_task("helpers.SCALE"),
+        call,
+    ]
+    assert project.run(cells).texts[1::2] == ["2\n", "2\n"]
+
+
+def test_repeated_import_keeps_the_classes_of_arguments(project):
+    project.write_file("site-packages/loader.py", LOADER)
+    project.write_file(
+        "helpers.py",
+        "import enum, os\nSCALE = os.getenv('SCALE')\nclass Unit(enum.Enum): KELVIN = 1\nclass Result: pass",
+    )
+    cells = [
+        define_loading_task(
+            "helpers.SCALE, argument[0] is helpers.Unit.KELVIN, isinstance(argument[1], helpers.Result)"
+        ),
+        "@recell.task\ndef create_values():\n  import helpers\n"
+        "  return helpers.Unit.KELVIN, helpers.Result()",
+        "print(*compute_value.submit(create_values.submit()).result())",
+    ]
+    assert project.run(cells).texts[-1] == "2 True True\n"
+
+
+@pytest.mark.xfail(reason="the variables that a preimport read are no part of the identity", strict=True)
+def test_task_reruns_after_its_module_starts_to_read_a_library_variable(project):
+    project.write_file("site-packages/loader.py", LOADER)
+    task = define_loading_task("SCALE", "from helpers import SCALE")
+    for expression, expected in [("'1'", "1\n"), ("os.getenv('SCALE', '1')", "2\n")]:
+        project.write_file("helpers.py", f"import os\nSCALE = {expression}")
+        assert project.run([task, "print(compute_value.submit(0).result())"]).texts[-1] == expected
+
+
+@pytest.mark.xfail(reason="a repeated import replaces loaded modules and their classes", strict=True)
+@pytest.mark.parametrize(
+    "statement", ["import config", "    def get_scale(self): return SCALE"], ids=["module", "method"]
+)
+def test_repeated_import_shares_objects_with_the_client(project, statement):
+    project.write_file("site-packages/loader.py", LOADER)
+    project.write_file("config.py", "")
+    source = "import enum, os\nSCALE = os.getenv('SCALE')\nclass Unit(enum.Enum):\n    KELVIN = 1\n"
+    project.write_file("helpers.py", source + statement)
+    cells = [
+        define_loading_task("argument is helpers.Unit.KELVIN"),
+        "import config\n@recell.task\ndef get_unit():\n  import helpers\n  return helpers.Unit.KELVIN",
+        "print(compute_value.submit(get_unit.submit()).result())",
+    ]
+    assert project.run(cells).texts[-1] == "True\n"

@@ -1,11 +1,15 @@
 """Gives loaded instances the class of their local module, if that is imported after they were saved."""
 
+import builtins
 import contextlib
 import enum
 import functools
 import gc
 import sys
 import weakref
+from collections.abc import Iterable, Iterator, Mapping
+from types import ModuleType
+from typing import Any
 
 from recell.fingerprint.context import DecodingContext, EncodingContext
 from recell.fingerprint.modules import find_attribute, is_local_module
@@ -24,6 +28,40 @@ def adopt_module_classes(context: DecodingContext) -> None:
         elif cls not in _pending_classes:
             _pending_classes.add(cls)
             call_after_import(cls.__module__, functools.partial(_replace_class, weakref.ref(cls)))
+
+
+def replace_snapshot_classes(snapshots: Iterable[ModuleType]) -> None:
+    """Give the instances of the classes of `snapshots` those of the modules that have replaced them."""
+    for module in snapshots:
+        for value in list(vars(module).values()):
+            if isinstance(value, type) and value.__module__ == module.__name__:
+                _replace_class(weakref.ref(value))
+
+
+@contextlib.contextmanager
+def reuse_enums(snapshots: Mapping[str, ModuleType]) -> Iterator[None]:
+    """Make a class statement give the equal enum of `snapshots`, whose members the arguments may hold.
+
+    An enum whose methods read variables is excluded, because they would read those of the snapshot.
+    """
+    original = builtins.__build_class__
+
+    def build_class(*arguments: Any, **keywords: Any) -> Any:
+        cls = original(*arguments, **keywords)
+        if not (isinstance(cls, enum.EnumType) and cls.__module__ in snapshots):
+            return cls
+        copy = vars(snapshots[cls.__module__]).get(cls.__qualname__)
+        with contextlib.suppress(SerializationError):
+            saved, live = (encode_value(item, EncodingContext(is_digest_only=True)) for item in (copy, cls))
+            if not saved.findings.global_values and saved.compute_digest() == live.compute_digest():
+                return copy
+        return cls
+
+    builtins.__build_class__ = build_class
+    try:
+        yield
+    finally:
+        builtins.__build_class__ = original
 
 
 def _replace_class(reference: "weakref.ref[type]", _: object = None) -> None:

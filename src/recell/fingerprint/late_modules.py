@@ -27,14 +27,9 @@ def find_late_modules(
     codes: dict[str, CodeType] = {}
     names, directories, reads_environment = _list_module_names(statement, ""), set[str](), False
     for name in names:
-        if name in sys.modules or not is_local_module(name) or not (spec := _find_spec(name)):
+        if name in sys.modules or not (module := _compile_module(name)):
             continue
-        if not isinstance(loader := spec.loader, SourceFileLoader):
-            continue
-        try:
-            code = compile(loader.get_data(loader.path), loader.path, "exec", dont_inherit=True)
-        except (OSError, SyntaxError, ValueError):
-            continue
+        spec, loader, code = module
         codes[name] = code
         depth = name.count(".") + 1 + loader.is_package(name)
         directories.add(os.path.abspath(loader.path).rsplit(os.sep, depth)[0] or os.sep)
@@ -49,6 +44,25 @@ def find_late_modules(
         return [], [], []
     module_names = sorted(name for name in names if name in sys.modules or name in codes)
     return sorted(directories), module_names, list(codes.values())
+
+
+def list_imported_modules(statement: Import) -> list[str]:
+    """Return the names that `statement` imports from local modules, directly or through their statements."""
+    names = _list_module_names(statement, "")
+    for spec, _, code in filter(None, map(_compile_module, names)):
+        for item in analyze_code(code).imports:
+            names += set(_list_module_names(item, spec.parent or "")).difference(names)
+    return sorted(names)
+
+
+def _compile_module(name: str) -> tuple[ModuleSpec, SourceFileLoader, CodeType] | None:
+    spec = _find_spec(name) if is_local_module(name) else None
+    if not spec or not isinstance(loader := spec.loader, SourceFileLoader):
+        return None
+    try:
+        return spec, loader, compile(loader.get_data(loader.path), loader.path, "exec", dont_inherit=True)
+    except (OSError, SyntaxError, ValueError):
+        return None
 
 
 def _iterate_variable_prefixes(code: CodeType) -> Iterator[str]:

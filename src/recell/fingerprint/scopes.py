@@ -2,6 +2,7 @@
 
 import ast
 import builtins
+import contextlib
 import gc
 import importlib
 import importlib.machinery
@@ -47,6 +48,7 @@ from recell.fingerprint.modules import (
     is_user_module,
     record_preimport,
 )
+from recell.fingerprint.preimport_variables import record_variables
 from recell.fingerprint.quoted_functions import find_called_names
 from recell.fingerprint.registry import Reduction, Sharing, make_call, register_reducer
 from recell.fingerprint.scope_decoding import create_scope, evaluate_global, get_namespace, retain_subclasses
@@ -329,7 +331,8 @@ def _preimport_module(name: str, imported_names: tuple[str, ...]) -> None:
     names = {get_package(name), name, *(f"{name}.{item}" for item in imported_names)}
     new_names = [item for item in sorted(names) if item not in sys.modules]
     earlier_names = set(sys.modules) if new_names else sys.modules.keys()
-    __import__(name, fromlist=imported_names)
+    with record_variables(Import(name, imported_names, 0)) if new_names else contextlib.nullcontext():
+        __import__(name, fromlist=imported_names)
     for item in new_names:
         if path := getattr(sys.modules.get(item), "__file__", None):
             record_preimport(item, path, sorted(filter(is_local_module, set(sys.modules) - earlier_names)))

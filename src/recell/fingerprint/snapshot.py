@@ -38,6 +38,7 @@ from recell.fingerprint.packed_settings import (
     split_settings,
     unpack_settings,
 )
+from recell.fingerprint.preimport_variables import preimport_variables
 from recell.fingerprint.quoted_functions import unbind_functions
 from recell.fingerprint.registry import Reduction
 from recell.fingerprint.scopes import list_scopes
@@ -90,6 +91,7 @@ class _Trailer(msgspec.Struct, array_like=True):
     preimported_paths: dict[str, bytes] = {}
     encrypted_settings: bytes = b""
     preimported_names: dict[str, list[str]] = {}
+    preimport_variables: dict[str, dict[bytes, bytes]] = {}
 
 
 def snapshot_function(
@@ -124,7 +126,11 @@ def snapshot_function(
     trailer.preimported_paths = {
         name: os.fsencode(path) for name, path in preimported_paths.copy().items() if name in findings.modules
     }
-    trailer.preimported_names = {name: list_unchanged_modules(name) for name in trailer.preimported_paths}
+    if trailer.preimported_paths:  # Those modules may import one that was preimported for another function.
+        trailer.preimported_names = {name: list_unchanged_modules(name) for name in list(preimported_paths)}
+    trailer.preimport_variables = {
+        name: preimport_variables.get(name, {}) for name in trailer.preimported_paths
+    }
     settings, trailer.encrypted_settings = split_settings(settings)
     trailer_data = msgspec.msgpack.encode(trailer)
     if previous and (previous.identity, previous.payload.frames[-1]) == (identity, trailer_data):
@@ -211,6 +217,8 @@ class LoadedFunction:
             _displaced_modules = replace_modules(self._context.modules)
             preimported_names.clear()
             preimported_names.update(self._trailer.preimported_names)
+            preimport_variables.clear()
+            preimport_variables.update(self._trailer.preimport_variables)
             preimported_paths.clear()
             for name, path in self._trailer.preimported_paths.items():
                 preimported_paths[name] = os.fsdecode(path)

@@ -8,6 +8,7 @@ from collections.abc import Iterable
 from importlib.machinery import PathFinder
 from itertools import takewhile
 
+from recell.fingerprint.late_classes import replace_snapshot_classes, reuse_enums
 from recell.fingerprint.modules import (
     ModuleSnapshot,
     checked_module_names,
@@ -16,6 +17,7 @@ from recell.fingerprint.modules import (
     preimported_paths,
     replace_modules,
 )
+from recell.fingerprint.preimport_variables import has_outdated_variable
 from recell.fingerprint.task_patches import extend_module_path
 from recell.formats.errors import RecellError
 from recell.formats.module_names import get_package
@@ -46,7 +48,11 @@ def check_preimported_modules(name: str, imported_names: Iterable[str]) -> None:
                         f"already imported {path} for it. Load the file with runpy.run_path instead"
                     )
             new_names.add(item)
-    if library_assignments and new_names - _list_imported_names():
+    if any(
+        has_outdated_variable(item, variable)
+        for variable in library_assignments
+        for item in new_names - _list_imported_names()
+    ):
         path = preimported_paths[item := min(new_names)]
         extend_module_path(path.rsplit(os.sep, item.count(".") + 1 + path.endswith("/__init__.py"))[0])
         _repeat_import(name, imported_names)
@@ -64,7 +70,8 @@ def _repeat_import(name: str, imported_names: Iterable[str]) -> None:
     earlier_names = set(sys.modules)
     read_assignments.clear()
     try:
-        importlib.__import__(name, fromlist=tuple(imported_names))
+        with reuse_enums(snapshots):
+            importlib.__import__(name, fromlist=tuple(imported_names))
     except Exception:  # The worker need not see the files.
         if read_assignments:
             raise
@@ -82,6 +89,7 @@ def _repeat_import(name: str, imported_names: Iterable[str]) -> None:
             f"Set {variable} before submitting the task"
         )
     replace_modules(modules)
+    replace_snapshot_classes(snapshots[key] for key in snapshots.keys() & modules.keys())
     repeated_imports.add(name)
 
 

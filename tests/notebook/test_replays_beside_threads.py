@@ -256,7 +256,8 @@ def test_replay_does_not_change_settings_of_thread(project, change, setting):
     project.write_file(
         "settings.py", "import time\nLEVELS = [1]\ndef poll():\n    while LEVELS: time.sleep(0.01)"
     )
-    cells = [f"{IMPORTS}\nimport settings", "items = (x for x in settings.LEVELS[:])", change]
+    reader = "items = (x for x in [*settings.LEVELS, os.getenv('SCALE'), pathlib.Path('a').absolute()])"
+    cells = [f"{IMPORTS}\nimport settings", reader, change]
     poller = "threading.Thread(target=settings.poll, daemon=True).start()"
     assert f"would change the {setting}" in find_refusal(project, cells, [poller, "next(items)"])
 
@@ -314,3 +315,12 @@ def test_named_but_uncalled_function_replays_no_expensive_cell(project):
 def test_os_remove_as_class_attribute_is_not_bound(project):
     cell = "class Storage: remove_file = os.remove\nopen('old', 'w').close()\nStorage().remove_file('old')"
     assert project.run([IMPORTS, cell, "print(os.path.exists('old'))"]).texts[-1] == "False\n"
+
+
+@pytest.mark.parametrize(
+    ("change", "expression"),
+    [("os.environ['SCALE'] = '/'", "os.getenv('SCALE')"), ("os.chdir('/')", "os.getcwd()")],
+)
+def test_replay_keeps_settings_that_its_cell_did_not_use(project, change, expression):
+    method = f"def step(self): return {expression}"
+    assert execute_during_replay(project, "pass", method, "thread.result", change) == "/\n"

@@ -52,6 +52,7 @@ from recell.notebook.replay.files import isolate_files, isolate_imports
 from recell.notebook.replay.input_guard import InputGuard
 from recell.notebook.replay.lineage import extend_lineages
 from recell.notebook.replay.replaced_inputs import find_replaced_input
+from recell.notebook.replay.unused_settings import find_unused_settings
 from recell.notebook.report import CellReport, TaskGroupReport, TaskReport
 from recell.notebook.reporting.task_explanations import explain_task_groups
 from recell.notebook.runtime import Runtime
@@ -126,6 +127,7 @@ class Executor:
             self._isolate_files,
             self._isolate_imports,
         )
+        self.runtime.find_unused_settings = lambda origin, names: find_unused_settings(engine, origin, names)
         self.runtime.libraries.has_absent_inputs = lambda: bool(engine.index.used_assumptions)
         self.runtime.accumulated_states.append(DirectoryHistory(shell, session.directory))
         start_unfiltered_thread()

@@ -108,6 +108,7 @@ class Runtime:
         self.process_settings = process_settings
         self.store = store
         self.running_cell: InterruptedCell | None = None
+        self.find_unused_settings: Callable[[Origin, list[str]], set[str]] = lambda origin, names: set()
         self.imports = DeferredImports()
         self.variables = self.create_variables()
         self.replayer = Replayer(self.variables, functools.partial(execute_in_isolation, self, isolate_files))

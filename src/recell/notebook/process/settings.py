@@ -37,6 +37,10 @@ def is_variable_setting(name: str) -> bool:
     return name.startswith(_ENVIRONMENT_PREFIX)
 
 
+def get_variable_name(setting: str) -> str:
+    return setting.removeprefix(_ENVIRONMENT_PREFIX)
+
+
 def list_unsaved_variables(settings: Iterable[tuple[str, bytes]]) -> list[str]:
     """Return the names of those of `settings` that hold only the digest of an environment variable."""
     return sorted(
@@ -89,6 +93,9 @@ class ProcessSettings:
                     value = b"" if is_equal or is_session_variable(variable_name) else _UNSET
                 self._apply_variable(variable_name, value)
         self._applied = dict(settings)
+
+    def get_applied_value(self, name: str) -> bytes:
+        return self._applied.get(name, b"")
 
     def list_changed_settings(self, settings: dict[str, bytes], assignments: dict[str, bytes]) -> list[str]:
         """Return the settings, except `sys.path`, that a cell with `assignments` changes after `settings`."""

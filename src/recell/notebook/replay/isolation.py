@@ -53,6 +53,7 @@ from recell.notebook.variables.value_description import describe_values, hash_li
 from recell.tracing.hooks.audit_events import use_audit_handler
 from recell.tracing.hooks.callers import is_library_import
 from recell.tracing.hooks.faults import INTERRUPTED, fault_reasons
+from recell.tracing.hooks.path_functions import GETCWD_EVENT
 from recell.tracing.scope import suspend_tracing
 
 
@@ -67,6 +68,7 @@ class Process(Protocol):
     background_work: BackgroundWork
     process_settings: ProcessSettings
     running_cell: InterruptedCell | None
+    find_unused_settings: Callable[[Origin, list[str]], set[str]]
 
     def create_variables(self) -> LiveVariables: ...
 
@@ -105,8 +107,10 @@ def _execute_cell(
         jobs = [job for job in process.background_work.list_jobs() if job.is_thread]
         busy_jobs = [job for job in jobs if job.is_user_thread or job.is_busy()]
         thread_globals = reserve_thread_globals(busy_jobs, process.variables, origin)
+        kept_settings = _select_kept_settings(process, origin) if busy_jobs else {}
+        settings = origin.state.settings | kept_settings
         for job in busy_jobs:
-            _check_shared_state(process, origin, owner_modules, job)
+            _check_shared_state(process, origin, settings, owner_modules, job)
     # Another thread would see that the patches are missing.
     patching_cell = None if busy_jobs or process.variables.is_replay else process.running_cell
     with (
@@ -116,7 +120,7 @@ def _execute_cell(
         shell.mute_outputs(),
         shell.use_execution_count(origin.index),
         _use_empty_namespace(process, origin, thread_globals) as variables,
-        process.use_settings(origin.state.settings),
+        process.use_settings(settings),
         process.modules.use_initial_data(owner_modules),
         hide_figures(),
     ):
@@ -133,7 +137,7 @@ def _execute_cell(
                 shell.mute_outputs() as recorder,
                 shell.use_listener(ReplayTracker(variables, thread_globals.names)),
                 repeat_drawn_names(record) as temporary_names,
-                _reject_setting_changes(origin, busy_jobs),
+                _reject_setting_changes(origin, busy_jobs, WORKING_DIRECTORY in kept_settings),
                 convert_failure(origin),
             ):
                 outcome.result = shell.evaluate_source(origin.source)
@@ -166,9 +170,18 @@ def _execute_cell(
     return outcome
 
 
-def _check_shared_state(process: Process, origin: Origin, module_names: set[str], job: BackgroundJob) -> None:
+def _select_kept_settings(process: Process, origin: Origin) -> dict[str, bytes]:
+    """Return the present values of the settings that have changed since `origin`, which did not use them."""
+    settings = process.process_settings
+    names = process.find_unused_settings(origin, settings.list_changed_settings(origin.state.settings, {}))
+    return {name: settings.get_applied_value(name) for name in names}
+
+
+def _check_shared_state(
+    process: Process, origin: Origin, settings: dict[str, bytes], module_names: set[str], job: BackgroundJob
+) -> None:
     """Raise ReplayError if the thread `job` would see other settings, or other data of `module_names`."""
-    names = process.process_settings.list_changed_settings(origin.state.settings, origin.record.settings)
+    names = process.process_settings.list_changed_settings(settings, origin.record.settings)
     if written_modules := module_names & set(map(get_owner_module, process.variables.state.external_names)):
         reachable_modules = find_import_closure(set(filter(is_local_module, job.modules)))
         names += [f"data of module {name}" for name in sorted(written_modules & reachable_modules)]
@@ -177,8 +190,13 @@ def _check_shared_state(process: Process, origin: Origin, module_names: set[str]
 
 
 @contextlib.contextmanager
-def _reject_setting_changes(origin: Origin, jobs: list[BackgroundJob]) -> Iterator[None]:
-    """Keep the threads `jobs` from seeing the changes that `origin` undoes, which its record lacks."""
+def _reject_setting_changes(
+    origin: Origin, jobs: list[BackgroundJob], has_other_directory: bool
+) -> Iterator[None]:
+    """Keep the threads `jobs` from seeing the changes that `origin` undoes, which its record lacks.
+
+    It also lacks a library's `os.getcwd()`, which would give a wrong path if `has_other_directory`.
+    """
     thread_id, errors = threading.get_ident(), list[ReplayError]()
 
     def reject_change(name: str) -> None:
@@ -195,6 +213,8 @@ def _reject_setting_changes(origin: Origin, jobs: list[BackgroundJob]) -> Iterat
             reject_change(f"environment variable {os.fsdecode(name)}")
 
     with contextlib.ExitStack() as stack:
+        if has_other_directory:
+            stack.enter_context(use_audit_handler(GETCWD_EVENT, lambda: reject_change(WORKING_DIRECTORY)))
         if jobs:
             stack.enter_context(use_audit_handler("os.chdir", check_directory))
             stack.enter_context(use_audit_handler("os.putenv", check_variable))

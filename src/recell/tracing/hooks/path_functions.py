@@ -4,6 +4,7 @@ import fnmatch
 import functools
 import os
 import re
+import sys
 from collections.abc import Iterable, Iterator
 from types import FrameType
 from typing import Any
@@ -12,7 +13,7 @@ from recell.formats.module_names import get_package
 from recell.libraries.packages import is_audited
 from recell.tracing.files.states import TEMPORARY_PREFIX, read_link
 from recell.tracing.hooks.callers import find_caller, find_user_frame, is_library_import, is_user_call
-from recell.tracing.hooks.patching import Function, call_untraced, wrap_function
+from recell.tracing.hooks.patching import Function, call_untraced, wrap_function, wrap_permanently
 from recell.tracing.locations.path_origins import DIRECTORY_ONLY, LITERAL, find_origin
 from recell.tracing.locations.paths import (
     HOME_ROOT,
@@ -34,6 +35,7 @@ from recell.tracing.scope import (
     suspend_tracing,
 )
 
+GETCWD_EVENT = "recell.getcwd"
 _PATHLIB_MODULES = frozenset({"pathlib", "pathlib._local", "pathlib._abc"})
 _PATH_MODULES = _PATHLIB_MODULES | {"posixpath"}
 
@@ -42,7 +44,7 @@ def install_path_hooks() -> None:
     wrap_function("glob", "_glob1", _match_names)
     wrap_function("pathlib", "Path.glob", _match_paths)
     wrap_function("sqlite3", "connect", _connect_database)
-    wrap_function("os", "getcwd", _get_working_directory)
+    wrap_permanently("os", "getcwd", _get_working_directory)
     wrap_function("posixpath", "abspath", _join_working_directory)
     wrap_function("posixpath", "realpath", _resolve_links)
     wrap_function("pathlib", "Path.resolve", _resolve_path)
@@ -91,6 +93,7 @@ def _record_glob(directory: Any, pattern: Any) -> None:
 
 
 def _get_working_directory(original: Function) -> Any:
+    sys.audit(GETCWD_EVENT)
     if is_recording():
         add_note(NoteKind.WORKING_DIRECTORY)
         if is_user_call(_PATHLIB_MODULES):

@@ -1,0 +1,28 @@
+"""Finds the settings that a replay can leave in place for running threads, because its cell used none."""
+
+from recell.formats.trace import ObservationKind
+from recell.notebook.engine import Engine
+from recell.notebook.process.settings import UMASK, WORKING_DIRECTORY, get_variable_name, is_variable_setting
+from recell.notebook.state import Origin
+from recell.tracing.environment.library_inputs import LIBRARY_KINDS, VARIABLE_KINDS, LibraryInputs
+
+
+def find_unused_settings(engine: Engine, origin: Origin, settings: list[str]) -> set[str]:
+    """Return those of `settings` whose values had no effect on the saved execution of `origin`."""
+    record, entry = origin.record, engine.steps[origin.position].cell.entry
+    if not settings or record.volatile_reasons or record.task_count:
+        return set()
+    observations = engine.index.load_observations(entry)
+    kinds = {item.kind for item in observations} - LIBRARY_KINDS - {ObservationKind.ENVIRONMENT_VARIABLE}
+    if kinds & {ObservationKind.PROGRAM, ObservationKind.LIBRARIES}:
+        return set()
+    variables = {get_variable_name(name): name for name in filter(is_variable_setting, settings)}
+    inputs, read_names = LibraryInputs(engine.session.get_view()), set[str]()
+    for item in observations:
+        is_name = item.kind is ObservationKind.ENVIRONMENT_VARIABLE
+        if (kind := ObservationKind.LIBRARY_VARIABLES if is_name else item.kind) in VARIABLE_KINDS:
+            read_names |= inputs.select_read_variables(kind, item.subject, variables)
+    unused_settings = {setting for name, setting in variables.items() if name not in read_names}
+    if not (kinds or entry.effects or record.temporary_names):
+        unused_settings |= {UMASK, WORKING_DIRECTORY} - record.settings.keys()
+    return unused_settings.intersection(settings)

@@ -198,3 +198,13 @@ def test_variables_and_modules_of_startup_code_are_followed(project):
             kernel.execute_cell("%recell update")
             assert kernel.execute_cell("levels[0]").text == repr(level)
         assert "settings" in project.run_command("show", project.name).stdout
+
+
+def test_cell_replaces_the_text_formatter(project):
+    setup = (
+        "from IPython.core.formatters import BaseFormatter\n"
+        "get_ipython().display_formatter.formatters['text/plain'] = BaseFormatter()"
+    )
+    for value in (1, 2):
+        cell = f"print({value}, type(get_ipython().display_formatter.formatters['text/plain']).__name__)"
+        assert project.run([setup, cell]).texts[-1] == f"{value} BaseFormatter\n"

@@ -34,7 +34,8 @@ def read_shell_settings(shell: Any) -> Items:
     return {
         "input": (shell.ast_node_interactivity, shell.autocall, shell.autoawait, shell.compile.flags),
         "output": (*shell.display_formatter.active_types, shell.InteractiveTB.mode),
-        "text": (text_formatter.float_format, text_formatter.pprint, text_formatter.max_width),
+        # A library such as rich may replace the formatter with one that has none of these options.
+        "text": tuple(getattr(text_formatter, key, None) for key in ("float_format", "pprint", "max_width")),
         **{("extension", name): True for name in sorted(shell.extension_manager.loaded)},
         "autoreload": reloader and (reloader.enabled, reloader.check_all, *reloader.modules),
         "aliases": repr(shell.alias_manager.aliases),

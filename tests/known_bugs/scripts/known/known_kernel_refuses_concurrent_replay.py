@@ -1,8 +1,8 @@
 """The Jupyter kernel raises ReplayError where a replay would damage concurrent code, and ipykernel works.
 
 Trigger: a pool thread reads a restored generator by a computed name (--lookup), a running thread uses a variable that
-the generator's cell read with another value (--read) or has another environment than that cell read (--settings), or that
-cell keeps the event loop (--loop).
+the generator's cell read with another value (--read) or has another environment than that cell read (--settings), or
+that cell keeps the event loop (--loop).
 Cause: a replay shares the namespace and the environment with all threads, and cannot enter the kernel's running loop.
 --control has a list in place of the generator.
 """

@@ -9,3 +9,5 @@
 **Fix.** An audit handler replaces the wrappers. After a refusal, it renames the file and leaves an empty one for the removal.
 
 **Test.** `test_os_remove_as_class_attribute_is_not_bound` in `tests/notebook/test_replays_beside_threads.py`.
+
+**Still open.** Built-in functions that the tracer wraps, such as `os.getcwd`, are bound too (`test_os_getcwd_as_class_attribute_is_not_bound`).

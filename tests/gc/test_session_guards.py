@@ -106,6 +106,28 @@ def test_idle_kernel_releases_its_session_after_another_run(session, tmp_path, m
         assert session.store.find_missing([checkpoints._commit.result()]) == []
 
 
+def test_idle_kernel_releases_the_session_that_a_callback_resumed(session, tmp_path, monkeypatch):
+    monkeypatch.setattr(kernel_checkpoints, "IDLE_TIMEOUT", 0)
+    monkeypatch.setattr(kernel_checkpoints, "SAVE_POLL_INTERVAL", 0.01)
+    notebook = kernel_checkpoints.SavedNotebook(str(tmp_path))
+    with contextlib.closing(kernel_checkpoints.KernelCheckpoints(session, "woken", notebook)) as checkpoints:
+        checkpoints.commit_steps([], is_idle=True)
+        wait_until(lambda: session.catalog.session is None)
+        session.resume()
+        wait_until(lambda: session.catalog.session is None)
+
+
+@pytest.mark.xfail(reason="a pin needs a run of the notebook", raises=AssertionError, strict=True)
+def test_idle_kernel_releases_its_session_after_the_notebook_is_deleted(session, tmp_path):
+    notebook = kernel_checkpoints.SavedNotebook(str(tmp_path))
+    with contextlib.closing(kernel_checkpoints.KernelCheckpoints(session, "pruned", notebook)) as checkpoints:
+        checkpoints.commit_steps([], is_idle=True)
+        checkpoints.wait_for_commit()
+        session.store.run(session.catalog.prune("pruned", 0))
+        checkpoints._release_session(checkpoints._commit)
+        assert session.catalog.session is None
+
+
 def test_commit_refuses_a_missing_reference_without_an_expiry(session):
     (result,) = session.store.put([Payload([os.urandom(1000)])])
     session.release()

@@ -324,3 +324,9 @@ def test_os_remove_as_class_attribute_is_not_bound(project):
 def test_replay_keeps_settings_that_its_cell_did_not_use(project, change, expression):
     method = f"def step(self): return {expression}"
     assert execute_during_replay(project, "pass", method, "thread.result", change) == "/\n"
+
+
+@pytest.mark.xfail(reason="the tracer's wrapper of a built-in function is bound as a method", strict=True)
+def test_os_getcwd_as_class_attribute_is_not_bound(project):
+    cell = "class Storage: get_directory = os.getcwd\nprint(Storage().get_directory is os.getcwd)"
+    assert project.run([IMPORTS, cell]).texts[-1] == "True\n"

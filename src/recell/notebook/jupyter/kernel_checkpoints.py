@@ -59,6 +59,7 @@ class KernelCheckpoints:
         self._postponed_commit: tuple[Sequence[Step], bool] | None = None
         self._request_time = self._commit_time = 0.0
         self._idle_timer: asyncio.TimerHandle | None = None
+        self._has_released_session = False
         self._lock = threading.RLock()
         threading.Thread(target=self._commit_after_saves, name="recell-notebook", daemon=True).start()
 
@@ -139,6 +140,15 @@ class KernelCheckpoints:
                 self._repeat_commit_if_due()
                 if time.monotonic() - self._request_time > COMMIT_DELAY:
                     self._start_commit()
+                self._schedule_repeated_release()
+
+    def _schedule_repeated_release(self) -> None:
+        """A callback or a thread can resume the session, and no commit follows that."""
+        with self._lock:
+            if self._has_released_session and self._session.catalog.session is not None:
+                self._has_released_session = False
+                if self._idle_commit:
+                    self._session.store.loop.call_soon_threadsafe(self._restart_idle_timer, self._idle_commit)
 
     def _repeat_commit_if_due(self) -> None:
         """Commit the same steps again if that failed, or if the file changed, since it numbers the cells."""
@@ -175,6 +185,7 @@ class KernelCheckpoints:
                 self._pin_checkpoint(commit.result())
                 session.release()
                 if not session.evaluator.pending_batches and contents.issuperset(list_live_references()[0]):
+                    self._has_released_session = True
                     return
                 session.resume()
             session.store.loop.call_soon_threadsafe(self._restart_idle_timer, commit)

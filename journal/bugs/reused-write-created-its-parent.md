@@ -6,10 +6,11 @@
 
 **Cause.** The publisher created every parent.
 
-**Fix.** `find_missing_parent` rejects the saved cell, task or Dask summary unless its effects create the directory. The entry stays, and is reused once the directory exists. An import still creates it, so a partner keeps the results.
+**Failed attempt.** e731d2ee rejected a saved cell, task or Dask summary unless its effects created the directory. The independent test
+of that fix found that `zipfile`, `tarfile` and `shutil.unpack_archive` create a parent only after probing it, so their effects omit a
+directory that existed. Those tasks then executed after every deletion of the outputs. That is worse than a write that succeeds with
+the right content, so the check was removed. A reused `mkdir` escaped it anyway: its system calls equal those of `parents=True`.
 
-**Test.** `tests/outputs/test_reused_attributes.py` and `tests/bundle/test_output_attributes.py`.
+**Test.** Open: `known_task_files_differ_from_plain_run.py --missing-parent`. `deleted_outputs_rerun_extraction_tasks.py` guards the reuse.
 
-**Cost.** One `stat` per output directory. A project's copy without the directory fails, as in plain Python.
-
-**Left.** A reused `mkdir` creates its parents, because its system calls equal those of `parents=True`.
+**Cost.** None, as there is no fix.

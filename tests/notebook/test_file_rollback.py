@@ -4,7 +4,8 @@ import os
 
 import pytest
 
-from recell.notebook.replay.file_rollback import EntryChange, FileRollback, read_entry_version
+from recell.notebook.replay.file_rollback import EntryChange, FileRollback
+from recell.tracing.files.signatures import read_entry_version
 from recell.tracing.hooks.writers import MIN_PARALLEL_REMOVAL_COUNT
 from recell.tracing.outputs.previous_entries import MAX_CONTENT_SIZE, PreviousEntries
 from tests.support.notebooks import Project

@@ -226,12 +226,7 @@ def _publish_group(
     try:
         effects = [records[item.match.effects] for item in group if item.match]
         if files := [file for record in effects for file in record.files]:
-            from recell.tracing.outputs.destinations import find_missing_parent
-
-            submission_time = min(item.submission_time for item in group)
-            if not submission_time and (path := find_missing_parent(files, view)):
-                raise OutputConflictError(path)
-            session.install_effects(files, view, submission_time)
+            session.install_effects(files, view, min(item.submission_time for item in group))
     except (KeyError, ContentMissingError, OutputConflictError) as error:
         if len(group) > 1:
             for item in group:

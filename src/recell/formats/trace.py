@@ -138,7 +138,7 @@ class UpdatedFile(msgspec.Struct, array_like=True, frozen=True):
 
     Both are empty if the file was absent. `digest` is also empty if it was not computed.
     `is_read` says that the work also opened the file for reading. If it `is_output`, a task created
-    the entry without staging, and it is no update.
+    the entry without staging, it is no update, and `signature` is the version that the task left.
     """
 
     path: str

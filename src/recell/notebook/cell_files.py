@@ -88,14 +88,6 @@ class CellFiles:
             return None
         return find_replaced_file(self._load_effects([cell]), self._session.get_view(), self._session.digests)
 
-    def find_missing_parent(self, cell: SavedCell) -> str | None:
-        """Return an absent directory that `cell` writes in, and does not create."""
-        if not cell.entry.effects:
-            return None
-        from recell.tracing.outputs.destinations import find_missing_parent
-
-        return find_missing_parent(self._load_effects([cell]), self._session.get_view())
-
     def restore_files(self, cell: SavedCell) -> None:
         if not cell.entry.effects:
             return

@@ -167,8 +167,6 @@ class Engine:
         if not self.files.can_restore_logs(outcome):
             return Miss(reason="its log file is not open")
         try:
-            if path := self.files.find_missing_parent(outcome):
-                return self._reject_cell(outcome, f"its output directory {path} is missing")
             step = self.adopt_cell(index, source.text, outcome)
         except ContentMissingError:
             self.index.discard_cell(outcome)

@@ -63,6 +63,7 @@ from recell.notebook.variables.capture import retry_serialization
 from recell.notebook.variables.rebasing import is_worth_rebasing, rebase_record
 from recell.notebook.variables.value_description import is_widget
 from recell.tracing.environment.variables import withheld_variables
+from recell.tracing.files.signatures import read_entry_version
 from recell.tracing.hooks.faults import INTERRUPTED
 from recell.tracing.hooks.patching import call_untraced, wrap_function
 from recell.tracing.locations.paths import NOTEBOOK_ROOT, PathMapper, strip_selector
@@ -322,8 +323,11 @@ class Executor:
             if (path := mapper.to_path(item.path))
         ]
         self._engine.completed_work.record_updates(cell.index, log, task_updates)
-        subjects = (item.path for item in cell.tasks.list_unstaged_creations())
-        log.unstaged_creations = list(filter(None, map(mapper.to_path, subjects)))
+        log.unstaged_creations = [
+            path
+            for item in cell.tasks.list_unstaged_creations()
+            if (path := mapper.to_path(item.path)) and read_entry_version(path) == item.signature
+        ]
         return log
 
     def find_replaced_input(self, first_index: int, cell: RunningCell | None) -> str | None:

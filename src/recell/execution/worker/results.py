@@ -38,6 +38,7 @@ from recell.formats.trace import (
     compute_variant,
     encode_effects,
 )
+from recell.tracing.files.signatures import read_entry_version
 from recell.tracing.locations.paths import PathMapper
 from recell.tracing.observations.assumptions import select_searches
 from recell.tracing.observations.resolution import resolve_trace
@@ -215,7 +216,8 @@ class ResultWriter:
                 for path in set(log.modified_in_place).intersection(log.opened_for_update)
             ]
             updated_files += [
-                UpdatedFile(mapper.to_subject(path), is_output=True) for path in log.unstaged_creations
+                UpdatedFile(mapper.to_subject(path), read_entry_version(path), is_output=True)
+                for path in log.unstaged_creations
             ]
             return VolatileResult(task_id, entry, reasons, has_modified_in_place, updated_files, searches)
         return TaskResult(task_id, entry)

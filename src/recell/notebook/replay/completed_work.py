@@ -28,10 +28,10 @@ from recell.formats.trace import EffectKind, ObservationKind
 from recell.notebook.cell_index import SavedCell
 from recell.notebook.dependencies import resolve_reads
 from recell.notebook.records import CellRecord
-from recell.notebook.replay.file_rollback import EntryChange, FileRollback, read_entry_version
+from recell.notebook.replay.file_rollback import EntryChange, FileRollback
 from recell.notebook.state import State
 from recell.tracing.files.mounts import find_device_mount
-from recell.tracing.files.signatures import get_signature, get_signature_size
+from recell.tracing.files.signatures import get_signature, get_signature_size, read_entry_version
 from recell.tracing.locations.paths import is_covered
 from recell.tracing.outputs.previous_entries import MAX_TOTAL_SIZE
 from recell.tracing.recording.access_log import AccessLog, PreviousEntry
@@ -108,6 +108,8 @@ class CompletedWork(msgspec.Struct):
         earliest = {item.path: item for item in reversed(ordered)}
         for path, update in earliest.items():
             if self.signatures.get(path) != update.signature:  # What another writer added has to stay.
+                if any(item.path == path for item in self.updates):
+                    update.previous = None  # Restoring it would not undo those earlier updates.
                 self.updates = [item for item in self.updates if item.path != path]
             self.updates.append(update)
         self.record_versions({*earliest, *log.modified_in_place, *log.logged_texts})
@@ -118,12 +120,13 @@ class CompletedWork(msgspec.Struct):
             return
         from recell.tracing.outputs.close_watch import find_overwritten_paths
 
-        shared_paths = find_overwritten_paths(log, ())
+        # A writer that still has the file open has caused no close event.
+        closed_paths = _select_closed_paths({os.path.realpath(item.path) for item in updates})
+        private_paths = closed_paths.intersection(log.closed_versions) - find_overwritten_paths(log, ())
         total_size = sum(item.previous.size for item in self.updates if item.previous)
         for update in updates:
             entry, path = log.entries_before_update.get(update.path), os.path.realpath(update.path)
-            is_private = path in log.closed_versions and path not in shared_paths
-            if entry and is_private and total_size + entry.size <= MAX_TOTAL_SIZE:
+            if entry and path in private_paths and total_size + entry.size <= MAX_TOTAL_SIZE:
                 update.previous = entry
                 total_size += entry.size
 
@@ -173,23 +176,17 @@ class CompletedWork(msgspec.Struct):
 
         A process that has such a file open, as a database connection does, may have cached its pages.
         """
-        import psutil
-
-        from recell.tracing.outputs.close_watch import is_file_closed
-
         updates = [item for item in self.updates if item.index >= first_index]
         excluded_paths = {os.path.realpath(item.path) for item in updates if not item.previous}.union(changes)
         earliest = {os.path.realpath(item.path): item for item in reversed(updates)}
-        # Closing a descriptor of a file would release this process's POSIX locks on it.
-        excluded_paths.update(item.path for item in (psutil.Process().open_files() if earliest else ()))
+        closed_paths = _select_closed_paths(earliest.keys() - excluded_paths)
         return {
             path: EntryChange(update.previous, self.signatures[update.path], is_published=False)
             for path, update in earliest.items()
             if update.previous
-            and path not in excluded_paths
+            and path in closed_paths
             and find_device_mount(update.previous.inode[0]).is_local
             and not _has_previous_prefix(update)
-            and is_file_closed(path)
         }
 
     def _list_remaining_updates(self, first_index: int, rollback: FileRollback) -> list[FileUpdate]:
@@ -248,6 +245,17 @@ class CompletedWork(msgspec.Struct):
                 if backup_path
                 else f"and its first update of {update.path} cannot be undone"
             )
+
+
+def _select_closed_paths(paths: set[str]) -> set[str]:
+    """Return those of the physical `paths` that no process has open."""
+    import psutil
+
+    from recell.tracing.outputs.close_watch import is_file_closed
+
+    # Closing a descriptor of a file would release this process's POSIX locks on it.
+    own_paths = {item.path for item in (psutil.Process().open_files() if paths else ())}
+    return set(filter(is_file_closed, paths - own_paths))
 
 
 def list_replaced_paths(log: AccessLog) -> set[str]:

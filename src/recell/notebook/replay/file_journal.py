@@ -6,8 +6,9 @@ import os
 from collections.abc import Callable, Collection, Iterable, Iterator
 
 from recell.notebook.replay.completed_work import CompletedWork
-from recell.notebook.replay.file_rollback import EntryChange, read_entry_version
+from recell.notebook.replay.file_rollback import EntryChange
 from recell.notebook.temporary_directories import is_removed_at_exit
+from recell.tracing.files.signatures import read_entry_version
 from recell.tracing.locations.paths import is_utf8
 from recell.tracing.outputs.log_files import get_log_sizes, truncate_log
 from recell.tracing.outputs.previous_entries import PreviousEntries

@@ -13,7 +13,7 @@ import stat
 import msgspec
 
 from recell.cluster.embedded import get_home_directory
-from recell.tracing.files.signatures import get_signature
+from recell.tracing.files.signatures import read_entry_version
 from recell.tracing.locations.paths import is_covered, iterate_ancestors
 from recell.tracing.outputs.backups import copy_file
 from recell.tracing.recording.access_log import PreviousEntry
@@ -25,14 +25,6 @@ class EntryChange(msgspec.Struct, array_like=True):
     previous: PreviousEntry
     version: bytes
     is_published: bool
-
-
-def read_entry_version(path: str) -> bytes:
-    """Return bytes that differ after a change of the entry at `path`, other than of a directory's content."""
-    with contextlib.suppress(OSError):
-        status = os.lstat(path)
-        return b"directory" if stat.S_ISDIR(status.st_mode) else get_signature(status)
-    return b""
 
 
 class FileRollback:

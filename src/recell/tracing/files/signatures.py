@@ -38,6 +38,14 @@ def get_signature(status: os.stat_result) -> bytes:
     return pack_signature(status.st_size, status.st_mtime_ns, status.st_ctime_ns, status.st_ino)
 
 
+def read_entry_version(path: str) -> bytes:
+    """Return bytes that differ after a change of the entry at `path`, other than of a directory's content."""
+    with contextlib.suppress(OSError):
+        status = os.lstat(path)
+        return b"directory" if stat.S_ISDIR(status.st_mode) else get_signature(status)
+    return b""
+
+
 def get_signature_size(signature: bytes) -> int:
     """Return the file size in `signature`."""
     return int(_STATUS_FIELDS.unpack_from(signature)[0])

@@ -8,13 +8,12 @@ import posix
 import stat
 from collections.abc import Collection, Iterable, Mapping, Sequence
 
-from recell.formats.trace import EffectKind, FileEffect, Observation, ObservationKind, View
+from recell.formats.trace import EffectKind, FileEffect, Observation, ObservationKind
 from recell.tracing.files.states import get_status
 from recell.tracing.locations.paths import PathMapper, is_covered, strip_selector
 from recell.tracing.outputs.errors import OutputConflictError
 from recell.tracing.outputs.permissions import FILE_ONLY, REPLACES_ENTRY, WRITTEN_THROUGH
 from recell.tracing.outputs.trees import list_kept_paths, map_requests
-from recell.tracing.scope import suspend_tracing
 
 _PATH_KINDS = (ObservationKind.FILE, ObservationKind.PROBE, ObservationKind.LISTING, ObservationKind.LINK)
 _FILE_TYPES = {EffectKind.WRITE: stat.S_IFREG, EffectKind.SYMLINK: stat.S_IFLNK}
@@ -53,28 +52,6 @@ def check_deletions(effects: Sequence[FileEffect], mapper: PathMapper) -> list[F
     if conflicts := directories - {item.path for item in effects if item.kind is EffectKind.MAKE_DIRECTORY}:
         raise OutputConflictError(mapper.require_path(min(conflicts)))
     return [item for item in effects if item.kind is not EffectKind.DELETE or item.path not in directories]
-
-
-def find_missing_parent(effects: Sequence[FileEffect], view: View) -> str | None:
-    """Return an absent directory in which the saved `effects` write a file or link, and do not create.
-
-    The work would fail there. Under an import, the author's directories are assumed, and created as needed.
-    """
-    if view.namespace or view.sandbox:
-        return None
-    mapper, paths = PathMapper(view), {kind: set[str]() for kind in EffectKind}
-    for item in effects:
-        paths[item.kind].add(mapper.require_path(item.path))
-    parents = {os.path.dirname(path) for kind in _FILE_TYPES for path in paths[kind]}
-    replaced_trees = paths[EffectKind.DELETE] | paths[EffectKind.SYMLINK]
-    required = sorted(
-        path
-        for path in parents - list_kept_paths(paths[EffectKind.MAKE_DIRECTORY])
-        if not is_covered(path, replaced_trees)
-    )
-    with suspend_tracing():
-        pairs = zip(required, map_requests(os.path.isdir, required), strict=True)
-    return next((path for path, is_directory in pairs if not is_directory), None)
 
 
 def resolve_destinations(

@@ -166,11 +166,6 @@ class SavedBlocks:
             needs_process |= mutations if reads_inputs or len(names) > 1 else set()
             for item in row_sets:
                 invalid.update(item.select_tasks(entry.effects in needs_process for entry in item.entries))
-        if files := [file for item in effects.values() for file in item.files]:
-            from recell.tracing.outputs.destinations import find_missing_parent
-
-            if find_missing_parent(files, get_session().get_view()):
-                return list(itertools.chain(*used_rows.values()))
         if invalid:
             add_dependent_tasks(invalid, row_sets)
             return [

@@ -17,4 +17,4 @@ With three nodes, only one disk can then be written, and an entry may be returne
 
 **Test.** `history/full_disk_fails_reads_after_failover.py`. With `--exhausted` it is expected to fail.
 
-**Cost.** The size of the index on each store node, from 256 KiB to 8 MiB. A fixed 8 MiB broke the bound on a small store's disk use.
+**Cost.** Four times the size of the index on each store node, from 256 KiB to 8 MiB. A fixed 8 MiB broke the bound on a small store's disk use.

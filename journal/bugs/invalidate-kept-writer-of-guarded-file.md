@@ -8,8 +8,9 @@ deletion, the old content was restored.
 **Cause.** Only the last run's execution was discarded, which had found the file present.
 
 **Fix.** `invalidate` also discards the executions in the notebook's log that wrote the cell's guarded files, with their tasks. It
-does not find one that was pruned or that ran under another name; delete the file and use `%%recell force` then.
+then looks the cell up in the index, and discards each execution that wrote an absent file which the cell found present. That
+finds the writers that were pruned or ran under another name.
 
-**Test.** `history/invalidate_keeps_result_of_guarded_output.py` in `tests/known_bugs/scripts/`, also with `--task`.
+**Test.** `history/invalidate_keeps_result_of_guarded_output.py` in `tests/known_bugs/scripts/`, also with `--task` and `--other-name`.
 
 **Cost.** For a cell with a guarded file, `invalidate` reads every checkpoint of the notebook.

@@ -55,7 +55,7 @@ async def add_store_services(
     storage = services.add(await asyncio.to_thread(NodeStorage, node.data_dir))
     claim_disk(storage.engine, config.cluster_id, node.id)
     coordinator = GuardedCoordinator(unguarded_coordinator, storage, node.id, backup_path, backup_records)
-    backups = services.add(BackupService(coordinator, config.cluster_id, backup_path))
+    backups = services.add(BackupService(coordinator, config.cluster_id, node.id, backup_path))
     revocations = services.add(RevocationService(coordinator, backups.update_backup))
 
     async def prepare_coordinator() -> None:

@@ -193,8 +193,9 @@ def _encode_restored_placement(config: ClusterConfig, copies: list[bytes | None]
 class BackupService:
     """Keeps a recent backup on each store node, and stops the node if the coordinator has lost records."""
 
-    def __init__(self, coordinator: GuardedCoordinator, cluster_id: str, path: Path) -> None:
+    def __init__(self, coordinator: GuardedCoordinator, cluster_id: str, node_id: str, path: Path) -> None:
         self._coordinator = coordinator
+        self._node_id = node_id
         self._cluster_id = cluster_id
         self._path = path
         self._change_directory = path.with_name(CHANGE_DIRECTORY_NAME)
@@ -262,9 +263,13 @@ class BackupService:
             _logger.warning("cannot write %s: %s", self._path, error)
 
     async def _restore_later_changes(self, backup_records: dict[str, bytes]) -> None:
-        """After a recovery, add this node's backup and changes, unless the restored file included them."""
-        snapshot = await self._coordinator.read(RESTORE_NUMBER_KEY, _RECOVERY_KEY)
-        if encoded := snapshot.get_value(_RECOVERY_KEY):
+        """After a recovery, add this node's backup and changes, unless the restored file included them.
+
+        A node that the recovery ended without adds nothing, as users may have deleted its runs since.
+        """
+        snapshot = await self._coordinator.read(RESTORE_NUMBER_KEY, _RECOVERY_KEY, PLACEMENT_KEY)
+        encoded = snapshot.get_value(_RECOVERY_KEY)
+        if encoded and not _is_node_removed(snapshot.get_value(PLACEMENT_KEY), self._node_id):
             recovery = msgspec.msgpack.decode(encoded, type=_Recovery)
             paths = sorted(self._change_directory.glob("*.json"))
             for records in [backup_records, *(load_node_backup(path, self._cluster_id) for path in paths)]:
@@ -273,6 +278,13 @@ class BackupService:
                 if precedes_recovery and not recovery.vector.includes_vector(vector):
                     await merge_records(self._coordinator, records, extends_histories=True)
         self._restore_number = get_restore_number(snapshot.get_value(RESTORE_NUMBER_KEY))
+
+
+def _is_node_removed(encoded_placement: bytes | None, node_id: str) -> bool:
+    if not encoded_placement:
+        return False
+    placement = msgspec.msgpack.decode(encoded_placement, type=Placement)
+    return not placement.is_restored and node_id not in placement.members
 
 
 def _compute_checksum(records: dict[str, bytes]) -> str:

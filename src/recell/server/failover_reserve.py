@@ -9,6 +9,8 @@ from recell.storage.space_reserve import RESERVE_SIZE, adjust_space_reserve
 
 _RESERVE_NAME = "failover.reserve"
 _MIN_RESERVE_SIZE = 256 << 10
+# A failover adds the lost node's entries to both the log and the index, whose pages are copied on write.
+_INDEX_SIZE_FACTOR = 4
 _CHECK_INTERVAL = 1.0
 
 
@@ -29,5 +31,6 @@ class FailoverReserve:
     def _adjust_reserve(self, is_recovering: bool) -> None:
         size = _MIN_RESERVE_SIZE
         with contextlib.suppress(OSError):  # A new node has no index yet.
-            size = max(size, min((self._directory / "index/data.mdb").stat().st_size, RESERVE_SIZE))
+            index_size = (self._directory / "index/data.mdb").stat().st_size
+            size = max(size, min(_INDEX_SIZE_FACTOR * index_size, RESERVE_SIZE))
         adjust_space_reserve(self._directory, _RESERVE_NAME, size, may_release=is_recovering)

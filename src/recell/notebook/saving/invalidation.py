@@ -19,27 +19,32 @@ from recell.formats.entry import (
 )
 from recell.formats.errors import ContentMissingError
 from recell.formats.records import load_record
-from recell.formats.trace import Effects
+from recell.formats.trace import EffectKind, Effects
 from recell.notebook.cell_index import CellIndex, SavedCell
 from recell.notebook.checkpoints import StoredCheckpoint
+from recell.notebook.records import CellRecord
+from recell.notebook.state import State
+from recell.tracing.files.states import ABSENT
 from recell.tracing.locations.paths import is_covered
 
 
-def invalidate_cell(session: Session, cell: SavedCell) -> int:
-    """Remove `cell` and the tasks that it used from the index, and return the number of those tasks.
+def invalidate_cell(
+    session: Session, cell: SavedCell, kept_tasks: Collection[tuple[Digest, bytes]] = ()
+) -> int:
+    """Remove `cell` and the tasks that it used, except `kept_tasks`, from the index. Return their number.
 
     Committed checkpoints keep their values. The tasks go first, so that a concurrent run cannot
     rebuild the cell from them.
     """
     store = session.store
-    tasks = store.run(load_task_results(store.contents, [cell.entry.tasks]))
+    tasks = store.run(load_task_results(store.contents, [cell.entry.tasks])).keys() - kept_tasks
     namespaces = {session.namespace, SHARED_NAMESPACE}
     cells = [
         (item.fingerprint, item.entry.variant) for item in cell.index_entries if item.kind is EntryKind.CELL
     ]
     # The index may hold other results of the same work than the checkpoint, which used other tasks.
     cell_entries = store.run(_find_entries(session, EntryKind.CELL, cells, namespaces))
-    pending, visited, entries = set(tasks), set(tasks), cell_entries
+    pending, visited, entries = set(tasks), tasks.union(kept_tasks), cell_entries
     while True:
         with contextlib.suppress(ContentMissingError):
             trees = [entry.tasks for _, entry in entries]
@@ -54,11 +59,34 @@ def invalidate_cell(session: Session, cell: SavedCell) -> int:
     return len(tasks)
 
 
-def invalidate_file_writers(session: Session, checkpoint: StoredCheckpoint, cell: SavedCell) -> int:
-    """Apply `invalidate_cell` to the earlier executions that wrote the guarded files which `cell` kept.
+def invalidate_file_writers(session: Session, checkpoint: StoredCheckpoint, index: int) -> int:
+    """Apply `invalidate_cell` to the executions that wrote the guarded files which the cell at `index` kept.
 
     They would otherwise restore the old content once such a file is deleted.
     """
+    _, cell = checkpoint.list_cells(index)[-1]
+    task_count = _invalidate_logged_writers(session, checkpoint, cell)
+    state = checkpoint.build_state(index - 1) if index > 1 else State()
+    cells, code = CellIndex(session), cell.record.code
+    # The index also has the executions of pruned runs and of other notebooks.
+    for candidate in cells.list_candidates(code, cells.resolve_read_sets(code, state)):
+        with contextlib.suppress(ContentMissingError):
+            entry = candidate.cell.entry
+            paths = {item.subject for item in cells.load_observations(entry) if item.state == ABSENT}
+            paths &= {item.subject for item in cells.load_observations(cell.entry) if item.state != ABSENT}
+            if _has_written_file(session, entry, paths):
+                record = load_record(session.store, entry.result, CellRecord)
+                task_count += invalidate_cell(session, SavedCell(record, entry, [candidate.cell]))
+    return task_count
+
+
+def _has_written_file(session: Session, entry: Entry, paths: set[str]) -> bool:
+    files = load_record(session.store, entry.effects, Effects).files if paths else []
+    return any(item.kind is EffectKind.WRITE and is_covered(item.path, paths) for item in files)
+
+
+def _invalidate_logged_writers(session: Session, checkpoint: StoredCheckpoint, cell: SavedCell) -> int:
+    """Search the notebook's log, which has the writers with an earlier source or other upstream values."""
     paths = {item.path for item in checkpoint.notebook.guarded_files if item.code == cell.record.code}
     if not paths:
         return 0
@@ -66,13 +94,18 @@ def invalidate_file_writers(session: Session, checkpoint: StoredCheckpoint, cell
     task_count, visited = 0, {cell.entry}
     for run in session.store.run(session.catalog.get_log(checkpoint.run.name)):
         with contextlib.suppress(ContentMissingError):
-            for earlier in StoredCheckpoint(session.store, run).cells:
+            earlier_cells = StoredCheckpoint(session.store, run).cells
+            new_codes = other_codes - {item.record.code for item in earlier_cells}
+            new_trees = [item.entry.tasks for item in checkpoint.cells if item.record.code in new_codes]
+            for earlier in earlier_cells:
                 if earlier.entry in visited or earlier.record.code in other_codes:
                     continue
                 visited.add(earlier.entry)
-                files = load_record(session.store, earlier.entry.effects, Effects).files
-                if any(is_covered(item.path, paths) for item in files):
-                    task_count += invalidate_cell(session, earlier)
+                if _has_written_file(session, earlier.entry, paths):
+                    # An edit may have moved calls of `earlier` to other cells, which keep their results.
+                    trees = [] if earlier.record.code == cell.record.code else new_trees
+                    moved_tasks = session.store.run(load_task_results(session.store.contents, trees))
+                    task_count += invalidate_cell(session, earlier, moved_tasks)
     return task_count
 
 

@@ -12,5 +12,5 @@ claims its task there more than 0.25 s later is missed.
 **Test.** `test_cancellation_after_a_failover_revokes_only_its_own_unshared_tasks` in `tests/execution/test_task_queue.py`, and
 `history/interrupt_during_failover_is_lost.py` in `tests/known_bugs/scripts/`.
 
-**Cost.** The new method `queue.cancel_calls`, and one round trip per cancelled batch. During an outage, an interrupted client
+**Cost.** The new method `queue.cancel_calls`, and one round trip per cancelled batch. During a failover, an interrupted client
 exits up to 15 s later.

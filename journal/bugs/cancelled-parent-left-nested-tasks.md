@@ -6,10 +6,10 @@
 
 **Cause.** Queues took the killed parent for a dead client, whose running tasks finish.
 
-**Fix.** A worker that kills a parent for a queue's revocation, a timeout or the memory limit tells all queues to cancel the calls
+**Fix.** A worker that kills a parent for a queue's revocation, or for a limit in its last attempt, tells all queues to cancel the calls
 of that attempt. The nested tasks of a crashed or lost parent still finish for its next attempt.
 
 **Test.** `test_killed_parent_cancels_only_its_own_unshared_tasks` in `tests/execution/test_task_queue.py`, and
 `history/interrupt_leaves_nested_tasks_running.py` in `tests/known_bugs/scripts/`.
 
-**Cost.** The new method `queue.cancel_nested`. A retry after a timeout starts the unfinished nested tasks again.
+**Cost.** The new method `queue.cancel_nested`.

@@ -8,10 +8,10 @@ forced, it discarded a result of the committed checkpoint.
 **Cause.** The calls of an obsolete parent counted as waiting, which exempts a result from the check for invalidation. A forced
 parent relied on markers that `gc` had deleted.
 
-**Fix.** A nested call that was submitted again exempts no result. A forced cell keeps an index entry until its tasks have
+**Fix.** A nested call that was submitted again exempts a result only while the call of its outermost ancestor waits.
+A forced cell keeps an index entry until its tasks have
 finished, and a task that would discard a result without that entry fails instead.
 
 **Test.** `history/paused_parent_changes_nested_results.py` in `tests/known_bugs/scripts/`, also with `--force`.
 
-**Cost.** A nested task that was once invalidated or forced runs again if its queue fails over while it runs. A killed client
-leaves its entry until `gc`, so its running forced parents still discard.
+**Cost.** A killed client leaves its entry until `gc`, so its running forced parents still discard.

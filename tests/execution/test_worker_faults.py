@@ -175,6 +175,76 @@ def test_task_of_a_killed_client_keeps_the_output_of_a_later_run(create_client, 
     assert path.read_text() == "new"
 
 
+def test_renamed_output_of_a_killed_client_loses_its_mark(create_client):
+    _, client = create_client(stores=1, workers=1)
+    try:
+        os.setxattr(client.signals / "starts", "user.test", b"")
+    except OSError:
+        pytest.skip("the file system has no extended attributes")
+    source = """
+        @recell.task
+        def write_result():
+            with open("progress.log", "a") as file:
+                file.write("x")
+            open("other.txt", "w").close()  # This ends staging.
+            with open("partial.txt", "w") as file:
+                wait_for_gate(0)
+            os.rename("partial.txt", "result.txt")
+
+        write_result.submit().result()
+    """
+    script = client.start_script(source)
+    wait_until(lambda: client.count_starts() == 1)
+    script.kill()
+    wait_until(lambda: ORPHAN_ATTRIBUTE in os.listxattr(client.directory / "partial.txt"))
+    client.open_gate()
+    path = client.directory / "result.txt"
+    wait_until(lambda: path.exists() and ORPHAN_ATTRIBUTE not in os.listxattr(path))
+
+
+def test_shell_may_terminate_the_process_group_of_its_task(create_client):
+    _, client = create_client(stores=1, workers=1)
+    source = """
+        import subprocess
+
+        @recell.task
+        def run_shell():
+            assert os.getpgrp() == os.getpid(), "the signal would reach other processes"
+            command = "trap 'kill 0' EXIT; echo 42"
+            return int(subprocess.run(command, shell=True, capture_output=True).stdout)
+
+        print(run_shell.submit().result())
+    """
+    assert read_output(client.start_script(source)) == "42"
+
+
+def test_nested_task_is_cancelled_only_after_the_last_timeout_of_its_parent(create_client):
+    cluster, client = create_client(stores=1, workers=2)
+    source = "recell.task(timeout=3, retries=1)(lambda: wait_for_gate.submit(0).result()).submit().result()"
+    assert "exceeded its timeout" in client.start_script(source).communicate(timeout=120)[1]
+    assert client.count_starts() <= 1
+    wait_until(lambda: not cluster.get_statuses()["store-0"]["metrics"].get("queue_claimed_tasks"))
+
+
+def test_interrupt_waits_for_no_failover_while_every_store_is_down(create_client):
+    cluster, client = create_client(stores=1, workers=1)
+    source = """
+        import signal
+        from recell.execution import queue_client
+
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+        try:
+            wait_for_gate.submit(0).result()
+        finally:
+            queue_client.CANCELLATION_TIMEOUT = 3600
+    """
+    script = client.start_script(source)
+    wait_until(lambda: client.count_starts() == 1)
+    cluster.kill_nodes("store-0")
+    script.send_signal(signal.SIGINT)
+    assert "KeyboardInterrupt" in script.communicate(timeout=45)[1]
+
+
 SQLITE_STEP = "db = sqlite3.connect('counter.db'); db.execute({!r}).fetchall(); db.commit()"
 # Each has an update, and an expression for the number of times that it was applied.
 READ_WRITE_UPDATES = {

@@ -162,7 +162,7 @@ class Lease(msgspec.Struct, array_like=True):
     """Claimed tasks of one group. `group_data` is empty if it is large: GET_GROUP returns it.
 
     If `is_proxied`, they are reported to the sender instead of the primaries of their keys, and `blobs`
-    has some of their inputs.
+    has some of their inputs. The tasks `last_retry_ids` have used all but this one of their group's retries.
     """
 
     group_id: GroupId
@@ -174,6 +174,7 @@ class Lease(msgspec.Struct, array_like=True):
     depth: int = 0
     is_proxied: bool = False
     blobs: Sequence[Blob] = ()
+    last_retry_ids: list[TaskId] = []
 
     def remove_tasks(self, task_ids: set[TaskId]) -> None:
         self.calls = [
@@ -304,6 +305,8 @@ RELEASE = Method("queue.release", list[TaskId], None)
 RECLAIM = Method("queue.reclaim", dict[TaskId, int], None)
 """Names each task with the id of the call for which it was leased."""
 SELECT_AWAITED = Method("queue.select_awaited", list[TaskId], list[TaskId])
+SELECT_RUNNING_CALLS = Method("queue.select_running_calls", set[int], set[int])
+"""Returns those of the given `Call.id`s that still wait for a claimed task."""
 HAS_CALL = Method("queue.has_call", TaskId, bool)
 """Takes the unique task id of a call. Returns whether that call waits, whichever worker claims its task."""
 FIND_SOURCES = Method("queue.find_sources", FindSourcesRequest, list[str])

@@ -43,6 +43,8 @@ BLOCKAGE_NOTICE_DELAY = 1.5
 ENVIRONMENT_TIMEOUT = 30.0
 # Seconds for which an exiting client waits for a failover, to cancel its calls at the new primaries.
 CANCELLATION_TIMEOUT = 15.0
+# That wait ends if no store node answers within this many seconds, because no failover is possible.
+PROBE_TIMEOUT = 1.0
 
 
 class EnvironmentMismatchError(ClusterError):
@@ -108,9 +110,20 @@ class QueueClient:
         self._withdraw_batches(list(self._batches.values()), interrupt=False)
 
     async def wait_for_cancellations(self) -> None:
-        """Return once the queues know of all cancelled calls, or after CANCELLATION_TIMEOUT."""
+        """Return once the queues know of all cancelled calls, none answers, or after CANCELLATION_TIMEOUT."""
+
+        async def probe_queue(address: str) -> bool:
+            with contextlib.suppress(RecellError, TimeoutError):
+                async with asyncio.timeout(PROBE_TIMEOUT):
+                    await self._store.connections.call(address, protocol.CANCEL_CALLS, [])
+                return True
+            return False
+
         if self._cancellations:
-            await asyncio.wait(self._cancellations, timeout=CANCELLATION_TIMEOUT)
+            _, pending = await asyncio.wait(self._cancellations, timeout=PROBE_TIMEOUT)
+            addresses = {*self._store.routes.addresses.values(), *self._store.config.store_addresses}
+            if pending and any(await asyncio.gather(*map(probe_queue, addresses))):
+                await asyncio.wait(pending, timeout=CANCELLATION_TIMEOUT - 2 * PROBE_TIMEOUT)
 
     # Sending
 

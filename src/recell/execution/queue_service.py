@@ -16,6 +16,7 @@ from recell.execution.attachments import AttachmentCache
 from recell.execution.blob_tracker import BlobTracker
 from recell.execution.files.router import FileRequestRouter
 from recell.execution.held_results import HeldResult, HeldResults
+from recell.execution.messages import Call
 from recell.execution.proxy import LocalIndex, Proxy, publish_results
 from recell.execution.queue.records import Lookup
 from recell.execution.queue.shared_modules import SharedModules
@@ -32,6 +33,8 @@ from recell.rpc.handlers import HandlerTable
 TICK_INTERVAL = 0.1
 # A client receives the outcomes of an unfinished batch at most once in this many seconds.
 UPDATE_INTERVAL = 0.02
+# Seconds by which a client may resubmit its call later than the tasks resubmit their nested calls.
+ROOT_CALL_TIMEOUT = 2.0
 _TICKS_PER_REPORT = 10
 _TICKS_PER_RENEWAL = 4
 
@@ -76,6 +79,7 @@ class QueueService:
         server.register(protocol.RECLAIM, lambda ids, peer: self._edit_queue().reclaim_tasks(peer, ids))
         server.register(protocol.SELECT_AWAITED, lambda ids, peer: self._queue.select_awaited(peer, ids))
         server.register(protocol.HAS_CALL, lambda unique_id, _: self._queue.has_call(unique_id))
+        server.register(protocol.SELECT_RUNNING_CALLS, lambda ids, _: self._queue.select_running_calls(ids))
         server.register(protocol.RESERVE, self._reserve_tasks, PEER_ROLES)
         server.register(protocol.FORWARD_COMPLETION, self._commit_completion, PEER_ROLES)
         server.register(
@@ -196,13 +200,20 @@ class QueueService:
     async def _drop_invalidated_results(self, completion: protocol.Completion, peer: Connection) -> None:
         """An attempt whose call no longer waits may have begun before its task was invalidated.
 
-        So may one whose nested call was submitted again, because the parent's attempt may be obsolete.
+        So may one whose nested call was submitted again, if its outermost ancestor's call no longer waits.
         """
         task_ids = {result.task_id for result in completion.results}
         awaited_ids = self._queue.select_awaited(peer, task_ids, excludes_resubmitted_nested=True)
         if late_ids := list(task_ids.difference(awaited_ids)):
             keys = [make_retired_key(protocol.get_task_key(task_id)) for task_id in late_ids]
             dropped_ids = set(itertools.compress(late_ids, await self._index.client.lookup(keys)))
+            resubmitted_calls = {
+                task_id: owner.calls[task_id]
+                for task_id in self._queue.select_awaited(peer, dropped_ids)
+                if (owner := self._queue.table.sets[task_id].owner)
+            }
+            call_ids = await self._select_current_calls(list(resubmitted_calls.values()))
+            dropped_ids -= {task_id for task_id, call in resubmitted_calls.items() if call.id in call_ids}
             for item in completion.results:
                 tasks = self._queue.table.sets.get(item.task_id)
                 # Only a claim that moved here names its call. A proxied result's blobs are not stored yet.
@@ -217,6 +228,25 @@ class QueueService:
                     self._held_results.add_result(HeldResult(item, call_id, completion.gc_epoch))
             completion.results = [item for item in completion.results if item.task_id not in dropped_ids]
             self._edit_queue().release_claims(peer, dropped_ids)
+
+    async def _select_current_calls(self, calls: list[Call]) -> set[int]:
+        """Return the ids of `calls`, except nested ones whose outermost ancestor waits in no queue."""
+        missing_ids = {call.ancestors[0].call_id for call in calls if call.ancestors}
+        client = self._index.client
+
+        async def query_queue(address: str) -> None:
+            with contextlib.suppress(RecellError):
+                found = await client.connections.call(address, protocol.SELECT_RUNNING_CALLS, missing_ids)
+                missing_ids.difference_update(found)
+
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(ROOT_CALL_TIMEOUT):
+                while missing_ids:
+                    await asyncio.gather(*map(query_queue, client.routes.addresses.values()))
+                    await asyncio.sleep(TICK_INTERVAL if missing_ids else 0)
+        return {
+            call.id for call in calls if not (call.ancestors and call.ancestors[0].call_id in missing_ids)
+        }
 
     async def _commit_completion(
         self, completion: protocol.Completion, peer: Connection
@@ -263,7 +293,9 @@ class QueueService:
         """Commit the held results whose calls were submitted again, as if they were reported only now."""
         results_by_epoch: dict[int, list[protocol.TaskResult]] = {}
         if held_results := self._held_results.take_results(task_ids):
-            call_ids = {call.id for call in self._queue.table.list_calls(task_ids) if not call.ancestors}
+            held_ids = {held.call_id for held in held_results}
+            calls = [call for call in self._queue.table.list_calls(task_ids) if call.id in held_ids]
+            call_ids = await self._select_current_calls(calls)
             for held in held_results:
                 if held.call_id in call_ids:
                     results_by_epoch.setdefault(held.gc_epoch, []).append(held.result)

@@ -23,7 +23,7 @@ from recell.execution.child.distributed_locks import redirect_locks
 from recell.execution.child.libraries import cache_library_states
 from recell.execution.child.patching_imports import watch_import
 from recell.execution.child.task_loop import serve_batches
-from recell.execution.child.termination import count_signal
+from recell.execution.child.termination import install_termination_handler
 from recell.execution.child.thread_pools import detect_threads, list_thread_pools, reset_thread_pool
 from recell.formats.frame_stack import call_with_large_stack
 from recell.formats.memory import retain_freed_buffers
@@ -58,8 +58,7 @@ class ForkServer:
         signal.set_wakeup_fd(self._signal_writer.fileno(), warn_on_full_buffer=False)
         signal.signal(signal.SIGCHLD, _ignore_signal)
         # A batch system signals every process of a job, but a draining worker lets its tasks finish.
-        signal.signal(signal.SIGTERM, count_signal)
-        signal.siginterrupt(signal.SIGTERM, False)
+        install_termination_handler()
         if _prctl:
             _prctl(_PR_SET_CHILD_SUBREAPER, 1)
         retain_freed_buffers()

@@ -220,6 +220,8 @@ class Dispatcher:
             self._table.set_state(owner.tasks, TaskState.CLAIMED, worker)
             owner.tasks.begin_attempt(owner)
             lease.task_ids += owner.calls
+            if 0 < group.retries <= owner.tasks.failure_count:
+                lease.last_retry_ids += owner.calls
             lease.calls += owner.calls.values()
             lease.gc_epoch = max(lease.gc_epoch, owner.batch.gc_epoch)
         if is_local:

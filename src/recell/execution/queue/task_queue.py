@@ -277,6 +277,10 @@ class TaskQueue:
             for task_id in tasks.ids
         ]
 
+    def select_running_calls(self, call_ids: set[int]) -> set[int]:
+        waiters = [waiter for worker in self.workers for tasks in worker.claims for waiter in tasks.waiters]
+        return call_ids.intersection(call.id for waiter in waiters for call in waiter.calls.values())
+
     def has_call(self, unique_id: TaskId) -> bool:
         return any(
             get_unique_task_id(waiter.calls[task_id]) == unique_id

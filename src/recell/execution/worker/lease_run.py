@@ -22,7 +22,7 @@ from recell.execution.worker.claims import Claims
 from recell.execution.worker.fork_client import ForkClient
 from recell.execution.worker.groups import GroupCache, KnownGroup
 from recell.execution.worker.input_cache import Input
-from recell.execution.worker.orphan_marks import OrphanMarks
+from recell.execution.worker.orphan_marks import OrphanMarks, list_written_files
 from recell.execution.worker.process_pool import ProcessPool
 from recell.execution.worker.reporter import Report, Reporter, convert_error
 from recell.execution.worker.slots import Slots
@@ -175,11 +175,11 @@ class LeaseRun:
                 await asyncio.sleep(ORPHAN_CHECK_INTERVAL)
                 task_id, process = self._find_running_task(), self._process
                 if task_id and process and not await self._resources.claims.is_call_waiting(task_id):
-                    await asyncio.to_thread(marks.mark_open_files, process.get_process_id())
+                    marks.set_marks(await asyncio.to_thread(list_written_files, process.get_process_id()))
                 else:
-                    marks.remove_marks()
+                    marks.set_marks([])
         finally:
-            marks.remove_marks()
+            marks.set_marks([])
 
     def _find_running_task(self) -> TaskId | None:
         if self._process:
@@ -241,7 +241,7 @@ class LeaseRun:
             )
             process.start_batch(self._group.id, batch, self)
             kill_reason = await self._supervise_batch(process, overrun_time)
-            if process.parent_attempt_id and (kill_reason or self._is_cancelled):
+            if process.parent_attempt_id and self._is_cancelled:
                 self._resources.cancel_nested_calls(process.parent_attempt_id)
             process.revoke_unstarted()
             self._collect_records(process)
@@ -251,6 +251,10 @@ class LeaseRun:
             failure = process.describe_death(
                 self._lease.task_ids[0], self._group.definition.name, kill_reason
             )
+            has_retry = self._group.definition.retries and failure.task_id not in self._lease.last_retry_ids
+            # A retry joins the nested tasks that are still running.
+            if process.parent_attempt_id and kill_reason and not (has_retry and failure.can_retry):
+                self._resources.cancel_nested_calls(process.parent_attempt_id)
             if process.nested_tables:
                 tree = build_tree(encode_task_tree(process.nested_tables))
                 failure.failure = msgspec.structs.replace(failure.failure, task_tree=tree.content)

@@ -9,23 +9,40 @@ from recell.execution.child.descendants import list_process_trees
 from recell.tracing.outputs.orphaned_files import ORPHAN_ATTRIBUTE
 
 
+def list_written_files(process_id: int) -> list[str]:
+    """Return the /proc links of the files that a process tree only writes, other than by appending."""
+    links = []
+    for member_id in list_process_trees([process_id]):
+        with contextlib.suppress(psutil.Error, OSError):
+            links += [
+                f"/proc/{member_id}/fd/{file.fd}"
+                for file in psutil.Process(member_id).open_files()
+                if file.flags & (os.O_ACCMODE | os.O_APPEND) == os.O_WRONLY
+            ]
+    return links
+
+
 class OrphanMarks:
+    """Holds an O_PATH descriptor of each marked inode, because its path may be renamed or replaced."""
+
     def __init__(self) -> None:
-        self._paths: set[str] = set()
+        self._descriptors: dict[tuple[int, int], int] = {}
 
-    def mark_open_files(self, process_id: int) -> None:
-        """Mark the files that `process_id` and its descendants only write, other than by appending."""
-        for member_id in list_process_trees([process_id]):
-            with contextlib.suppress(psutil.Error, OSError):
-                for file in psutil.Process(member_id).open_files():
-                    is_write_only = file.flags & (os.O_ACCMODE | os.O_APPEND) == os.O_WRONLY
-                    if is_write_only and file.path not in self._paths:
-                        # By descriptor, because the path may already name a later run's file.
-                        with contextlib.suppress(OSError):
-                            os.setxattr(f"/proc/{member_id}/fd/{file.fd}", ORPHAN_ATTRIBUTE, b"")
-                            self._paths.add(file.path)
-
-    def remove_marks(self) -> None:
-        while self._paths:
+    def set_marks(self, paths: list[str]) -> None:
+        """Mark the files `paths`, and remove the marks of all others."""
+        previous, self._descriptors = self._descriptors, {}
+        for path in paths:
+            with contextlib.suppress(OSError), contextlib.ExitStack() as cleanup:
+                descriptor = os.open(path, os.O_PATH)
+                cleanup.callback(os.close, descriptor)
+                status = os.fstat(descriptor)
+                if (inode := (status.st_dev, status.st_ino)) in previous:
+                    self._descriptors[inode] = previous.pop(inode)
+                elif inode not in self._descriptors:
+                    os.setxattr(f"/proc/self/fd/{descriptor}", ORPHAN_ATTRIBUTE, b"")
+                    self._descriptors[inode] = descriptor
+                    cleanup.pop_all()
+        for descriptor in previous.values():
             with contextlib.suppress(OSError):
-                os.removexattr(self._paths.pop(), ORPHAN_ATTRIBUTE)
+                os.removexattr(f"/proc/self/fd/{descriptor}", ORPHAN_ATTRIBUTE)
+            os.close(descriptor)

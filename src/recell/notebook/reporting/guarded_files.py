@@ -78,8 +78,7 @@ class GuardedFiles:
             own_paths &= _load_subjects(
                 store, _list_upstream_cells(step.cell, earlier_cells), is_absent=False
             )
-            for file in load_record(store, entry.effects, Effects).files:
-                own_paths -= {file.path, *iterate_ancestors(file.path)}
+            own_paths -= _load_written_paths(store, [step.cell])
         return [replace(item, code=code) for item in files if item.path in paths or item.path in own_paths]
 
     @functools.cached_property
@@ -96,8 +95,11 @@ class GuardedFiles:
         store, cells = engine.session.store, list(engine.list_previous_cells())
         for index, cell in enumerate(cells):
             if cell.entry.effects and cell.entry not in restored_entries:
-                guard_cells = [cell, *_list_upstream_cells(cell, cells[:index])]
+                guard_cells = _list_upstream_cells(cell, cells[:index])
                 absent_paths = _load_subjects(store, guard_cells, is_absent=True)
+                # A path that an earlier cell created was no longer absent for this one.
+                absent_paths -= _load_written_paths(store, cells[:index] if absent_paths else [])
+                absent_paths |= _load_subjects(store, [cell], is_absent=True)
                 files += itertools.islice(_iterate_written_files(store, cell, absent_paths), MAX_FILE_COUNT)
         # The cells that test, write and read a file each list it.
         return list({(item.code, item.path, item.content): item for item in files}.values())
@@ -119,6 +121,16 @@ def _load_subjects(store: ContentStore, cells: list[SavedCell], *, is_absent: bo
         for cell in cells
         for item in load_record(store, cell.entry.observations, list[Observation])
         if (item.state == ABSENT) == is_absent
+    }
+
+
+def _load_written_paths(store: ContentStore, cells: list[SavedCell]) -> set[str]:
+    """Return the paths that `cells` wrote, with their ancestors."""
+    return {
+        path
+        for cell in cells
+        for file in load_record(store, cell.entry.effects, Effects).files
+        for path in (file.path, *iterate_ancestors(file.path))
     }
 
 

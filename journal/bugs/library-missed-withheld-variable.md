@@ -13,3 +13,8 @@ new work fails. The audit event `ctypes.dlsym` replaces the hook.
 **Test.** `test_compiled_code_needs_a_withheld_variable`.
 
 **Cost.** An edit fails if its library may read a withheld variable, until the partner has a `.env` file. Task processes now have an audit hook.
+
+**Failed attempt.** A variable's name in a library's or program's files counted as a read. That
+[failed ordinary edits](unrelated-secret-failed-partner-edit.md), and was undone.
+
+**Left.** Compiled code finds a withheld variable unset, unless it has a listed prefix such as `NETCDF_` (`test_program_needs_a_withheld_variable`).

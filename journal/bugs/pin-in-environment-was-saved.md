@@ -6,10 +6,11 @@
 
 **Cause.** Short text counted as computed, like a seed.
 
-**Fix.** It counts as computed only if the cell had no unsaved input: a file, an environment variable, a program, the network, or a
+**Fix.** It counts as computed only if the cell had no unsaved input: a hidden file, a text file with those digits, an environment variable, a program, the network, or a
 file that a local module read at import. Text that a small variable or `PYTHONHASHSEED` holds is saved anyway.
 
-**Failed attempt.** Searching the cell's text inputs of up to 1 MiB for the digits missed a PIN that the cell decoded.
+**Failed attempt.** Counting every file [failed ordinary edits](computed-setting-failed-partner-edit.md), and was undone. So a PIN that a cell
+decodes from a visible file is saved (`known_secret_is_exported.py --encoded-pin`).
 
 **Test.** `test_copied_digits_are_neither_saved_nor_exported`.
 

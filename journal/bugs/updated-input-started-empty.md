@@ -8,7 +8,7 @@
 
 **Fix.** An existing file that any work of the run updates, and any work reads, is an input unless a saved run created it.
 
-**Tests.** `test_updated_input_is_needed_and_can_be_included`, `test_files_that_tasks_created_and_updated_are_no_inputs`.
+**Tests.** `test_updated_input_is_needed_and_not_included`, `test_files_that_tasks_created_and_updated_are_no_inputs`.
 
 **Cost.** Optional fields in a cell's record and in a volatile task's result. A partner needs a log that the notebook reads back, if it
 predates the saved runs.

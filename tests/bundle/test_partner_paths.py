@@ -1,5 +1,6 @@
 """A partner gets the directories and inputs that an edit needs, and no excluded file."""
 
+import json
 import os
 
 import pytest
@@ -262,9 +263,13 @@ def test_new_pattern_fails_only_if_it_may_select_an_unused_entry(author, partner
 
 
 @pytest.mark.xfail(strict=True, reason="these listings are not checked for unused files")
-@pytest.mark.parametrize("pattern", ["*", "years/*.csv"], ids=["notebook_directory", "suffix_of_an_output"])
+@pytest.mark.parametrize(
+    "pattern",
+    ["*", "years/*.csv", "years/*.*"],
+    ids=["notebook_directory", "suffix_of_an_output", "any_suffix"],
+)
 def test_unchecked_listing_needs_the_unused_files(author, partner, pattern):
-    for name in ("1990.txt", "1991.txt", "years/1990.txt", "years/1991.csv"):
+    for name in ("1990.txt", "1991.txt", "years/1990.txt", "years/1991.csv", "years/mask.nc"):
         author.write_file(name, "1")
     cells = ["open('years/total.csv', 'w').write(open('1990.txt').read() + open('years/1990.txt').read())"]
     author.run(cells)
@@ -303,21 +308,59 @@ UPDATING_CELLS = {
 
 
 @pytest.mark.parametrize("name", UPDATING_CELLS)
-def test_updated_input_is_needed_and_can_be_included(author, partner, bundle_path, name):
+def test_updated_input_is_needed_and_not_included(author, partner, bundle_path, name):
     author.run_python("-c", f"{UPDATE_FUNCTIONS}\nappend_row(), insert_row()")
     assert author.run([UPDATE_FUNCTIONS, *UPDATING_CELLS[name]]).texts[-1] == "2\n"
     share_notebook(author, partner)
     for _ in range(2):
         assert ABSENT_INPUT in partner.run(exit_code=1).process.stderr
-    author.run_command("export", author.name, bundle_path, "--with-inputs")
+    name = "rows.db" if "database" in name else "rows.txt"
+    assert name in author.run_command("export", author.name, bundle_path, "--with-inputs").stderr
     (partner.directory / "analysis.ipynb").unlink()
-    own_path = partner.write_file("rows.db" if "database" in name else "rows.txt", "own")
-    refusal = partner.run_command("import", bundle_path, "-o", partner.directory, exit_code=2)
-    assert f"{own_path.name} exists with other content" in refusal.stderr
-    own_path.unlink()
-    for _ in range(2):
-        partner.run_command("import", bundle_path, "--name", partner.name, "-o", partner.directory)
-        assert partner.run().texts[-1] == author.run().texts[-1]
+    partner.run_command("import", bundle_path, "--name", partner.name, "-o", partner.directory)
+    assert ABSENT_INPUT in partner.run(exit_code=1).process.stderr
+    partner.run_python("-c", f"{UPDATE_FUNCTIONS}\nappend_row(), insert_row()")
+    assert partner.run().texts[-1] == "2\n"
+
+
+def test_export_names_a_database_that_a_later_cell_updated(author, partner, bundle_path):
+    author.run_python("-c", f"{UPDATE_FUNCTIONS}\ninsert_row()")
+    reader = "print(database.execute('select a from t').fetchall())"
+    writer = "database.executescript('insert into t values (2)');"
+    author.run([f"import sqlite3\ndatabase = sqlite3.connect('rows.db')\n{reader}", writer])
+    result = author.run_command("export", author.name, bundle_path, "--with-inputs")
+    assert "no bundle holds: rows.db" in result.stderr
+
+
+def test_import_replaces_only_an_unedited_notebook_of_an_earlier_release(author, partner, bundle_path):
+    author.run(["print(1 + 1)"])
+    author.run_command("export", author.name, bundle_path)
+    arguments = ("import", bundle_path, "--name", partner.name, "-o", partner.directory)
+    partner.run_command(*arguments)
+    expected = partner.notebook_path.read_text()
+    namespace = json.loads(expected)["metadata"]["recell"]["namespace"]
+    legacy_text = expected.replace(namespace, namespace.partition("-")[0])
+    partner.notebook_path.write_text(legacy_text.replace("1 + 1", "1 + 2"))
+    assert "exists with other content" in partner.run_command(*arguments, exit_code=2).stderr
+    partner.notebook_path.write_text(legacy_text)
+    partner.run_command(*arguments)
+    assert partner.notebook_path.read_text() == expected
+
+
+@pytest.mark.parametrize("pattern", ["*_{0}.*", "{0}_*", "maps/*_{0}.*"])
+def test_unused_documents_do_not_fail_a_pattern_of_outputs(author, partner, pattern):
+    def build_cells(threshold):
+        writer = f"for path in ('.', 'maps'): open(path + '/{threshold}_{threshold}.svg', 'w').close()"
+        return [
+            "import glob\nprint(open('input.csv').read(), open('maps/input.csv').read())",
+            f"{writer}\nprint(len(glob.glob({pattern.format(threshold)!r})))",
+        ]
+
+    for name in ("input.csv", "README.md", "LICENSE", "maps/input.csv", "maps/README.md"):
+        author.write_file(name, "1")
+    author.run(build_cells(1))
+    share_notebook(author, partner, "--with-inputs")
+    assert partner.run(build_cells(2)).texts[-1] == "1\n"
 
 
 def test_files_that_tasks_created_and_updated_are_no_inputs(author, partner):

@@ -138,6 +138,7 @@ def test_variable_that_is_not_saved_keeps_later_cells_reusable(cluster, tmp_path
     [
         "set_seed(SEED)",
         "set_seed(SEED + 1)",
+        "open('data/tas.txt').read()\nos.environ['GDAL_CACHEMAX'] = str(4 * 1024)",
         "open('data/tas.txt').read()\nos.environ['PYTHONHASHSEED'] = str(SEED + 1)",
         "os.environ['THREADS'] = str(len(DIRECTORY))",
         "os.environ['INPUT'] = os.path.join(DIRECTORY, 'tas.txt')",
@@ -162,7 +163,8 @@ def test_cell_that_computes_a_harmless_value_is_saved(cluster, tmp_path, stateme
         "open('.env').read()[4:]",
         "os.environ['PIN']",
         "os.environ['REVERSED_PIN'][::-1]",
-        "bytes.fromhex(open('pin.hex').read()).decode()",
+        "bytes.fromhex(open('.pin.hex').read()).decode()",
+        "open('pin.txt').read()",
         "logins.PIN",
     ],
 )
@@ -170,7 +172,8 @@ def test_copied_digits_are_neither_saved_nor_exported(cluster, author, tmp_path,
     author.environment["PIN"] = pin = f"73914628{len(expression)}"
     author.environment["REVERSED_PIN"] = pin[::-1]
     author.write_file(".env", f"PIN={pin}")
-    author.write_file("pin.hex", pin.encode().hex())
+    author.write_file("pin.txt", pin)
+    author.write_file(".pin.hex", pin.encode().hex())
     author.write_file("logins.py", "PIN = open('.env').read()[4:]")
     author.run(["import logins, os", f"os.environ['LOGIN'] = {expression}"])
     author.run_command("export", author.name, tmp_path / "bundle")
@@ -281,6 +284,28 @@ def test_compiled_code_needs_a_withheld_variable(author, partner, bundle_path, e
     assert "depends on the environment variable NETCDF_LOGIN" in result.process.stderr
     partner.write_file(".env", "battery-staple")
     assert partner.run().executed == [2, 3]
+
+
+@pytest.mark.parametrize("expression", ["run_ls()", "recell.task(run_ls).submit().result()"])
+def test_name_in_a_binary_is_no_read_of_a_withheld_variable(author, partner, bundle_path, expression):
+    author.write_file(".env", "correct-horse")
+    cells = ["import os, recell, subprocess", "os.environ['TIME_STYLE'] = open('.env').read()"]
+    author.run([*cells, "print(1)"])
+    author.run_command("export", author.name, bundle_path)
+    partner.run_command("import", bundle_path, "--name", partner.name, "-o", partner.directory)
+    source = f"run_ls = lambda: subprocess.call(['ls', '-d', '/'])\nprint({expression})"
+    assert partner.run([*cells, source]).texts[-1].endswith("0\n")
+
+
+@pytest.mark.xfail(strict=True, reason="the reads of compiled code are not observed")
+def test_program_needs_a_withheld_variable(author, partner, bundle_path):
+    author.write_file(".env", "+correct-horse")
+    cells = ["import os, subprocess", "os.environ['TIME_STYLE'] = open('.env').read()"]
+    source = "print(b'horse' in subprocess.check_output(['ls', '-ld', '/']))"
+    author.run([*cells, "print(1)"])
+    author.run_command("export", author.name, bundle_path)
+    partner.run_command("import", bundle_path, "--name", partner.name, "-o", partner.directory)
+    partner.run([*cells, source], exit_code=1)
 
 
 def test_kernel_loads_withheld_secrets_once_their_file_exists(author, partner, bundle_path):

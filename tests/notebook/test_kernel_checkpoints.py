@@ -10,6 +10,7 @@ from recell.client.session import get_session
 from recell.formats.errors import ClusterUnavailableError
 from recell.notebook.jupyter.kernel_checkpoints import KernelCheckpoints
 from recell.notebook.jupyter.saved_notebook import SavedNotebook
+from tests.support.cluster import wait_until
 from tests.support.kernels import start_kernel
 from tests.support.notebooks import Project, build_notebook
 
@@ -305,3 +306,19 @@ def test_commit_that_failed_in_an_outage_is_repeated(project, monkeypatch, has_l
         if has_later_run:
             project.run(["x = 1"])
     assert get_previews(project, project.name) == ({"x": "1"} if has_later_run else {})
+
+
+def test_gc_keeps_a_committed_result_after_its_cell_is_edited(create_cluster, tmp_path):
+    project = Project(tmp_path)
+    project.environment["RECELL_CLUSTER"] = str(create_cluster(stores=1, workers=1).cluster_file)
+    source = "import os\nvalue = os.urandom(size := {})\nprint(value[:16].hex())"
+    with open_kernel(project) as kernel:
+        expected = kernel.execute_cell(source.format(5000), "id1").text
+        wait_until(lambda: project.name in project.run_command("list").stdout)
+        kernel.execute_cell(source.format(6000), "id1")
+        wait_until(lambda: get_previews(project, project.name)["size"] == "6000")
+        kernel.execute_cell("count = 1", "id2")
+    assert len(json.loads(project.run_command("log", project.name, "--json").stdout)["checkpoints"]) == 2
+    project.run_command("gc", "--keep-unused", "0s")
+    with open_kernel(project) as kernel:
+        assert kernel.execute_cell(source.format(5000), "id1").text == expected

@@ -42,13 +42,11 @@ class Extractor:
             FileEffect(EffectKind.WRITE, f"{NOTEBOOK_ROOT}/{path}", INLINE_TAG + data, 0o666)
             for path, data in sources.items()
         ]
-        self._files = [item for item in files if not self._is_present(item)]
-        # If this import was extracted here before, its runs have changed the updated inputs.
-        is_repeated = bool(source.notebook) and not self._files
-        updated = details.layout.updated_inputs if details.layout and is_repeated else ()
-        kept = {subject for subject in updated if os.path.exists(self._mapper.to_path(subject) or "")}
-        self._files += [
-            item for item in details.input_files if not (item.path in kept or self._is_present(item))
+        outdated = f"{NOTEBOOK_ROOT}/{source.file_name}" if self._has_legacy_notebook(source) else None
+        self._files = [
+            item
+            for item in (*files, *details.input_files)
+            if item.path == outdated or not self._is_present(item)
         ]
 
     async def extract_files(self, on_progress: ProgressCallback) -> list[str]:
@@ -77,6 +75,14 @@ class Extractor:
         }
         absent = [item for item in subjects - written if not os.path.exists(self._mapper.to_path(item) or "")]
         return sorted(map(format_subject, absent))
+
+    def _has_legacy_notebook(self, source: NotebookSource) -> bool:
+        """Return whether the notebook exists as releases before 0.3.0 extracted it, without any edit."""
+        if source.notebook:
+            path = Path(self._mapper.require_path(f"{NOTEBOOK_ROOT}/{source.file_name}"))
+            with contextlib.suppress(OSError):
+                return path.read_bytes() == _set_namespace(source.notebook, self._reader.digest)
+        return False
 
     def _is_present(self, item: FileEffect) -> bool:
         path = self._mapper.require_path(item.path)

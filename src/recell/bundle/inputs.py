@@ -38,7 +38,7 @@ from recell.tracing.locations.paths import (
 )
 
 MAX_CREDENTIAL_FILE_SIZE = 64 * 1024
-_JOURNAL_SUFFIXES = ("-journal", "-wal")  # SQLite keeps these files beside a database.
+_JOURNAL_SUFFIXES = ("-journal", "-wal", "-shm")  # SQLite keeps these files beside a database.
 
 
 async def find_earlier_outputs(
@@ -90,7 +90,7 @@ async def find_updated_inputs(
         subject
         for subject in opened & records.list_in_place_outputs()
         if is_inside_root(subject)
-        if not (subject.endswith((*_JOURNAL_SUFFIXES, "-shm")) and subject.rpartition("-")[0] in opened)
+        if not (subject.endswith(_JOURNAL_SUFFIXES) and subject.rpartition("-")[0] in opened)
     }
     if subjects:
         checkpoints = pinned_checkpoints or [
@@ -108,12 +108,6 @@ def _list_created_files(records: CheckpointRecords) -> set[str]:
         existing.update(cell.updatable_inputs, cell.appended_files)
         created |= records.list_in_place_outputs([cell]).union(item.path for item in effects.files) - existing
     return created
-
-
-def is_self_contained(path: str) -> bool:
-    """Return whether `path` is a file, and has no SQLite journal that holds a part of its data."""
-    journals = filter(os.path.isfile, (path + suffix for suffix in _JOURNAL_SUFFIXES))
-    return os.path.isfile(path) and not any(map(os.path.getsize, journals))
 
 
 def list_unread_chunks(inputs: Sequence[Observation], mapper: PathMapper) -> list[Observation]:

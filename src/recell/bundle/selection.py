@@ -17,7 +17,6 @@ from recell.bundle.inputs import (
     find_replayed_cells,
     find_summarized_tasks,
     find_updated_inputs,
-    is_self_contained,
     is_unchanged_configuration,
     list_unread_chunks,
     select_store_files,
@@ -91,7 +90,6 @@ class Selection:
         self._output_paths: set[str] = set()
         self._in_place_outputs: set[str] = set()
         self._updated_inputs: set[str] = set()
-        self._included_updates: set[str] = set()
         self._exclusions = Exclusions(self.staging, options.excluded_variables, options.excluded_files)
         self._excluded_digests: set[Digest] = set()
         self._observations: list[Observation] = []
@@ -260,9 +258,6 @@ class Selection:
             and item.subject not in stored
             and item.subject not in self._updated_inputs
         ]
-        updates = self._list_updated_files(mapper)
-        self._included_updates = {item.subject for item in updates}
-        files += updates
         self._private_inputs = find_private_inputs(files, self._secret_sources, mapper)
         files = [item for item in files if item.subject not in self._private_inputs]
         chunks = list_unread_chunks(files, mapper)
@@ -271,21 +266,6 @@ class Selection:
             item
             for item in chunks
             if item.subject not in skipped and not self._exclusions.is_file_excluded(item.subject)
-        ]
-
-    def _list_updated_files(self, mapper: PathMapper) -> list[Observation]:
-        """Return the updated inputs to include. They are as the author's next run finds them.
-
-        The run may have written an excluded variable into them.
-        """
-        subjects = (
-            () if self._options.excluded_variables else self._updated_inputs - self._list_written_paths()
-        )
-        return [
-            item
-            for item in (Observation(ObservationKind.FILE, subject, b"") for subject in sorted(subjects))
-            if self._is_requested(item) and not self._exclusions.is_file_excluded(item.subject)
-            if is_self_contained(mapper.require_path(item.subject))
         ]
 
     def _is_requested(self, item: Observation) -> bool:
@@ -329,8 +309,6 @@ class Selection:
                     entry for task, entry in entries.items() if task[:2] not in summarized
                 )
         editable_positions = set(positions[first_cell - 1 :])
-        for record in map(self.records.cells.__getitem__, editable_positions):
-            self._editable_subjects |= self._updated_inputs.intersection(record.updatable_inputs)
         replayed = find_replayed_cells(original.build_state(), editable_positions)
         openers = replayed | find_file_openers(self.records.cells, editable_positions | replayed)
         self._editable_subjects |= await self._list_read_files(all_cells[position] for position in openers)
@@ -366,7 +344,7 @@ class Selection:
             "Edits need these files, which local modules read at import; they may hold secrets, so send "
             "them separately": sorted(map(format_subject, self._import_inputs - self._editable_subjects)),
             "The partner needs these inputs, which the run changed and no bundle holds": sorted(
-                map(format_subject, self._assumptions.updated_paths - self._included_updates)
+                map(format_subject, self._assumptions.updated_paths)
             ),
             "The notebook's source or outputs still show the value of": self._visible_names,
             "The partner repeats the work that read from these servers, because its URLs may hold secrets "

@@ -58,10 +58,12 @@ class UnusedFileFinder:
             prefixes = (os.path.commonprefix([name, item]) for item in neighbors)  # noqa: RUF071
             prefix = max(prefixes, default="")
             is_data = types[name] in input_types or directory in self.listed_directories
+            is_project_directory = entries[name] and directory == NOTEBOOK_ROOT  # Such as docs beside data.
             yield UnusedEntries(
                 f"{directory}/",
                 prefix,
                 list_next_characters(prefix),
                 types[name],
                 affects_full_listing=is_data and directory != NOTEBOOK_ROOT,
+                has_input_type=types[name] in input_types and not is_project_directory,
             )

@@ -29,6 +29,8 @@ class UnusedEntries(msgspec.Struct, array_like=True, frozen=True, order=True):
 
     Their names start with `prefix`, and continue with none of `excluded_characters`. Unless
     `affects_full_listing`, work may list the whole directory without them, as many libraries do.
+    Unless an input there has their type (`has_input_type`), a pattern must spell out a part of `prefix` or
+    of the name's end to count as selecting them.
     """
 
     directory: str
@@ -36,6 +38,7 @@ class UnusedEntries(msgspec.Struct, array_like=True, frozen=True, order=True):
     excluded_characters: str
     entry_type: str
     affects_full_listing: bool
+    has_input_type: bool = True
 
     def may_match(self, pattern: str) -> bool:
         if pattern == "*":
@@ -45,8 +48,11 @@ class UnusedEntries(msgspec.Struct, array_like=True, frozen=True, order=True):
             not start.startswith(self.prefix) or start[len(self.prefix)] in self.excluded_characters
         ):
             return False
-        suffix = self.entry_type.removesuffix("/")
-        return suffix.endswith(ending) or ending.endswith(suffix) if suffix else "." not in ending
+        if not (self.has_input_type or ending or (start and self.prefix)):
+            return False
+        if suffix := self.entry_type.removesuffix("/"):
+            return suffix.endswith(ending) or ending.endswith(suffix)
+        return "." not in re.sub(r"\[.*]", "", pattern)
 
 
 class FileLayout(msgspec.Struct, omit_defaults=True):

@@ -3,11 +3,14 @@
 Any value may be a secret, so it must consist of parts that are known not to be.
 """
 
+import contextlib
 import contextvars
 import os
 import re
+from collections.abc import Iterator
 from typing import NamedTuple
 
+from recell.formats.file_locks import open_preserving_locks
 from recell.formats.trace import ObservationKind, View
 from recell.tracing.environment.variables import copy_environ, public_values
 from recell.tracing.recording.access_log import AccessLog, NoteKind
@@ -17,6 +20,7 @@ from recell.tracing.scope import suspend_tracing
 MAX_DIGIT_COUNT, MAX_CHARACTER_COUNT = 10, 5
 # The length of the shortest PIN.
 MIN_SECRET_LENGTH = 4
+MAX_SEARCHED_FILE_SIZE = 2**20
 
 _WORD = re.compile(r"[^\W_]+")
 
@@ -58,11 +62,32 @@ def _may_be_copied(words: list[str]) -> bool:
     words = [word for word in words if word not in saved_words]
     if sum(map(len, words)) < MIN_SECRET_LENGTH:
         return False
-    return inputs is None or _has_unsaved_input(inputs)
+    if inputs is None or _has_unsaved_input(inputs):
+        return True
+    pattern = re.compile(rf"(?<![^\W_])({'|'.join(words)})(?![^\W_])")
+    texts = (text for text in _iterate_input_texts(inputs.log) if any(word in text for word in words))
+    copied_words = set[str]().union(*map(pattern.findall, texts))
+    return sum(len(word) for word in words if word in copied_words) >= MIN_SECRET_LENGTH
+
+
+def _list_read_files(log: AccessLog) -> set[str]:
+    return {item.subject for item in log.inputs if item.kind is ObservationKind.FILE}
+
+
+def _iterate_input_texts(log: AccessLog) -> Iterator[str]:
+    """Yield the text files of up to MAX_SEARCHED_FILE_SIZE that the cell read."""
+    for path in _list_read_files(log):
+        data = b""
+        with suspend_tracing(), contextlib.suppress(OSError):
+            if os.path.isfile(path) and os.path.getsize(path) <= MAX_SEARCHED_FILE_SIZE:
+                with open_preserving_locks(path) as file:
+                    data = file.read()
+        if b"\0" not in data:
+            yield os.fsdecode(data)
 
 
 def _has_unsaved_input(inputs: CellInputs) -> bool:
-    """The content of such an input proves nothing, because the cell may have decoded it."""
+    """Return whether the cell may have decoded a secret. Visible files, as of data, are searched instead."""
     log = inputs.log
     names = {note.subject for note in log.notes if note.kind is NoteKind.VARIABLE}
     return bool(
@@ -72,7 +97,7 @@ def _has_unsaved_input(inputs: CellInputs) -> bool:
         or log.volatile_reasons
         or names & {"*", *inputs.view.environ}
         or any(note.kind is NoteKind.URL for note in log.notes)
-        or any(item.kind is ObservationKind.FILE for item in log.inputs)
+        or any(os.path.basename(path).startswith(".") for path in _list_read_files(log))
     )
 
 

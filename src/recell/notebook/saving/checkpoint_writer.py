@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from recell.client.session import Session
 from recell.formats.checkpoint import Checkpoint, encode_checkpoint
 from recell.formats.content import Content
+from recell.formats.entry import Entry
 from recell.formats.merkle import build_tree
 from recell.formats.records import encode_record
 from recell.notebook.cell_index import SavedCell
@@ -36,14 +37,18 @@ class _Change:
 
 
 class CheckpointWriter:
-    """Commits the checkpoints of one run in order. One that has not started is superseded by the next."""
+    """Commits checkpoints in order. One that has not started is superseded by the next.
+
+    A commit replaces the previous one of its run, so one that lacks any of that one's cells begins a new run.
+    """
 
     def __init__(self, session: Session, name: str) -> None:
         self.name = name
         self.continuation: ContinuationRecord | None = None
         self._session = session
         self._roots = capture_view(session.directory).roots
-        self._run_id = os.urandom(16).hex()
+        self._run_ids = [os.urandom(16).hex()]
+        self._run_cells: set[Entry] = set()  # Those of the last commit that may have taken effect.
         self._executor = ThreadPoolExecutor(1, "recell-commit", suspend_thread)
         self._latest: Future[Content] | None = None
         self._change = _Change()
@@ -110,7 +115,10 @@ class CheckpointWriter:
             [*(item for cell in cells for item in cell.unsaved_trees), source_tree, tree]
         )
         if not (is_repeated and self._is_superseded(change)):
-            self._session.store.run(self._session.commit(self.name, tree.content, self._run_id, outcomes))
+            if not self._run_cells.issubset(checkpoint.cells):
+                self._run_ids.append(os.urandom(16).hex())
+            self._run_cells, run_id = set(checkpoint.cells), self._run_ids[-1]
+            self._session.store.run(self._session.commit(self.name, tree.content, run_id, outcomes))
             change.is_committed = True
         return tree.content
 
@@ -119,7 +127,7 @@ class CheckpointWriter:
         head = self._session.store.run(self._session.catalog.get_head(self.name))
         if head is None:
             return change.is_committed
-        return head.run_id != self._run_id and (
+        return head.run_id not in self._run_ids and (
             change.is_committed or head.committed_at > change.request_time
         )
 

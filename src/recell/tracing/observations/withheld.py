@@ -36,21 +36,23 @@ def list_variable_searches(
             for note in log.notes
             if note.kind is NoteKind.LIBRARY_INPUT
         ),
-        *((ObservationKind.BINARY_VARIABLES, command[0]) for command in log.commands),
-        *((ObservationKind.BINARY_VARIABLES, path) for path in read_paths if path.endswith(".so")),
     }
     return [Observation(kind, subject, ABSENT) for kind, subject in subjects if kind in READER_KINDS]
 
 
 def find_withheld_variable(observation: Observation, view: View) -> str | None:
-    """Return a variable that `observation` found unset, although a restored cell had set it."""
+    """Return a variable that `observation` found unset, although a restored cell had set it.
+
+    BINARY_VARIABLES does not count: a name that occurs in a library's files is no evidence of a read.
+    """
     kind, subject = observation.kind, observation.subject
-    if not (names := withheld_variables.keys() - view.environ.keys()):
+    names = withheld_variables.keys() - view.environ.keys()
+    if not names or kind is ObservationKind.BINARY_VARIABLES:
         return None
     if kind is ObservationKind.LIBRARIES:
         members = (item for item in unpack_observations(observation) if item.kind in VARIABLE_KINDS)
         return next(filter(None, (find_withheld_variable(item, view) for item in members)), None)
-    if kind in VARIABLE_KINDS:
+    if kind is ObservationKind.LIBRARY_VARIABLES:
         return min(_select_read_names(observation, view) - _decode_digests(observation).keys(), default=None)
     if subject.endswith("*"):
         return min((name for name in names if name.startswith(subject[:-1])), default=None)

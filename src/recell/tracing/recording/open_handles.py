@@ -58,6 +58,8 @@ class OpenHandles:
             if _get_activity(descriptor, target) != activity:
                 if isinstance(target, str):
                     log.modified_in_place.append(target)
+                    if target not in log.opened_for_update:  # SQLite examines it by its absolute path.
+                        log.literal_paths.discard(target)
                 else:
                     log.connections.add(target)
 

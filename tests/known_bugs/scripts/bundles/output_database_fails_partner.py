@@ -3,7 +3,7 @@
 Promise: BRIEF-4.
 Trigger: the author's run that created the database failed later in that cell. With `--prune`, that run was pruned.
 Cause: `find_updated_inputs` takes a database for an input unless a saved checkpoint shows its creation.
-A bundle with inputs holds the database, so only `--without-inputs` shows the bug.
+`--without-inputs` exports a bundle without inputs.
 Control: the author runs the notebook only once.
 """
 

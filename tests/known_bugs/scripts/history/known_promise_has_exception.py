@@ -1,9 +1,8 @@
-"""Three exceptions to the promises, which journal/bugs/promise-exceptions.md explains.
+"""Two exceptions to the promises, which journal/bugs/promise-exceptions.md explains.
 
 --one-copy (P1): a flipped bit loses a saved result of a cluster with one copy, such as the embedded one.
 --outage (P2): a read ends with neither content nor a miss if the store node is paused for over 120 s.
---replaced (P5): `gc` deletes a kernel's committed checkpoint once its cell has been edited and run again.
-Control: no bit is flipped, the pause is short, or `gc` does not run.
+Control: no bit is flipped, or the pause is short.
 """
 
 import signal
@@ -22,21 +21,6 @@ print(recell.task(lambda data: len(data)).submit(value).result(), flush=True)
 input()
 print(len(value.result()))
 """
-KERNEL = """
-import sys, time
-from jupyter_client.manager import start_new_kernel
-manager, client = start_new_kernel(kernel_name="recell")
-for source in sys.argv[1:]:
-    content = {"code": source, "silent": False}
-    client.shell_channel.send(client.session.msg("execute_request", content, metadata={"cellId": "cell"}))
-    while (message := client.get_iopub_msg(timeout=100))["msg_type"] != "stream":
-        pass
-    print(message["content"]["text"].strip())
-    client.get_shell_msg(timeout=100)
-    time.sleep(5)
-manager.shutdown_kernel()
-"""
-CELL = "import os\nvalue = os.urandom({})\nprint(value[:16].hex())"
 
 
 def check_promise(root, is_control):
@@ -49,11 +33,6 @@ def check_promise(root, is_control):
         wait_until(lambda: client.poll() is not None, 5 if is_control else 240)
         cluster.signal_nodes(signal.SIGCONT, "store-0")
         actual = get_last_line(cluster.finish_client(client))
-    elif "--replaced" in sys.argv:
-        expected = cluster.require_python(KERNEL, CELL.format(5000), CELL.format(6000)).split()[0]
-        if not is_control:
-            cluster.collect_garbage()
-        actual = cluster.require_python(KERNEL, CELL.format(5000))
     else:
         expected = cluster.require_python(TASK)
         cluster.run_command("fsck")

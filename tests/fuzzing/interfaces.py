@@ -1,11 +1,13 @@
 """Runs generated cells through `recell run` or through a new Jupyter kernel."""
 
+import functools
 import json
 import re
 from dataclasses import dataclass
 from pathlib import Path
 
 from tests.fuzzing import variables
+from tests.fuzzing.external_statements import SLIDER_UPDATE
 from tests.fuzzing.oracle import call_in_new_process, describe_checkpoint
 from tests.support.kernels import start_kernel
 
@@ -23,27 +25,37 @@ class Outcome:
         self.texts = [re.sub(r"<Figure size [^>]*>\n?", "", text) for text in self.texts]
 
 
-def run_with_command(project, cells):
+def run_with_command(project, cells, has_inputs=True):
     project.write_notebook(cells)
     notebook = json.loads(project.notebook_path.read_text())
     for cell in notebook["cells"]:
         cell["metadata"]["tags"] = ["raises-exception"]
     project.notebook_path.write_text(json.dumps(notebook))
     result = project.run()
+    describe_run = functools.partial(describe_checkpoint, has_inputs=has_inputs)
     return Outcome(
         result.texts,
         find_errors(result.outputs),
         {index: result.get_reason(index) for index in result.executed},
-        call_in_new_process(describe_checkpoint, project.name, project.directory, project.environment),
+        call_in_new_process(describe_run, project.name, project.directory, project.environment),
     )
+
+
+def execute_and_update_sliders(kernel, source):
+    execution = kernel.collect_execution(kernel.send_cell(source))
+    for kind, content in execution.outputs:
+        state = content["data"].get("state", {}) if kind == "comm_open" else {}
+        if update := SLIDER_UPDATE.fullmatch(state.get("description", "")):
+            data = {"method": "update", "state": {"value": int(update[1])}}
+            message = kernel.client.session.msg("comm_msg", {"comm_id": content["comm_id"], "data": data})
+            kernel.client.shell_channel.send(message)
+    return execution
 
 
 def run_with_kernel(project, cells):
     project.take_counts()
     with start_kernel(project.directory, project.environment) as kernel:
-        executions = [
-            kernel.collect_execution(kernel.send_cell(project.instrument_cell(cell))) for cell in cells
-        ]
+        executions = [execute_and_update_sliders(kernel, project.instrument_cell(cell)) for cell in cells]
         # The log also has the replays of restored cells.
         is_restored = [item.status_lines and item.status == "restored" for item in executions]
         executed = [index for index in project.take_counts()[0] if not is_restored[index - 1]]

@@ -15,6 +15,7 @@ from pathlib import Path
 import numpy as np
 import pandas as pd
 
+from tests.fuzzing.external_statements import SLIDER_UPDATE
 from tests.fuzzing.indirect_statements import LINK_PATH
 from tests.fuzzing.opaque_statements import DELAY, OPAQUE_NAME
 from tests.fuzzing.variables import VARIABLE_NAME, describe_variable, describe_variables
@@ -84,10 +85,22 @@ def describe_inputs(source, namespace):
     return text + repr([state for marker, state in outside_state.items() if marker in text])
 
 
-def execute_cells(cells):
+def create_shell(namespace, widgets):
+    """Return a plain IPython shell for `namespace`. Each new widget is appended to `widgets`."""
+    import ipywidgets
+    from IPython.core.interactiveshell import InteractiveShell
+    from traitlets.config import Config
+
+    ipywidgets.Widget.on_widget_constructed(widgets.append)
+    return InteractiveShell.instance(user_ns=namespace, config=Config({"HistoryManager": {"enabled": False}}))
+
+
+def execute_cells(cells, uses_ipython=False, has_front_end=False):
     sys.modules["recell"] = types.SimpleNamespace(task=SerialTask, File=os.path.abspath)
     namespace, texts, inputs, errors = {"__name__": "__main__"}, [], [], {}
-    opaque_history = ""
+    opaque_history, new_widgets = "", []
+    if uses_ipython:
+        cells = list(map(create_shell(namespace, new_widgets).transform_cell, cells))
     for index, source in enumerate(cells, 1):
         inputs.append(describe_inputs(source, namespace))
         if OPAQUE_NAME.search(source):  # Such state has no description, except the cells that led to it.
@@ -98,13 +111,17 @@ def execute_cells(cells):
             except Exception as error:
                 errors[index] = type(error).__name__
         texts.append(output.getvalue())
+        for widget in new_widgets:
+            if has_front_end and (update := SLIDER_UPDATE.fullmatch(getattr(widget, "description", ""))):
+                widget.set_state({"value": int(update[1])})
+        new_widgets.clear()
     return {"variables": describe_variables(namespace), "texts": texts, "inputs": inputs, "errors": errors}
 
 
-def describe_checkpoint(name):
+def describe_checkpoint(name, has_inputs=True):
     import recell
 
-    return describe_variables(recell.load_checkpoint(name))
+    return describe_variables(recell.load_checkpoint(name), has_inputs)
 
 
 def call_in_new_process(function, argument, directory, environment):

@@ -3,7 +3,13 @@
 import random
 import re
 
-from tests.fuzzing import indirect_statements, library_statements, opaque_statements
+from tests.fuzzing import (
+    bundles,
+    external_statements,
+    indirect_statements,
+    library_statements,
+    opaque_statements,
+)
 from tests.fuzzing.opaque_statements import DELAY
 
 # A placeholder such as `$n` becomes one of n0, n1 and n2. `#` becomes a small integer.
@@ -117,11 +123,12 @@ class Program:
     """`files` maps relative paths to text, or to None for an absent file. Odd seeds also use libraries.
 
     A program that `is_opaque` also has the statements of opaque_statements.py, and expensive cells.
-    One that `is_indirect` has those of indirect_statements.py.
+    One that `is_indirect` has those of indirect_statements.py, and one that `is_external` those of
+    external_statements.py, whose server sends `responses`. One that `is_exported` reads every input file.
     """
 
-    def __init__(self, seed, is_opaque=False, is_indirect=False):
-        self._is_opaque, self._is_indirect = is_opaque, is_indirect
+    def __init__(self, seed, is_opaque=False, is_indirect=False, is_external=False, is_exported=False):
+        self._is_opaque, self._is_indirect, self.is_external = is_opaque, is_indirect, is_external
         self._random = random.Random(seed)
         self.preamble, self._statements, self._suffixes = PREAMBLE, STATEMENTS, ["txt"]
         if seed % 2:
@@ -134,6 +141,12 @@ class Program:
                 indirect_statements.STATEMENTS + 3 * (seed % 2) * indirect_statements.LIBRARY_STATEMENTS
             )
             self._statements = self._statements + len(self._statements) // len(statements) * statements
+        if is_external:
+            self.preamble = self.preamble + external_statements.PREAMBLE
+            repeat_count = len(self._statements) // len(external_statements.STATEMENTS)
+            self._statements = self._statements + repeat_count * external_statements.STATEMENTS
+        if is_exported:
+            self.preamble = self.preamble + bundles.PREAMBLE
         if is_opaque:
             imports, *cells = opaque_statements.PREAMBLE
             self.preamble = [*self.preamble, imports, *map(self._choose_cost, cells)]
@@ -147,13 +160,14 @@ class Program:
         self.files["helpers.py"] = self._fill_template(HELPERS_TEMPLATE)
         self.files |= indirect_statements.FILES if is_indirect else {}
         self.environment = {}
+        self.responses = dict(external_statements.RESPONSES)
 
     @property
     def cells(self):
         return self.preamble + self._body
 
-    def apply_edit(self):
-        """Make one random edit and return its kind."""
+    def apply_edit(self, can_edit_inputs=True):
+        """Make one random edit and return its kind. Files in data/ change only if `can_edit_inputs`."""
         body, choose = self._body, self._random.choice
         self._earlier_bodies.append(list(body))
         index = self._random.randrange(len(body))
@@ -161,7 +175,16 @@ class Program:
             "replace replace insert insert remove move constant comment revert file module variable".split()
             + ["cost"] * self._is_opaque
             + ["file", "link", "variable"] * self._is_indirect
+            + ["response", "response", "status", "variable"] * self.is_external
         )
+        if kind == "file" and not can_edit_inputs:
+            kind = "insert"
+        # An error status lasts for one run.
+        self.responses |= {
+            path: external_statements.RESPONSES[path]
+            for path, response in self.responses.items()
+            if isinstance(response, int)
+        }
         if kind == "replace":
             body[index] = self._generate_cell()
         elif kind == "insert":
@@ -172,6 +195,8 @@ class Program:
             body.insert(self._random.randrange(len(body)), body.pop(index))
         elif kind == "constant":
             body[index] = re.sub(r"(?<=[=+] )\d\b", self._fill_template("#"), body[index], count=1)
+        elif kind in ("comment", "cost") and body[index].startswith("%%"):
+            body[index] += "\n# note"
         elif kind == "comment":
             body[index] = "# note\n\n" + body[index]
         elif kind == "cost":
@@ -181,6 +206,9 @@ class Program:
         elif kind == "file":
             self.files[self._fill_template(f"data/$i.{choose(self._suffixes)}")] = self._fill_template("#")
             self.files["data/optional.txt"] = choose([None, "1"])
+        elif kind in ("response", "status"):
+            for path in self._random.sample(sorted(self.responses), 4):
+                self.responses[path] = choose("12345678" if kind == "response" else [503, 503, 404])
         elif kind == "link":
             self.files[indirect_statements.LINK_PATH] = choose("012")
         elif kind == "module":
@@ -192,11 +220,13 @@ class Program:
 
     def _generate_cell(self):
         templates = self._random.choices(self._statements, k=self._random.randint(1, 3))
+        if cell_magics := [template for template in templates if template.startswith("%%")]:
+            return self._fill_template(cell_magics[0])
         return self._choose_cost("\n".join(map(self._fill_template, templates)))
 
     def _choose_cost(self, cell):
         return DELAY + cell if self._is_opaque and self._random.random() < EXPENSIVE_FRACTION else cell
 
     def _fill_template(self, template):
-        template = re.sub(r"\$(\w)", lambda match: f"{match[1]}{self._random.randrange(3)}", template)
+        template = re.sub(r"\$([a-z])", lambda match: f"{match[1]}{self._random.randrange(3)}", template)
         return re.sub("#", lambda _: str(self._random.randint(1, 8)), template)

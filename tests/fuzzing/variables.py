@@ -30,7 +30,11 @@ def describe_variable(name, value):
     return repr(describers.get(name[0], lambda: value)())
 
 
-def describe_variables(namespace):
-    return {
-        name: describe_variable(name, namespace[name]) for name in namespace if VARIABLE_NAME.fullmatch(name)
-    }
+def is_described(name, has_inputs):
+    """xarray variables may read input files lazily, so they are described only if `has_inputs`."""
+    return VARIABLE_NAME.fullmatch(name) and (has_inputs or name[0] not in "xzs")
+
+
+def describe_variables(namespace, has_inputs=True):
+    names = [name for name in namespace if is_described(name, has_inputs)]
+    return {name: describe_variable(name, namespace[name]) for name in names}

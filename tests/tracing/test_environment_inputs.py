@@ -33,6 +33,9 @@ def describe_changes(execution, **variables):
         "os.system(': ' + 'x' * 9000 + '; echo $REGION')",
         "subprocess.run(['sh', '-c', 'eval ${400}', *'x' * 400, 'echo $REGION'])",
         "os.system('echo $((REGION + 1))')",
+        "subprocess.run(['bash', '-c', 'name=REGION; echo ${!name}'])",
+        "subprocess.run(['bash'], input=b'names=(REGION); echo ${!names[0]:-none}')",
+        "subprocess.run(['bash'], input=b'echo ${!REG*}')",
         "subprocess.run(['sh'], input=b'echo $REGION')",
         "with subprocess.Popen(['sh'], stdin=-1, text=True) as sh: print('echo $REGION', file=sh.stdin)",
         "import joblib; joblib.Parallel(2)([(lambda: os.getenv('REGION'), (), {})])",
@@ -72,6 +75,11 @@ def test_comments_and_data_make_no_session_variable_or_time_an_input(process, di
     execution = process.execute("os.system('sh count.sh')")
     os.utime(directory / "notes.csv", (1, 1))
     assert describe_changes(execution, HOME="/elsewhere", USER="colleague") == []
+
+
+def test_array_keys_and_the_last_process_id_are_no_indirect_expansions(process):
+    execution = process.execute("subprocess.run(['bash', '-c', 'a=(1); echo ${!a[@]} ${!a[*]} ${!}'])")
+    assert describe_changes(execution, REGION="arctic") == []
 
 
 def test_restored_variable_is_an_input(directory):

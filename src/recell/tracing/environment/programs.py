@@ -34,6 +34,8 @@ _TIME_REFERENCE = re.compile(r"\b(get|st_|file\.)[mc]time|\b[mc]time\b(?!\()|\bf
 _COMMENT_LINE = re.compile(r"^[ \t]*#.*", re.MULTILINE)
 _FILE_TEST = re.compile(r"\[ .* -[no]t ")
 _SHELL_REFERENCE = re.compile(rb"\$[{(]?[#!]?([A-Za-z_]\w*)")
+# `${!name}` and `${!prefix*}` in bash. `${!array[@]}` only lists the keys of an array.
+_INDIRECT_EXPANSION = re.compile(rb"\$\{!\w+\b(?!\[[@*]\])")
 _ARITHMETIC = re.compile(rb"\(\(([^\n]{1,256}?)\)\)")
 _NAME = re.compile(rb"\b[A-Z_][A-Z0-9_]*\b")
 _FUNCTION_REFERENCE = re.compile(rb"""(?i:env)[\w.]{0,32}[\s(\[{"']+([A-Za-z_]\w*)""")
@@ -79,9 +81,7 @@ def find_variable_subjects(commands: Sequence[list[str]], read_paths: Iterable[s
     """
     if not commands:
         return set()
-    subjects = find_referenced_variables(
-        " ".join(command[1:]).encode(errors="replace") for command in commands
-    )
+    subjects = find_command_variables(" ".join(command[1:]).encode(errors="replace") for command in commands)
     programs, read_paths = {command[0] for command in commands}, set(read_paths)
     shell_arguments = {
         os.path.basename(item) for command in commands if command[0].endswith("sh") for item in command[2:3]
@@ -103,6 +103,17 @@ def find_variable_subjects(commands: Sequence[list[str]], read_paths: Iterable[s
         *(subject for subject in other_subjects if not is_session_variable(subject)),
         *LOCALE_VARIABLES * uses_locale,
     }
+
+
+def find_command_variables(texts: Iterable[bytes]) -> set[str]:
+    """As `find_referenced_variables`, for `texts` that are a program's arguments or standard input.
+
+    An indirect expansion in them may read any variable. One in a file does not count, because login and
+    activation scripts would then make every variable an input.
+    """
+    texts = list(texts)
+    subjects = find_referenced_variables(texts)
+    return subjects | {"*"} if any(map(_INDIRECT_EXPANSION.search, texts)) else subjects
 
 
 def find_referenced_variables(texts: Iterable[bytes]) -> set[str]:

@@ -8,7 +8,7 @@ import re
 import weakref
 from typing import Any
 
-from recell.tracing.environment.programs import find_referenced_variables, is_text
+from recell.tracing.environment.programs import find_command_variables, is_text
 from recell.tracing.hooks.patching import Function, wrap_function
 from recell.tracing.recording.access_log import NoteKind
 from recell.tracing.scope import add_note, is_recording
@@ -47,7 +47,7 @@ def _record_input(data: object) -> None:
     if isinstance(data, str):
         data = data.encode(errors="replace")
     if isinstance(data, bytes | bytearray) and is_text(data) and is_recording():
-        for name in find_referenced_variables([bytes(data)]):
+        for name in find_command_variables([bytes(data)]):
             add_note(NoteKind.VARIABLE, name)
 
 

@@ -7,7 +7,7 @@
 
 from harness import IS_CONTROL, Run, compare_with_reference, install_library, select_case
 
-SHELL_COMMAND = "echo $GRID_SIZE" if IS_CONTROL else "prefix=GR; name=${prefix}ID_SIZE; echo ${!name}"
+SHELL_COMMAND = "echo $GRID_SIZE" if IS_CONTROL else "prefix=GR; name=${prefix}ID_SIZE; eval echo '$'$name"
 SHELL_CELL = f"import subprocess\nprint(subprocess.check_output(['bash', '-c', {SHELL_COMMAND!r}], text=True))"
 
 PACKAGE = "stations" if IS_CONTROL else "eofs"

@@ -2,7 +2,7 @@
 
 **Found by** the review of the manual's limits.
 
-**Trigger.** `bash -c 'name=${prefix}ID_SIZE; echo ${!name}'`, and the variable changes. This bug is open.
+**Trigger.** `bash -c 'name=${prefix}ID_SIZE; eval echo \$$name'`, and the variable changes. This bug is open.
 
 **Effect.** The cell is restored.
 

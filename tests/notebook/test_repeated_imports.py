@@ -49,3 +49,36 @@ def test_indirect_lookup_depends_on_the_module(cluster, tmp_path, statement, exp
         project.write_file("settings.py", f"THRESHOLD = {threshold}")
         result = project.run([statement, "import settings", f"print({expression})"])
         assert result.texts[-1] == f"{threshold}\n"
+
+
+@pytest.mark.parametrize(
+    ("module_statement", "source", "expected"),
+    [
+        ("os.chdir('data')", "import settings", "data data"),
+        ("", "import settings\nos.chdir('data')", "project data"),
+        ("", "os.chdir('data')\nimport settings", "data data"),
+    ],
+    ids=["inside", "after", "before"],
+)
+def test_import_is_repeated_in_the_directory_where_it_began(
+    cluster, tmp_path, module_statement, source, expected
+):
+    project = Project(tmp_path)
+    project.write_file("data/level.txt", "1")
+    project.write_file("data/data/level.txt", "900")
+    project.write_file("lib/settings.py", f"import os\n{module_statement}\nROOT = os.getcwd()")
+    cells = ["import os, sys\nsys.path.insert(0, os.path.abspath('lib'))", source]
+    for threshold in (1, 2):
+        names = "map(os.path.basename, [settings.ROOT, os.getcwd()])"
+        result = project.run([*cells, f"print(*{names}, open('level.txt').read(), {threshold})"])
+        assert result.texts[-1] == f"{expected} 1 {threshold}\n"
+    assert result.executed == [3]
+
+
+@pytest.mark.xfail(reason="the restored sys.path already has the module's entry", strict=True)
+def test_repeated_import_adds_its_path_once(cluster, tmp_path):
+    project = Project(tmp_path)
+    project.write_file("settings.py", "import sys\nsys.path.append('lib')\nSCALE = 1")
+    for threshold in (1, 2):
+        cell = f"print(settings.SCALE * {threshold}, sys.path.count('lib'))"
+        assert project.run(["import settings, sys", cell]).texts[-1] == f"{threshold} 1\n"

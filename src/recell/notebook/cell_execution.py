@@ -96,7 +96,7 @@ class CellExecution:
         self._plugin_calls = PluginCalls()
         self._changes = LibraryChanges(runtime.libraries.objects, runtime.shell.namespace.globals)
         runtime.running_cell = None if source.is_empty else InterruptedCell(runtime.shell, self._changes)
-        self._imports = CellImports(state, runtime.libraries, self._changes)
+        self._imports = CellImports(state, runtime.libraries, self._changes, runtime.process_settings)
         runtime.on_assignment = self._imports.record_assignment
         runtime.libraries.start_listening(self._changes)
         runtime.libraries.internal_writes.begin_cell()

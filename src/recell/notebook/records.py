@@ -121,6 +121,7 @@ class Import(msgspec.Struct, omit_defaults=True, frozen=True):
     accessors: tuple[str, ...] = ()
     environment: tuple[tuple[str, bytes], ...] = ()
     is_replayed: bool = False
+    precedes_chdir: bool = False  # The local module's import began before its cell's first `os.chdir`.
 
 
 class GuardedFile(msgspec.Struct):

@@ -405,6 +405,7 @@ class Runtime:
         wrap_function("atexit", "register", self._register_exit_handler)
         set_audit_handler("sys._getframe", handle_frame_access)
         set_audit_handler("pickle.find_class", handle_unpickling)
+        set_audit_handler("os.chdir", self.process_settings.record_chdir)
         set_audit_handler("os.putenv", handle_assignment)
         set_audit_handler("os.unsetenv", handle_assignment)
         set_audit_handler("exec", handle_code)

@@ -14,7 +14,7 @@ from recell.notebook.libraries.local_modules import hash_local_module
 from recell.notebook.libraries.names import get_library
 from recell.notebook.libraries.replaced_variables import ReplacedVariable, describe_replacement
 from recell.notebook.libraries.tracker import LibraryTracker
-from recell.notebook.process.settings import ProcessSettings, encode_variables
+from recell.notebook.process.settings import WORKING_DIRECTORY, ProcessSettings, encode_variables
 from recell.notebook.records import Import, ReadKind
 from recell.notebook.replay.lineage import INTERPRETER, get_setting_library, is_state_setting
 from recell.notebook.state import Origin, State
@@ -25,7 +25,10 @@ from recell.tracing.scope import suspend_tracing
 class CellImports:
     """The `imports` of a cell that started from `state`, and the environment variables that it replaced."""
 
-    def __init__(self, state: State, libraries: LibraryTracker, changes: LibraryChanges) -> None:
+    def __init__(
+        self, state: State, libraries: LibraryTracker, changes: LibraryChanges, settings: ProcessSettings
+    ) -> None:
+        self._settings = settings
         self.imports: list[Import] = []
         self.replaced_variables: dict[ReplacedVariable, None] = {}
         self._state, self._libraries, self._changes = state, libraries, changes
@@ -40,7 +43,9 @@ class CellImports:
             if name in sys.modules and name not in self._module_names:
                 self._module_names.add(name)
                 environment = encode_variables(sorted({item.name for item in self.replaced_variables}))
-                self.imports.append(Import(name, (), environment, self._follows_change(name)))
+                earlier_names = self._settings.modules_before_chdir or sys.modules
+                precedes_chdir = name in earlier_names and is_local_module(name)
+                self.imports.append(Import(name, (), environment, self._follows_change(name), precedes_chdir))
 
     def record_assignment(self, name: str) -> None:
         """Is called before the cell sets or deletes the environment variable `name`."""
@@ -79,19 +84,19 @@ def list_repeated_imports(origin: Origin) -> list[Import]:
 
 def has_pending_local_imports(origin: Origin, process_settings: ProcessSettings) -> bool:
     return any(
-        _find_import_settings(origin, item.module, process_settings) is not None
+        _find_import_settings(origin, item, process_settings) is not None
         for item in list_repeated_imports(origin)
     )
 
 
 def _find_import_settings(
-    origin: Origin, module_name: str, process_settings: ProcessSettings
+    origin: Origin, statement: Import, process_settings: ProcessSettings
 ) -> dict[str, bytes] | None:
-    """Return the settings, from the end or the start of `origin`, with which it found `module_name`.
+    """Return the settings, from the end or the start of `origin`, with which it executed `statement`.
 
     Return None if the module is loaded or is not local.
     """
-    if module_name in sys.modules:
+    if (module_name := statement.module) in sys.modules:
         return None
     digests = {
         item.state
@@ -99,7 +104,10 @@ def _find_import_settings(
         if item.read.kind is ReadKind.LOCAL_MODULE and item.read.name.partition(" ")[0] == module_name
     }
     candidates = []
-    for settings in (origin.state.settings | origin.record.settings, origin.state.settings):
+    final_settings = origin.state.settings | origin.record.settings
+    if statement.precedes_chdir:
+        final_settings[WORKING_DIRECTORY] = origin.state.settings.get(WORKING_DIRECTORY, b"")
+    for settings in (final_settings, origin.state.settings):
         with suspend_tracing(), process_settings.use_import_paths(settings):
             if is_local_module(module_name):
                 if hash_local_module(module_name) in digests:
@@ -115,7 +123,7 @@ def repeat_import(
     if item.accessors:
         import_on_access(item.module, item.accessors)
         return
-    settings = _find_import_settings(origin, item.module, process_settings)
+    settings = _find_import_settings(origin, item, process_settings)
     with (
         contextlib.nullcontext() if settings is None else process_settings.use_import_paths(settings),
         # A library may keep what it reads at import, so the import needs the variables of its own time.

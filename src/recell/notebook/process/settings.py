@@ -150,9 +150,13 @@ class ProcessSettings:
             for entry in [entry for entry in sys.path_importer_cache.copy() if not os.path.isabs(entry)]:
                 sys.path_importer_cache.pop(entry, None)
         self.apply_settings(applied | differences)
+        import_directory = posix.getcwd()
         try:
             yield
         finally:
+            # The settings of the importing cell already include a module's `os.chdir`.
+            if posix.getcwd() != import_directory:
+                self._enter_directory(import_directory)
             self.apply_settings(applied)
 
     def set_umask(self, set_mask: Callable[[int], int], mask: int, /) -> int:
@@ -166,6 +170,11 @@ class ProcessSettings:
 
     def take_snapshot(self) -> None:
         self._snapshot = (os.getcwd(), list(sys.path), copy_environ())
+        self.modules_before_chdir: set[str] = set()
+
+    def record_chdir(self, path: object) -> None:
+        """Note the modules whose import began before the first `os.chdir` since the snapshot."""
+        self.modules_before_chdir = self.modules_before_chdir or set(sys.modules)
 
     def describe_search_path(self) -> str:
         """Return where imports search now but did not at the snapshot, for `use_search_path`, or ""."""

@@ -138,7 +138,8 @@ def _replace_member(config: ClusterConfig, node: NodeConfig, peer: NodeConfig) -
     if (response := call_gateway(config, peer, "cluster/member/list", {})) is None:
         return []
     for member in response["members"]:
-        if peer_url in member["peerURLs"]:
+        # A member that has not started has no name, and one that moves to another host has another URL.
+        if peer_url in member["peerURLs"] or member.get("name") == node.id:
             call_gateway(config, peer, "cluster/member/remove", {"ID": member["ID"]})
     if (response := call_gateway(config, peer, "cluster/member/add", {"peerURLs": [peer_url]})) is None:
         return []

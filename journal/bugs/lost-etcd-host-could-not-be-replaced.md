@@ -1,0 +1,11 @@
+# A lost etcd host could not be replaced
+
+**Found by** a developer, from a tester's lead.
+
+**Symptom.** `cluster restart`, and so certificate renewal, needs every etcd member. A member that was given another address never joined.
+
+**Cause.** An empty member removed its former identity only if that had the same peer URL.
+
+**Fix.** It also removes a member of the same name. `restart` still needs all members, because it would otherwise lose the quorum.
+
+**Test.** `history/lost_etcd_host_cannot_be_replaced.py` in `tests/known_bugs/scripts/`.

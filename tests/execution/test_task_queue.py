@@ -256,6 +256,15 @@ def test_cancellation_after_a_failover_revokes_only_its_own_unshared_tasks(drive
     assert driver.revocations == {"worker": [create_key(1)]}
 
 
+def test_cancellation_revokes_a_claim_that_moves_after_it(driver):
+    driver.pull_tasks("worker")
+    driver.queue.cancel_calls(create_key(number) + (7).to_bytes(8) for number in (1, 2, 3))
+    driver.submit_calls("bob", [3])
+    driver.queue.reclaim_tasks("worker", {create_key(1): 7, create_key(2): 8, create_key(3): 7})
+    driver.read_outbox()
+    assert driver.revocations == {"worker": [create_key(1)]}
+
+
 def test_each_call_of_a_volatile_task_executes(driver):
     driver.submit_calls("alice", [1, 1, 1])
     [task_id] = driver.pull_tasks("worker", size=9)

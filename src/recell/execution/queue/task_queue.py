@@ -2,7 +2,7 @@
 
 import itertools
 import random
-from collections import Counter
+from collections import Counter, OrderedDict
 from collections.abc import Callable, Hashable, Iterable, Sequence
 
 from recell.execution.messages import Call, Failed, Failure, InputMissing, Saved, Volatile
@@ -32,6 +32,7 @@ from recell.formats.content import get_size
 from recell.formats.entry import DIGEST_ONLY, KEY_SIZE, Entry
 
 MAX_CALL_COUNT = 500_000
+MAX_CANCELLED_CALL_COUNT = 50_000
 MAX_CRASH_COUNT = 3
 MAX_LOST_WORKER_COUNT = 5
 # With fewer workers, the primaries' leases are long enough, and a proxy redirects all calls.
@@ -66,6 +67,7 @@ class TaskQueue:
         self._caches = CacheDirectory(generator)
         self._proxies: dict[Hashable, WorkerRecord] = {}
         self._max_call_count = max_call_count
+        self._cancelled_ids: OrderedDict[TaskId, None] = OrderedDict()
 
     def take_outbox(self, *, defers_updates: bool = False) -> Outbox:
         """With `defers_updates`, the updates of unfinished batches stay, and accumulate further outcomes."""
@@ -127,8 +129,14 @@ class TaskQueue:
                 self._withdraw_calls(waiter, interrupt=interrupt)
 
     def cancel_calls(self, unique_ids: Iterable[TaskId]) -> None:
-        """Revoke the tasks that were leased for the calls `unique_ids`, unless another call waits."""
+        """Revoke the tasks that were leased for the calls `unique_ids`, unless another call waits.
+
+        The latest MAX_CANCELLED_CALL_COUNT ids also apply to claims that move to this queue afterwards.
+        """
         for unique_id in unique_ids:
+            self._cancelled_ids[unique_id] = None
+            if len(self._cancelled_ids) > MAX_CANCELLED_CALL_COUNT:
+                self._cancelled_ids.popitem(last=False)
             for task in self.table.select_tasks([get_task_key(unique_id), unique_id]):
                 call_id = (task.owner_call_ids or {}).get(next(iter(task.ids)))
                 if not task.waiters and call_id == int.from_bytes(unique_id[KEY_SIZE:]):
@@ -264,6 +272,8 @@ class TaskQueue:
                     self.table.set_state(tasks, _CLAIMED, worker)
                     tasks.owner_call_ids = call_ids
                     tasks.restore_owner()
+            unique_ids = (get_task_key(item) + call_id.to_bytes(8) for item, call_id in call_ids.items())
+            self.cancel_calls(item for item in unique_ids if item in self._cancelled_ids)
 
     def select_awaited(
         self, peer: Hashable, task_ids: Iterable[TaskId], *, excludes_resubmitted_nested: bool = False

@@ -312,3 +312,18 @@ for total in totals:
         print('refused')
 """
     assert project.run_python("-c", reader).stdout.split() == ["3"] * 8 + ["refused"] * 6 + ["3", "refused"]
+
+
+@pytest.mark.xfail(strict=True, reason="only the module attribute `dask.optimize` is wrapped")
+def test_optimize_imported_before_the_load_keeps_the_input_check(project):
+    project.write_file("counts.csv", "1\n2\n")
+    project.run(["import dask.bag as db", "bag = db.read_text('counts.csv').map(int)"])
+    reader = f"""
+import pathlib, recell
+from dask import optimize
+(total,) = optimize(recell.load_checkpoint({project.name!r})['bag'].sum())
+pathlib.Path('counts.csv').write_text('7\\n8\\n')
+print(total.compute(scheduler='sync'))
+"""
+    process = project.run_python("-c", reader, exit_code=None)
+    assert process.stdout == "3\n" or "InputChangedError" in process.stderr

@@ -51,3 +51,26 @@ def test_both_executions_and_later_lookups_have_one_winner(cluster, monkeypatch,
         winners.append(rival.save_cell())
     winners.append(CellIndex(get_session()).find_cell(code, state))
     assert len({winner.entry for winner in winners}) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an entry is visible before its verdict")
+def test_lookup_during_a_race_restores_only_the_winner(cluster, monkeypatch):
+    def list_restored_entries(names):
+        code, state, cells = os.urandom(32), State(), []
+        prepare_save(code, "left", State(settings={"left": b"other"}))[1].save_cell()
+        (index, delayed), (_, rival) = (prepare_save(code, name, state) for name in names)
+        publish_entries = index.publish_entries
+
+        def publish_after_rival(*arguments):
+            if not cells:
+                cells.append(rival.save_cell())
+            result = publish_entries(*arguments)
+            cells.append(CellIndex(get_session()).find_cell(code, state))
+            return result
+
+        monkeypatch.setattr(index, "publish_entries", publish_after_rival)
+        cells.append(delayed.save_cell())
+        return [cell.entry for cell in cells]
+
+    for names in (("left", "right"), ("right", "left")):
+        assert len(set(list_restored_entries(names))) == 1

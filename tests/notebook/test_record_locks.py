@@ -64,3 +64,25 @@ def test_wal_database_keeps_the_commits_of_other_processes(cluster, tmp_path, ex
     project.run([*cells, "connection.close()"])
     with contextlib.closing(sqlite3.connect(project.directory / "a.db")) as connection:
         assert connection.execute("select x from t").fetchall() == [(1,), (2,), (1,), (2,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the query before the close misses the lock")
+@pytest.mark.parametrize("has_query", [True, False], ids=["lock after the query", "no F_OFD_GETLK"])
+def test_hashing_keeps_a_lock_that_no_query_reports(tmp_path, monkeypatch, has_query):
+    (path := tmp_path / "locked").write_text("content")
+    with open(path, "r+") as file:
+
+        def lock_after_query(*arguments, query=fcntl.fcntl):
+            result = query(*arguments)
+            fcntl.lockf(file, fcntl.LOCK_EX)
+            return result
+
+        with monkeypatch.context() as patch:
+            if has_query:
+                patch.setattr(fcntl, "fcntl", lock_after_query)
+            else:
+                patch.delattr(fcntl, "F_OFD_GETLK")
+                fcntl.lockf(file, fcntl.LOCK_EX)
+            hash_file(str(path))
+        process = subprocess.run([sys.executable, "-c", TRY_LOCK, path], capture_output=True, text=True)
+        assert "BlockingIOError" in process.stderr

@@ -1,6 +1,7 @@
 """Reused work leaves the directories, modes and links that its calls would."""
 
 import os
+import shutil
 import subprocess
 import sys
 
@@ -72,3 +73,15 @@ def test_renamed_file_keeps_the_mode_of_a_temporary_umask(cluster, tmp_path, cal
     project.run(cells)
     assert project.run(cells).executed == []
     assert (project.directory / "out").stat().st_mode & 0o777 == 0o640
+
+
+@pytest.mark.skipif(not shutil.which("setfacl"), reason="setfacl is not installed")
+@pytest.mark.xfail(strict=True, reason="the mode that a default ACL gives is not computed")
+def test_rename_below_a_default_acl_gives_the_mode_of_a_new_file(cluster, tmp_path):
+    project = Project(tmp_path)
+    subprocess.run(["setfacl", "-d", "-m", "o::-", project.directory], check=True)
+    project.run([IMPORTS, RENAME])
+    expected = (path := project.directory / "out").stat().st_mode
+    path.chmod(0o750)
+    project.run()
+    assert path.stat().st_mode == expected

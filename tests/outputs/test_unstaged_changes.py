@@ -382,3 +382,12 @@ recell.task(lambda name: Path(name).write_text(name)).map(names).result()
 return names
 """
     assert [run_map(body), run_map(body)] == ["[['b', 'c']]", "[[]]"]
+
+
+@pytest.mark.xfail(strict=True, reason="a restart without staging would repeat the nested task's update")
+def test_parent_takes_its_lock_after_a_nested_update(run_map, tmp_path):
+    (tmp_path / "counter").write_text("0")
+    nested_update = f"def increment():{textwrap.indent(INCREMENT, '    ')}"
+    nested_update += "recell.task(increment).submit().result()\n"
+    run_map(nested_update + LOCKS["lockf"].format(update=INCREMENT))
+    assert (tmp_path / "counter").read_text() == "2"

@@ -14,6 +14,7 @@ from recell.cluster.deployment.topology import assign_etcd_members, parse_hosts
 from recell.formats.errors import ClusterError, ClusterUnavailableError
 from recell.server.administration import call_all_stores
 from recell.server.etcd_member import is_member_healthy
+from recell.server.status import LIST_STATUSES
 from tests.server.test_cluster_operations import requires_etcd
 from tests.support.cluster import LocalCluster, run_recell, wait_until
 from tests.support.notebooks import build_notebook
@@ -216,3 +217,18 @@ def test_restore_keeps_the_pin_of_an_idle_kernel(create_cluster, tmp_path, is_co
     cluster.run_recell("fsck")
     with contextlib.closing(BlockingStore(cluster.config)) as store:
         assert bool(store.find_missing([checkpoint])) == is_collected
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no running node has the revocation")
+def test_empty_node_that_starts_first_after_a_restore_refuses_a_revoked_admin(create_cluster, tmp_path):
+    cluster = create_cluster(stores=2, workers=0)
+    cluster.run_recell("cluster", "backup", tmp_path / "old.json")
+    revoked_file = cluster.issue_credential("former", "--role", "admin")
+    cluster.run_recell("credential", "revoke", "former")
+    cluster.kill_nodes()
+    move_files(cluster.path / "data", "coordinator.sqlite*", tmp_path / "lost")
+    shutil.rmtree(cluster.get_data_directory("store-0"))
+    cluster.run_recell("cluster", "restore", tmp_path / "old.json")
+    cluster.start_nodes("store-0")
+    with pytest.raises(ClusterError):
+        call_all_stores(load_config(revoked_file), LIST_STATUSES, None)

@@ -126,3 +126,31 @@ Each notebook had 10 edits, and ran to its end or its first failure. The machine
 The wrong answer, at seed 84003, was [a local module taken from `sys.modules`](bugs/local-module-from-module-table-was-no-input.md). After the fix, the failing
 edit passes. These campaigns are about a tenth of the size of earlier ones. The needless executions under `--indirect` were not examined, and the reference
 does not model most of the new state.
+
+## Bundles, URLs, magics and widgets
+
+`--external` adds reads from a local HTTP server whose edits change bodies or send 503 or 404, `!`, `%env` and `%%bash` with environment
+variables, and sliders with observers, links and, in Jupyter, messages from the front end. `--partner-cluster CLUSTER_FILE` moves the notebook to the
+other cluster every three edits, with a random choice of `--with-inputs`, `--thin` and `--attach`. The partner makes two edits with only the bundle's
+data, and a third with all inputs. Without these options, 205 seeds that were compared have the same programs and edits as before.
+
+No seed was stopped: each ran to its end or its first failure. The machine was under other load.
+
+| Seeds | Options | Edits each | Source | Edits passed | Wrong answers | Other failures |
+| --- | --- | --- | --- | --- | --- | --- |
+| 100000–100019 | `--opaque --indirect` | 10 | 094f6fc | 200 | 0 | 0 |
+| 101000–101019 | None | 10 | 094f6fc | 191 | 0 | 1 |
+| 102000–102014 | `--external` | 8 | 094f6fc | 106 | 2, of one kind | 0 |
+| 103000–103014 | `--indirect --partner-cluster` | 9 | 094f6fc | 135, with 45 bundles | 0 | 0 |
+| 104000–104014 | `--external` | 8 | 30f14f6, with the changes of 631a655 | 120 | 0 | 0 |
+| 105000–105014 | `--external --partner-cluster` | 6 | The same | 78, with 28 bundles | 0 | 4 differences from the reference |
+| 106000–106007 | `--opaque --partner-cluster` | 6 | The same | 48, with 16 bundles | 0 | 0 |
+
+- Seeds 102001 and 102011 restored a cell with [an indirect expansion](bugs/indirect-expansion-was-no-input.md). After the fix, both pass their 8 edits.
+- Seed 101009 ended at its second edit with [a refused replay](bugs/kernel-refuses-replay-of-tasks-after-write.md), which is open.
+- Seeds 105003, 105006, 105012 and 105014 differed when the server sent a partner an error status. An import takes an absent input at its recorded
+  digest, and a URL that answers 503 counts as absent. A reduction of the first seed showed the run's note that says so, and that the author's run executes the
+  cell. The reference does not model that, so partners now get a changed body in place of an error. With that generator, the four pass their 6 edits.
+- In 25 of the passed edits, a partner without inputs got an error that names one. Only the outputs before that cell were compared. Such a
+  partner uses no kernel, and its xarray variables are not compared. The author always reads every input, so unused ones are not covered.
+- The reference does not model volatile reads or widgets, so the counts of needless executions under `--external` mean little.

@@ -12,3 +12,5 @@
 reran every such cell and task, and three tests of reuse in `tests/tracing/test_environment_inputs.py` failed. It was undone.
 
 **Test.** `known/known_unobserved_environment_is_stale.py --assembled-variable`, which is expected to fail.
+
+**Cost.** There is no fix yet. The one attempt cost the reuse of all work that runs a program whenever any variable changed.

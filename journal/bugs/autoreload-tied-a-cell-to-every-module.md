@@ -9,3 +9,5 @@
 **Fix.** Those calls are not traced.
 
 **Test.** `test_autoreload_makes_no_module_an_input_of_other_cells` in `tests/notebook/test_kernel_modules.py`.
+
+**Cost.** No more reruns: the fix only removes the extension's calls from a cell's inputs.

@@ -12,3 +12,5 @@
 supervisor, and that of `recording/open_handles.py` opens only staged files, which are private.
 
 **Test.** `test_backup_keeps_a_lock` in `tests/notebook/test_record_locks.py`.
+
+**Cost.** One lock query per backup, and a descriptor that stays open while the file is locked; not measured.

@@ -9,3 +9,5 @@
 **Fix.** The thread that polls for saves restarts the timer when it finds a released session open again.
 
 **Test.** `test_idle_kernel_releases_the_session_that_a_callback_resumed` in `tests/gc/test_session_guards.py`.
+
+**Cost.** Each poll for saves also checks the session's state; not measured.

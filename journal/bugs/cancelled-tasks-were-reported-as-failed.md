@@ -9,3 +9,5 @@
 **Fix.** The reason is `was cancelled`, and serialization removes that context.
 
 **Test.** `test_cancelled_tasks_are_reported_as_cancelled` in `tests/notebook/test_jupyter_kernel.py`.
+
+**Cost.** The reason's text changes, which matters only to a program that matches it.

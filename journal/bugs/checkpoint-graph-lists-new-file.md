@@ -12,3 +12,5 @@ included it without an error.
 **Test.** `dask/checkpoint_lazy_value_lists_new_file.py` in `tests/known_bugs/fixed.txt`.
 
 **Later.** The listings of an import are [compared too](imported-lazy-value-listed-new-file.md).
+
+**Cost.** Each listed directory is examined again, and unsaved blocks are refused once it has other entries; not measured.

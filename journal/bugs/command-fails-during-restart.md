@@ -13,3 +13,5 @@
 restarting one, so only one of the two can hold.
 
 **Test.** `history/known_command_fails_during_restart.py`, expected to fail.
+
+**Cost.** There is no fix yet. Waiting longer would delay the error for a stopped cluster.

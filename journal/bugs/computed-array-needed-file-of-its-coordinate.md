@@ -14,3 +14,5 @@ comparison, and returns the members whose digests are still the recorded ones.
 **Test.** `tests/dask_integration/test_bound_inputs.py`.
 
 **Left.** A coordinate that was never loaded is still read from its file when code asks for its value.
+
+**Cost.** A refused group is decoded a second time, and a missing file is reported at its use instead of at the load; not measured.

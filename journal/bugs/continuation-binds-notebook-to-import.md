@@ -12,3 +12,5 @@
 inputs may be absent.
 
 **Test.** `tests/known_bugs/scripts/bundles/from_cell_moves_own_notebook_into_import.py`.
+
+**Cost.** A plain run after a continuation no longer reuses the import's results, and executes the cells that it has not saved itself.

@@ -13,4 +13,4 @@
 **Cost.** Such a copy keeps its original alive.
 
 **Left.** A pickled copy (`dask/loaded_dataframe_reads_later_change.py --pickled`). `optimize` is not wrapped under a name
-that was imported from `dask` before the first load.
+that was imported from `dask` before the first load: `test_optimize_imported_before_the_load_keeps_the_input_check` gets 15 for 3, and is expected to fail.

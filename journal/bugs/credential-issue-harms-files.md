@@ -11,3 +11,5 @@
 **Fix.** Data and log directories are reserved, and root keeps the owner of a file of the directory's owner.
 
 **Test.** `test_cluster_files_stay_private_and_intact` and `test_root_leaves_the_ledger_to_the_service_account`.
+
+**Cost.** `-o` is refused for any path in a data or log directory.

@@ -12,3 +12,5 @@ then ran again. Reading a Zarr 3 array also counted as a mutation, because its c
 they read, `compute()` raises an error that names the file, as it does after an update in place.
 
 **Test.** `test_reading_a_zarr_array_is_no_mutation` and `test_call_that_moves_to_the_kernel_changes_a_file_once`.
+
+**Cost.** Such a `compute()` fails where Dask's threads succeed, and needs `scheduler="threads"`.

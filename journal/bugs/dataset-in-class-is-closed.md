@@ -9,3 +9,5 @@
 **Fix.** The search includes the classes of the notebook, and local modules with their classes.
 
 **Test.** `test_dataset_in_class_or_module_keeps_its_file` in `tests/notebook/test_restored_datasets.py`.
+
+**Cost.** A second search runs before a program starts if the first found no holder of an open dataset; not measured.

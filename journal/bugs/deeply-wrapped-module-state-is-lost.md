@@ -14,3 +14,5 @@ module's decorators made, and the search for `functools` caches had the same bou
 wrappers.
 
 **Test.** `tests/reruns/cases/nested_module_state.toml`.
+
+**Cost.** The search has no depth limit, so more of a module's state is hashed and saved; not measured.

@@ -11,3 +11,5 @@
 **Fix.** A default colormap that is not built in travels with the option, and the task process registers it.
 
 **Test.** `task_gets_a_registered_default_colormap` in `tests/reruns/cases/settings.toml`.
+
+**Cost.** The colormap is sent to tasks with the options; not measured.

@@ -12,3 +12,5 @@ cell was shown.
 Nothing waits for them either: such a cell, or one with a pending callback on its own variable, did not return until its tasks had finished.
 
 **Test.** `test_cell_that_awaits_its_tasks_saves_no_value_that_a_thread_can_change` in `tests/notebook/test_code_outside_cells.py`.
+
+**Cost.** Those variables stay unsaved, so a later use after a restore needs a replay of their cell.

@@ -10,3 +10,5 @@ translation.
 **Fix.** The translation removes the wrapper.
 
 **Test.** `scientist/deferred_write_saves_no_tasks.py` in `tests/known_bugs/fixed.txt`.
+
+**Cost.** The collection's steps become tasks, whose results take store space; not measured.

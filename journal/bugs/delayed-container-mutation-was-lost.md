@@ -10,3 +10,5 @@ nothing watches.
 **Fix.** Such a call with a key of its own is a task, so its result is watched like that of any delayed call.
 
 **Test.** `test_mutation_reaches_a_delayed_container`.
+
+**Cost.** One more task for each such call; not measured.

@@ -10,3 +10,5 @@
 below it under its relative path too.
 
 **Test.** `bundles/derived_data_path_reads_as_empty.py`.
+
+**Cost.** A bundle lists each such input under two paths; the size was not measured.

@@ -13,3 +13,5 @@ their users are volatile.
 A cell that repeats all imports of the discarded one gets its lineages, so that later cells stay saved.
 
 **Test.** `test_patch_of_an_installed_package_outlives_an_update_but_reaches_no_run` in `tests/notebook/test_kernel_modules.py`.
+
+**Cost.** Cells that use the patched library run every time until the package is imported again or the kernel restarts.

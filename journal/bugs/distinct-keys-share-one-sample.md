@@ -11,3 +11,5 @@ counts of graphs do not apply to `submit` and `map`.
 **Fix.** `key` is part of the task's identity. A key that changes in each run, such as a UUID, therefore prevents reuse.
 
 **Test.** `tests/dask_integration/test_distinct_samples.py`.
+
+**Cost.** Equal calls with different keys all execute, and none is reused if its key changes between runs.

@@ -7,3 +7,5 @@
 **Fix.** With an admin's file it also writes a key, and prints the error with its remedy.
 
 **Test.** `test_doctor_reports_the_space_alarm_of_etcd`.
+
+**Cost.** An administrator's `doctor` makes a write to etcd.

@@ -14,5 +14,6 @@ the administrator who must do that.
 The promise check with a restore showed it. A refusal now closes the connection.
 
 **Test.** `test_empty_node_that_starts_first_after_a_restore_refuses_a_revoked_credential`.
+`test_empty_node_that_starts_first_after_a_restore_refuses_a_revoked_admin` is expected to fail.
 
 **Cost.** `list` and `log` wait while a restored cluster awaits a node.

@@ -11,3 +11,5 @@
 **Fix.** Its options override the task's.
 
 **Test.** `test_options_override_those_of_a_decorated_task` in `tests/client/test_executor.py`.
+
+**Cost.** A decorated task loses its own value of an option that the executor sets, so it runs every time under `cache=False`.

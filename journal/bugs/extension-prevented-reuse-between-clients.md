@@ -9,3 +9,5 @@
 **Fix.** Each extension is an item of its own.
 
 **Test.** `test_run_reuses_cells_of_kernel_that_loaded_an_extension` in `tests/notebook/test_kernel_modules.py`.
+
+**Cost.** The shell's settings have one item per extension instead of one in all; not measured.

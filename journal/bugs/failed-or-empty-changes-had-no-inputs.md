@@ -12,3 +12,5 @@ source; `symlink` where a dangling link appears later.
 **Fix.** They are inputs, and so is whether the destination of a link is one.
 
 **Test.** `test_state_that_decides_the_outcome_of_a_change_is_an_input` in `tests/tracing/test_name_resolution.py`.
+
+**Cost.** Such work has one more input to check, and executes again when it changes; not measured.

@@ -14,3 +14,5 @@ run fails only if the content exceeds the limits in `docs/reruns.md`.
 
 **Test.** `test_run_that_goes_back_restores_an_input_that_it_has_replaced` in `tests/notebook/test_replay_isolation.py`, and
 `tests/notebook/test_file_rollback.py`.
+
+**Cost.** The previous content of a replaced input is captured, and a run fails if it was too large; not measured here.

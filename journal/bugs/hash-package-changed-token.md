@@ -9,3 +9,5 @@
 **Fix.** They are inputs of work whose own code tokenizes a buffer.
 
 **Test.** `known/known_incidental_package_changes_dask_token.py` in `tests/known_bugs/fixed.txt`.
+
+**Cost.** Such work executes again when one of those packages is installed, upgraded or removed.

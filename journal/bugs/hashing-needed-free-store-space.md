@@ -11,3 +11,5 @@ other clients, and a full store refuses that.
 
 **Test.** `test_lazy_values_load_from_a_nearly_full_store` and
 `test_digest_that_a_full_store_refuses_is_still_returned`.
+
+**Cost.** Other clients hash a file again if its digest was dropped; not measured.

@@ -16,3 +16,4 @@ the process has another descriptor of it, the descriptor is retained and reused.
 **Cost.** One `F_OFD_GETLK` for each file read, which is a request to the server on NFS.
 
 **Not covered.** A lock that another thread takes between that query and the close. Systems without `F_OFD_GETLK`.
+`test_hashing_keeps_a_lock_that_no_query_reports` simulates both, and is expected to fail.

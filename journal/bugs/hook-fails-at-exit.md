@@ -11,3 +11,5 @@
 **Fix.** It holds the state in its closure.
 
 **Test.** `test_doctor_exits_without_an_ignored_exception`.
+
+**Cost.** None: the hook does the same work, and only reads its state from elsewhere.

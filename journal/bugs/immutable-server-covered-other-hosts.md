@@ -12,3 +12,5 @@
 from elsewhere is still missed: the host name appears only in the bytes that it writes, and writes are not intercepted.
 
 **Test.** `test_program_that_names_another_host_at_an_immutable_address_is_volatile` in `tests/tracing/test_network_inputs.py`.
+
+**Cost.** Work that names an undeclared URL loses the exemption, and runs every time.

@@ -9,3 +9,5 @@
 **Fix.** A notebook that is exactly what an earlier release extracted is replaced. An edited one is still refused.
 
 **Test.** `test_import_replaces_only_an_unedited_notebook_of_an_earlier_release`.
+
+**Cost.** `import -o` overwrites such an unedited notebook, where it refused before.

@@ -9,3 +9,5 @@
 **Fix.** A failed cell without unfinished tasks of its own gets its final line at once.
 
 **Test.** `test_interrupted_reader_of_pending_refs_stops_counting` in `tests/notebook/test_code_outside_cells.py`.
+
+**Cost.** None beyond the display: the final line can precede the cell's record.

@@ -10,3 +10,5 @@
 Invalidating that cell discards them.
 
 **Test.** `history/invalidate_discards_tasks_of_earlier_cell.py` in `tests/known_bugs/scripts/`.
+
+**Cost.** A user who also distrusts those tasks needs a second `invalidate`.

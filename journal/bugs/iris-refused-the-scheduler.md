@@ -10,3 +10,5 @@
 
 **Test.** `test_library_that_accepts_only_known_schedulers_sees_threads`, with a stand-in module. iris itself was run by
 hand, with and without a `Client` and `compute=False`.
+
+**Cost.** The writes of `iris.save` run in the kernel, not on workers; not measured.

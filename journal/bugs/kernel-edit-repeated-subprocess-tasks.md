@@ -14,3 +14,5 @@ or wrote one that the new source does not rebind, or if a later cell called the 
 **Test.** The two tests of edited cells in `tests/dask_integration/test_distinct_samples.py`.
 
 **Left.** In the cases where the counts stay, and for a cell that ended before its calls, the calls execute again.
+
+**Cost.** An edited cell gets the earlier results of these calls, even if their program draws random numbers.

@@ -9,3 +9,5 @@
 **Fix.** The kernel ignores SIGINT from the end of `do_execute`, as it does between requests.
 
 **Test.** `test_interrupt_after_the_execution_does_not_drop_the_reply` in `tests/notebook/test_jupyter_kernel.py`.
+
+**Cost.** An interrupt that arrives between the end of an execution and its reply has no effect.

@@ -12,3 +12,5 @@ nested results.
 
 **Test.** `test_result_of_a_lost_worker_counts_as_merged` in `tests/execution/test_task_queue.py`. The scenario with a paused
 worker passed too.
+
+**Cost.** The client checks the nested results of such an entry, and the parent executes again if they are gone; not measured.

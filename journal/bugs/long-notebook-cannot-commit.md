@@ -11,3 +11,5 @@
 **Fix.** The cells share 128 KiB.
 
 **Test.** `tests/known_bugs/scripts/stress/long_notebook_fails_to_commit.py`.
+
+**Cost.** The dashboard shows shortened reasons for a notebook with many cells.

@@ -13,3 +13,5 @@ had been closed by confirming the tasks of each restored cell.
 
 **Test.** `tests/known_bugs/scripts/history/lost_entries_mix_two_values_in_one_run.py`. Its first version restarted both nodes with empty
 disks. Their partitions now wait for an operator, so it removes them with `cluster drain --force`.
+
+**Cost.** Such a run cannot explain its reruns by comparison with the previous checkpoint.

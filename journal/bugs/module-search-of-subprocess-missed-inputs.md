@@ -13,3 +13,5 @@ if a module that the author's run used is absent. A later listing of the same di
 ordinary one.
 
 **Test.** `test_module_search_of_a_subprocess_misses_no_input` and the test after it in `tests/bundle/test_assumed_inputs.py`.
+
+**Cost.** The tracer follows each subprocess's sequence of calls around a listing; not measured.

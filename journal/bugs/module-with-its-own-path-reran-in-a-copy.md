@@ -12,3 +12,5 @@ with memo references for repeated parts.
 **Fix.** The digest resolves references to strings, and also replaces the sequence of the directory's parts.
 
 **Test.** `test_local_module_with_its_own_path_works_for_a_colleague` in `tests/notebook/test_rerun_precision.py`.
+
+**Cost.** Digesting a module's data also resolves its pickle's references; not measured.

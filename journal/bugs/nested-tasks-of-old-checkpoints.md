@@ -9,3 +9,5 @@
 **Evidence.** Each release ran a notebook with two parents of five random tasks, one of which returns its Refs. The store was then upgraded.
 After `gc --keep-unused 0s` the Refs had their values. A `--from-cell` run that repeated the nested calls executed five tasks with `gc`, and
 five without it.
+
+**Cost.** Nothing was changed, and the run above executed no more tasks because of `gc`.

@@ -9,3 +9,5 @@
 **Test.** `bundles/new_input_fails_partner_with_all_inputs.py`.
 
 **Left.** With more or older extra entries, the digest cannot show that the author's are present, and the run still fails.
+
+**Cost.** Up to 64 more digests are computed for a listing that differs; not measured.

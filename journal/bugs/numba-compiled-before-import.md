@@ -15,3 +15,5 @@ also reject unchanged functions with `cache=True`. Sending the compiled code wou
 Neither was built.
 
 **Test.** `known/known_copied_value_behaves_differently.py --numba`, which is expected to fail.
+
+**Cost.** There is no fix yet.

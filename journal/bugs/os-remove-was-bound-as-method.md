@@ -11,3 +11,5 @@
 **Test.** `test_os_remove_as_class_attribute_is_not_bound` in `tests/notebook/test_replays_beside_threads.py`.
 
 **Still open.** Built-in functions that the tracer wraps, such as `os.getcwd`, are bound too (`test_os_getcwd_as_class_attribute_is_not_bound`).
+
+**Cost.** An audit handler runs for each `os.remove`; not measured.

@@ -15,3 +15,5 @@ that file, even after `--with-inputs`.
 **Left.** The exported run opens, reads and writes an existing file whether it
 drops the table or extends it. Only a record of the creation tells the two apart, and no checkpoint holds one. Keeping that record outside
 checkpoints was not tried.
+
+**Cost.** There is no fix yet, so the author must send the database separately.

@@ -10,3 +10,5 @@
 
 **Test.** `tests/dask_integration/test_distinct_samples.py`. Also `dask/overlapping_graphs_share_samples.py` in
 `tests/known_bugs/fixed.txt`.
+
+**Cost.** Equal random calls of overlapping graphs all execute, instead of sharing one result.

@@ -10,3 +10,5 @@ the readers of its array too.
 **Fix.** Before a cell runs again, its marks are removed if their calls have finished, as its array labels are.
 
 **Test.** `jupyter/run_all_repeats_readers_of_persisted_array.py` in `tests/known_bugs/fixed.txt`.
+
+**Cost.** No more reruns are known, but a cell whose calls are unfinished still executes again.

@@ -13,3 +13,5 @@ column changes no digest.
 
 **Test.** `column_in_container_writes_back` and `attributes_of_column` in `tests/reruns/cases/index_labels.toml`, with
 pandas 2.
+
+**Cost.** With pandas 2, a saved frame also holds these links; the size was not measured.

@@ -12,3 +12,5 @@ run's write or deletion. If it continued without publishing, it and its later ne
 wrong answer to save a rerun. A fix needs a private view of the files that nested tasks share across workers.
 
 **Test.** `history/parent_of_killed_client_is_not_saved.py` in `tests/known_bugs/scripts/`, expected to fail.
+
+**Cost.** There is no fix yet, so the parent executes once more.

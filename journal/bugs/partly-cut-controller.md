@@ -12,3 +12,5 @@
 controller.
 
 **Test.** `test_controller_that_is_cut_off_from_a_replica_set_is_replaced`.
+
+**Cost.** Such a cut now causes a change of controller; its duration was not measured.

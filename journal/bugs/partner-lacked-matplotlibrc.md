@@ -10,3 +10,5 @@
 would fail every plot, so each bundle now has the file, unless it is excluded, changed or not found by the export.
 
 **Test.** `test_partner_never_uses_matplotlib_without_the_authors_configuration`.
+
+**Cost.** A bundle includes the `matplotlibrc` even without `--with-inputs`, and a partner's plots fail if it was left out.

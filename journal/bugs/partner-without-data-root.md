@@ -18,3 +18,5 @@ under those too.
 
 **Second attempt.** Code that tests for the author's root in order to choose the partner's was refused
 (`probe_of_authors_data_root_is_refused.py`). That test is allowed if the partner's root is not empty.
+
+**Cost.** A bundle reveals the directories of the author's data roots, and such an edit fails until the partner has the data.

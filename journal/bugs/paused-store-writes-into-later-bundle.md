@@ -15,3 +15,5 @@ deletes the temporary files, so a stale writer fails either the check or the ren
 writes the pack.
 
 **Test.** `tests/known_bugs/scripts/history/paused_store_writes_excluded_value_to_bundle.py`.
+
+**Cost.** One more read of the marker per pack; not measured.

@@ -13,3 +13,5 @@ it on `PATH`.
 it.
 
 **Test.** `tests/tracing/test_name_resolution.py`.
+
+**Cost.** Work that runs a program has more inputs to check, and executes again if the search finds another; not measured.

@@ -8,3 +8,5 @@
 | P2: a read gives content or a miss | A read fails after 120 s without a reachable holder. | A miss would give a saved task a second result, against P3 and P4. An endless wait returns neither outcome, and hides a cluster that is gone. No protocol gives an answer without a holder. |
 
 **Test.** `history/known_promise_has_exception.py` with `--one-copy` and `--outage`, both expected to fail.
+
+**Cost.** There is no fix. The table says what each would give up.

@@ -14,4 +14,4 @@ whose entry was invalidated.
 **Test.** `tests/notebook/test_cell_races.py`, and `tests/known_bugs/scripts/history/known_racing_cells_keep_two_results.py`.
 
 **Cost.** One more index lookup per saved cell, and one more publish if its read set is not the first. A third run can restore the loser's entry
-before it is withdrawn, or if the loser dies first.
+before it is withdrawn, or if the loser dies first (`test_lookup_during_a_race_restores_only_the_winner`, expected to fail).

@@ -13,3 +13,5 @@ links of the state.
 
 **Test.** `test_reading_many_series_visits_each_index_a_bounded_number_of_times` in
 `tests/notebook/test_shared_objects.py`.
+
+**Cost.** The memory of two tables, which grow with the number of indexes and links; not measured.

@@ -9,3 +9,5 @@
 **Fix.** An observation stays an input if the task's result arrived before the cell first created the path.
 
 **Test.** `test_recreated_file_is_an_input_of_the_cell`.
+
+**Cost.** Such a cell executes again whenever the file differs from the one that its task found.

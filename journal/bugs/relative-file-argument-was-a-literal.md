@@ -11,3 +11,5 @@
 **Fix.** It uses `os.path.abspath`, whose hook records the origin, and keeps that origin for later cells.
 
 **Test.** `relative_file_argument` in `tests/reruns/cases/locations.toml`.
+
+**Cost.** A copy with other content executes the task again, and `--with-inputs` adds the file to the bundle.

@@ -11,3 +11,5 @@
 **Test.** `test_import_is_repeated_in_the_directory_where_it_began[inside]` in `tests/notebook/test_repeated_imports.py`.
 
 **Still open.** An entry that the module appends to `sys.path` appears twice (`test_repeated_import_adds_its_path_once`).
+
+**Cost.** A repeated import changes the working directory before and afterwards; not measured.

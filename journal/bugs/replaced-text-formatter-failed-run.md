@@ -9,3 +9,5 @@
 **Fix.** A missing option is described as None, so the replacement counts as a change to the shell.
 
 **Test.** `test_cell_replaces_the_text_formatter` in `tests/notebook/test_kernel_modules.py`.
+
+**Cost.** A cell that replaces the formatter counts as changing the shell's settings; the effect on reuse was not measured.

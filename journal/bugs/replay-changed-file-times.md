@@ -11,3 +11,5 @@
 **Fix.** A replay's changes of times, mode, owner and extended attributes of an unstaged entry succeed without effect.
 
 **Test.** `test_replay_keeps_the_times_and_mode_of_a_real_entry` in `tests/notebook/test_replay_isolation.py`.
+
+**Cost.** A replayed cell that reads these attributes back sees the real entry's, not those that it set.

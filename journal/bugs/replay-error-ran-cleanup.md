@@ -12,3 +12,5 @@
 
 **Left.** Other removals in such a block still run, and can delete the only copy of a large input
 (`known/known_replay_affects_running_code.py --cleanup`).
+
+**Cost.** The temporary directory stays on disk after the failed run.

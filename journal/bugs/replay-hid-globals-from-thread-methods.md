@@ -13,3 +13,5 @@ the replayed cell uses a conflicting variable, and assigns it first, the replay 
 in `tests/notebook/test_replays_beside_threads.py`. The last two expected a refusal before.
 
 **Left.** The refusal remains if the cell read an earlier value, or names the variable in a function (`known_kernel_refuses_concurrent_replay.py --read`).
+
+**Cost.** The search before a replay also covers the notebook's classes, so more variables can conflict; not measured.

@@ -19,3 +19,5 @@ clients found both. A clear refusal is less harmful, so the change is undone. Be
 **Left.** The refusal remains beside a thread, a program or a call in a pool, and under `mock.patch` or after a plain assignment to a library's function.
 It also remains when a new cell changes the library of a cell that took over 10 s (`known_kernel_refuses_replay_after_library_change.py`).
 A kernel learns of that change only once it is made, and cannot undo it, so the only remedy is to replay every long cell before any use of its library.
+
+**Cost.** The attempt was undone and costs nothing, and the remaining refusals have no fix yet.

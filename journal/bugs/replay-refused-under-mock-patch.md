@@ -10,3 +10,5 @@
 miss the patch, or if it replaces the same function.
 
 **Test.** `test_replay_does_not_call_the_mock_of_the_running_cell` and `test_patch_that_outlasts_a_replay_stays_recorded` in `tests/notebook/test_kernel_replays.py`.
+
+**Cost.** A replay swaps each replaced function before and afterwards; not measured.

@@ -13,3 +13,5 @@ programs, unless they name an output. Beside a busy thread, a pool or new progra
 `test_program_of_replay_beside_thread_overwrites_no_later_file` in `tests/notebook/test_replays_beside_threads.py`.
 
 **Left.** The refusal remains in the middle of a cell (`known_kernel_refuses_replay_beside_thread.py`), and for a cell that removed files or ran tasks.
+
+**Cost.** Beside a busy thread, a pool's or new program's write to one of the cell's outputs fails during the replay.

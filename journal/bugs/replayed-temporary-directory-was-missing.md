@@ -11,3 +11,5 @@
 **Fix.** Such a directory is saved with its subject, and is claimed, emptied and removed like one in `TMPDIR`.
 
 **Test.** `test_temporary_directory_in_a_given_parent_is_restored_and_removed` in `tests/notebook/test_temporary_directories.py`.
+
+**Cost.** The files of such a directory take store space; not measured.

@@ -12,3 +12,5 @@
 detaches it if nothing is missing.
 
 **Test.** `operator/restore_attaches_finished_import.py`.
+
+**Cost.** A store node looks up the import's checkpoint and tasks when the bundle is unreadable; not measured.

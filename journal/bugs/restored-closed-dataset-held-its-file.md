@@ -14,3 +14,5 @@ at all.
 called.
 
 **Test.** `test_closed_dataset_does_not_lock_its_file` in `tests/notebook/test_restored_datasets.py`.
+
+**Cost.** A later read of such a dataset opens its file again; not measured.

@@ -11,3 +11,5 @@ notices the omission.
 **Fix.** Arrays, bags and dataframes are saved with their instance attributes, except those that a descriptor of the class caches.
 
 **Test.** `test_collections_keep_assigned_attributes`.
+
+**Cost.** Assigned attributes are hashed and stored with their collection; not measured.

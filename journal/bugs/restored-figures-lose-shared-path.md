@@ -12,3 +12,5 @@
 
 **Test.** `path_shared_by_variable_and_figure` in `tests/reruns/cases/hidden_state.toml`, and
 `known/known_restored_figures_lose_shared_path.py`.
+
+**Cost.** Figures that share such a path are saved and loaded together; not measured.

@@ -15,3 +15,5 @@ its own.
 
 **Test.** `dask/restored_array_collides_with_other_store.py` and `dask/reopened_store_equals_persisted_old_data.py` in
 `tests/known_bugs/fixed.txt`.
+
+**Cost.** The Dask names of such arrays differ between copies of a project and between continued checkpoints; the effect on reuse was not measured.

@@ -11,3 +11,5 @@
 **Fix.** Each entry is saved with its index among the others. Only those below this environment's library directories are left out.
 
 **Test.** The `module_path_entry_*` cases in `tests/reruns/cases/settings.toml`.
+
+**Cost.** The saved setting has an index for each entry, and includes entries that it used to omit.

@@ -12,3 +12,5 @@
 `--temporary`.
 
 **Left.** If the moved directory had inputs, the run fails and names one.
+
+**Cost.** The discarded cells' files in such a tree remain, and the run fails if it held inputs.

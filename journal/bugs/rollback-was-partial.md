@@ -15,3 +15,5 @@ renamed directory with attributes of its own stays.
 **Tests.** `cells/rollback_is_partial.py --hard-link` and `--attribute`.
 
 **Left.** After the large append, the run fails and names the consumed input (`cells/rollback_is_partial.py`).
+
+**Cost.** Beside an update that stays, the discarded cells' other files remain too, and the run can fail.

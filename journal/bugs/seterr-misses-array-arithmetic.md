@@ -11,3 +11,5 @@
 **Fix.** An adapter counts as its library for options.
 
 **Test.** `error_mode_reaches_array_operators` in `tests/reruns/cases/settings.toml`.
+
+**Cost.** Every cell that reads an array variable executes again after numpy's options change.

@@ -12,3 +12,5 @@
 (`notebook/variables/index_labels.py`).
 
 **Test.** `frequency_reaches_view_of_index` in `tests/reruns/cases/index_labels.toml`.
+
+**Cost.** One more comparison per index, and links between the indexes that share an array; not measured.

@@ -14,3 +14,5 @@ No `access` failed. But that thread cannot tell whether a signal has arrived, so
 **Not built.** Making work volatile whenever a handler runs would still show the wrong answer, and would discard the results of work that handles `SIGCHLD` or a batch system's warning.
 
 **Test.** `known/known_signal_from_process_hides_file.py`, which is expected to fail.
+
+**Cost.** There is no fix yet. The one attempt broke native sleeps.

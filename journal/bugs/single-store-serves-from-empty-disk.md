@@ -12,3 +12,5 @@ deleted then did not serve again, and `drain --force` refuses the only store nod
 or an exception for the embedded cluster. Neither was tried.
 
 **Test.** `history/single_store_serves_from_empty_disk.py` in `tests/known_bugs/scripts/` is expected to fail.
+
+**Cost.** There is no fix yet. The one attempt cost an embedded cluster its availability.

@@ -16,3 +16,5 @@ submission are fatal. A scaler cancels at exit, and counts as failed, only its o
 
 **Test.** `held_slurm_job_blocks_tasks.py`, `slurm_restart_ends_idle_scaler.py` and
 `ended_notebook_cancels_other_notebooks_slurm_jobs.py` in `tests/known_bugs/scripts/contracts/`.
+
+**Cost.** After the first listing and submission, a lasting scheduler error no longer ends the scaler.

@@ -12,4 +12,5 @@ fails, or it has locked a staged file, it removes its own empty markers and star
 **Test.** `test_lock_excludes_tasks_that_hold_an_ignored_lock` and `test_task_that_cannot_take_its_lock_fails_before_the_update` in
 `tests/outputs/test_unstaged_changes.py`.
 
-**Cost.** Such a task fails if its marker has content or its nested tasks have updated a file, even if no other task wants its `flock`.
+**Cost.** Such a task fails if its marker has content or its nested tasks have updated a file, even if no other task wants its `flock`
+(`test_parent_takes_its_lock_after_a_nested_update`, expected to fail).

@@ -12,3 +12,5 @@ The task then updated the file without starting again on the real files.
 
 **Test.** `test_staged_mkdir_counts_as_a_lock_while_another_process_releases_it` and
 `test_mkdir_excludes_a_task_that_had_found_the_lock_absent` in `tests/outputs/test_unstaged_changes.py`.
+
+**Cost.** More tasks that create a directory and then update a real file start again without staging; not measured.

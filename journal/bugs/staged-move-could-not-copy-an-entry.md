@@ -11,3 +11,5 @@
 **Fix.** Such a move ends staging. The name makes the work volatile, and is not recorded.
 
 **Test.** `test_directory_with_an_entry_that_cannot_be_copied_is_moved_whole` in `tests/outputs/test_unstaged_changes.py`.
+
+**Cost.** Such a task's later outputs are not atomic, and work with a name that is not UTF-8 runs every time.

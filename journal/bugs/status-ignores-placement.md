@@ -12,3 +12,5 @@
 
 **Test.** `operator/status_hides_draining_store.py` and
 `test_edit_of_replicas_affects_neither_status_nor_running_nodes`.
+
+**Cost.** Both commands make one more request, and `restart` refuses until an edit of `replicas` is undone.

@@ -12,3 +12,5 @@
 calls failed with `EINTR` and left their programs running. None failed without the tracer.
 
 **Test.** `tasks/stopped_background_program_prevents_reuse.py`, which is expected to fail.
+
+**Cost.** There is no fix yet, so such work runs every time.

@@ -11,3 +11,5 @@
 **Fix.** A private name of a replaced callable is sent too, and a list is sent [with the flags of its module](task-repeats-guarded-setup.md).
 
 **Test.** `task_repeats_the_idempotent_setup_of_a_library` and the case after it in `tests/reruns/cases/settings.toml`.
+
+**Cost.** More of a library's changed state is sent to tasks; not measured.

@@ -9,3 +9,5 @@
 **Fix.** A changed list is always sent, [with the flags of its module](task-repeats-guarded-setup.md).
 
 **Test.** `known/task_drops_list_of_library.py` in `tests/known_bugs/scripts/`.
+
+**Cost.** Lists that were withheld are now sent to tasks; not measured.

@@ -7,3 +7,5 @@
 **Fix.** The column holds the record's digest.
 
 **Test.** `bundles/task_table_exports_omitted_file.py`.
+
+**Cost.** A format change: the column holds a digest instead of the record.

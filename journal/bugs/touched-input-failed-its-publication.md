@@ -11,3 +11,5 @@
 **Fix.** Changing the times or owner of an input ends staging.
 
 **Test.** The scenario "input is touched and rewritten" in `tests/outputs/test_repeated_runs.py`.
+
+**Cost.** Such a task writes in place from then on, so its outputs are not atomic and remain after a failure.

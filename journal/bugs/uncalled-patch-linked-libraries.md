@@ -13,3 +13,5 @@ absent, such a link causes no replay in advance, and an execution that does call
 
 **Test.** `scientist/catalog_row_reruns_every_xarray_cell.py` and `scientist/partner_edit_fails_after_intake_catalog.py
 --chunked` in `tests/known_bugs/fixed.txt`.
+
+**Cost.** Calls of such patches are counted, which was not measured, and a partner without the inputs is refused if one is called.

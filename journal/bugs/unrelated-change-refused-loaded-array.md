@@ -13,3 +13,5 @@ other data raise `InputChangedError`.
 
 **Left.** Any other function is still refused where its blocks are not saved. Comparing only the cells that share
 variables with the value would narrow that, and was not attempted. The refusal replaces a silent wrong answer.
+
+**Cost.** The exemption adds no rerun or refusal, and other user functions are refused as before.

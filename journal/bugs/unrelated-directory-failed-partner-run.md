@@ -8,3 +8,5 @@
 or derived, the input is then absent, and so assumed.
 
 **Test.** `bundles/unrelated_directory_fails_partner_run.py`.
+
+**Cost.** An import looks in that directory for each path that the author's run used; not measured.

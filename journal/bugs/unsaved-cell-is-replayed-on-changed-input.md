@@ -9,3 +9,5 @@
 **Fix.** It keeps the digests, and a replay that gives other values is refused.
 
 **Test.** `test_cell_that_could_not_be_saved_is_not_replayed_to_other_values` in `tests/notebook/test_kernel_checkpoints.py`.
+
+**Cost.** Such a variable cannot be read after a restore until its cell runs again.

@@ -12,3 +12,5 @@ from the index.
 
 **Test.** `history/outdated_archived_parent_fails_every_run.py` and `history/lost_archived_result_hangs_run.py` in
 `tests/known_bugs/scripts/`.
+
+**Cost.** The task executes again, and its call names more rejected variants.

@@ -13,3 +13,5 @@ dropped, and an empty cell has the outcome `no code`.
 
 **Test.** `test_update_awaits_cells_and_precedes_the_next_command` and `test_empty_cell_does_not_count_as_restored` in
 `tests/notebook/test_kernel_checkpoints.py`.
+
+**Cost.** An empty cell has the new outcome `no code`, and no longer counts as restored.

@@ -9,3 +9,5 @@
 **Fix.** A path that work modifies only through an earlier handle is no literal. The export names the file as an updated input.
 
 **Test.** `test_export_names_a_database_that_a_later_cell_updated`.
+
+**Cost.** The bundle omits the database, so the author must send it separately.

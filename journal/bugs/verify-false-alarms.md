@@ -1,4 +1,4 @@
-# Open: `verify` rejects three kinds of right checkpoint
+# Open: `verify` rejects two kinds of right checkpoint
 
 **Found by** the review of the known limits and the independent test of a scientist's workflow.
 
@@ -13,4 +13,6 @@ the fix belongs in their fingerprint. Not attempted.
 **A deferred write** (`scientist/verify_rejects_deferred_zarr_write.py`). `compute()` changes several caches inside the
 Delayed: the store's `_is_open`, a layer's `has_legacy_tasks` and the codec's cached instance. The saved cell changed the
 live object and the fresh one a loaded copy, and their digests differ. Excusing a varying variable in later cells would hide
-a stale update of a random array, so the fix is to leave these caches out of the digest. Not attempted.
+a stale update of a random array, so it is not excused. This third kind no longer occurs, and its script is in `fixed.txt`.
+
+**Cost.** The two open kinds have no fix yet.

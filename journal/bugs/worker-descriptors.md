@@ -13,3 +13,5 @@ EMFILE.
 
 **Test.** `large_worker_cannot_start_fork_server.py` and `descriptor_limit_disables_worker.py` in `tests/known_bugs/scripts/stress/`.
 The first had been failing for another reason, because its environment could not import an editable installation.
+
+**Cost.** A worker at its descriptor limit reports an outdated memory figure.

@@ -9,3 +9,5 @@
 **Fix.** Any wrapper in the standard library whose copied name leads to the original gets the name under which it is installed.
 
 **Test.** `test_task_pickles_wrapped_functions_of_standard_library` in `tests/execution/test_task_imports.py`.
+
+**Cost.** Such a wrapper's `__module__` differs from plain Python's: `posixpath` instead of `genericpath`.

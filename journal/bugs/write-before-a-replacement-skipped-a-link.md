@@ -14,3 +14,5 @@
 Zarr chunk, only to overwrite the target of a link at a temporary name.
 
 **Test.** The scenario "written file is replaced and becomes a link" in `tests/outputs/test_repeated_runs.py`.
+
+**Cost.** One more check for each path that is written and then replaced; not measured.

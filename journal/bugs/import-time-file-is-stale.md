@@ -11,3 +11,5 @@
 **Test.** `test_file_that_a_library_reads_at_import_is_an_input` in `tests/execution/test_preloaded_libraries.py`.
 
 **Cost.** Those files are hashed before each batch and after each task.
+
+**Open case.** An audited package, for which no attempt is recorded: `known/known_unobserved_environment_is_stale.py --audited-file`, which is expected to fail.

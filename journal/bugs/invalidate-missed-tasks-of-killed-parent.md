@@ -12,3 +12,5 @@ with the failure. The tasks below a nested parent that is still running are not 
 **Test.** `history/invalidate_keeps_nested_results_of_killed_parent.py` in `tests/known_bugs/scripts/`.
 
 **Cost.** One message to the worker per group of nested results, whose rows it holds until the parent ends. Not timed.
+
+**Open case.** A nested parent that is still running, for which no attempt is recorded: `history/invalidate_keeps_nested_results_of_killed_parent.py --grandparent`, which is expected to fail.

@@ -18,3 +18,5 @@ A repeated import keeps equal enums, and gives instances of other equal classes 
 - A task is reused after its module starts to read the variable, if the default equals the earlier constant.
 - A class whose methods read variables can differ from that of an argument after a repeated import.
 - A repeated import is refused if it uses a module that the client has loaded, even if it only copies `os.environ`. Using the snapshot would omit the variable silently.
+
+**Open case.** The refused import: `known/known_task_state_differs_from_plain_call.py --repeated-import`, which is expected to fail.

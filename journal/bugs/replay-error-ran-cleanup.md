@@ -10,7 +10,6 @@
 
 **Test.** `test_large_file_is_moved_back_from_a_temporary_directory`.
 
-**Left.** Other removals in such a block still run, and can delete the only copy of a large input
-(`known/known_replay_affects_running_code.py --cleanup`).
+**Later.** Other removals in such a block have [their own fix](cleanup-after-refusal-deleted-input.md).
 
 **Cost.** The temporary directory stays on disk after the failed run.

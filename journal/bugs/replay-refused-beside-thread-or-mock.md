@@ -14,9 +14,9 @@ the replay waited forever for a file lock of the running cell, and a pool's thre
 clients found both. A clear refusal is less harmful, so the change is undone. Before a cell begins, only a guess from names could tell that it starts a thread.
 
 **Test.** `test_thread_start_replays_nothing` in `tests/notebook/test_replays_beside_threads.py`. The refusals are
-`known_kernel_refuses_replay_beside_thread.py`, `known_kernel_refuses_replay_under_mock_patch.py` and `known_kernel_refuses_expensive_replay.py`.
+`known_kernel_refuses_replay_beside_thread.py` with `--program` and `--pool`.
 
-**Left.** The refusal remains beside a thread, a program or a call in a pool, and under `mock.patch` or after a plain assignment to a library's function.
+**Left.** [Threads](replay-staged-writes-of-concurrent-work.md) and [mocks](replay-refused-under-mock-patch.md) were fixed later. The refusal remains beside the running cell's program or call in a pool.
 It also remains when a new cell changes the library of a cell that took over 10 s (`known_kernel_refuses_replay_after_library_change.py`).
 A kernel learns of that change only once it is made, and cannot undo it, so the only remedy is to replay every long cell before any use of its library.
 

@@ -15,3 +15,5 @@ the new file instead would leave two versions of the module in the task. A write
 Plain Python gives a result, so `jupyter/task_gets_outdated_generated_module.py` is still expected to fail.
 
 **Cost.** Such a task must use `runpy.run_path`.
+
+**Open case.** A module that is selected through `sys.path`: `jupyter/task_gets_outdated_generated_module.py --path`, which is expected to fail.

@@ -25,3 +25,5 @@ other instances, changes to the standard library, and changes before a script's 
 **Cost.** A script that imports 26 large libraries took 7.8 s of CPU time instead of 6.3 s (one run each, on a loaded machine).
 Each of its submissions compares the state of the task's libraries. A cache under a public name is part of a task's identity.
 Loading a user's patch for each call is a change of the library, so such a task's process is replaced often.
+
+**Open case.** The order of an assigned set, for which no attempt is recorded: `known/known_task_state_differs_from_plain_call.py --set-order`, which is expected to fail.

@@ -11,3 +11,5 @@
 **Test.** `task_repeats_a_setup_under_any_flag` in `tests/reruns/cases/task_imports.toml`, and `test_flag_of_an_unsent_object_is_withheld` in `tests/execution/test_task_imports.py`.
 
 **Cost.** The counters and caches of such a package are part of its tasks' identity. A repeated setup with a global flag and unsendable state now fails, where the heuristic could give the right result.
+
+**Open case.** A setup whose state cannot be sent: `known/known_task_state_differs_from_plain_call.py --withheld-flag`, which is expected to fail.

@@ -18,3 +18,5 @@ them again. A read-only array joins nothing.
 
 **Cost.** Each cell hashes the labels of the variables that it read once more. If that array holds objects, an
 edit of one derivation executes its siblings. A slice of the index that was saved before that is not reached.
+
+**Open case.** The earlier slice, for which no attempt is recorded: `known/known_copied_value_behaves_differently.py --index-slice`, which is expected to fail.

@@ -58,10 +58,9 @@ class FileHolders:
             ):
                 continue
             self._attempted_groups.add(binding)
-            failure = replayer.failure
-            with contextlib.suppress(ContentMissingError):  # It matters only if the variable is read.
+            # A failure matters only if the variable is read.
+            with contextlib.suppress(ContentMissingError), replayer.suppress_failure():
                 variables.load_stored_group(binding, self.written_names)
-            replayer.failure = failure
 
     @functools.cached_property
     def _holders_by_tree(self) -> dict[str, dict[Binding, None]]:

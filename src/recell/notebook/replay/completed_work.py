@@ -13,7 +13,7 @@ import os
 import shutil
 import stat
 import tempfile
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from io import BytesIO
 
 import msgspec
@@ -38,6 +38,8 @@ from recell.tracing.recording.access_log import AccessLog, PreviousEntry
 
 # The starts of the volatile reasons that leave nothing in the process. Any other cell executes again.
 _EXTERNAL_PREFIXES = ("modified ", "used the network", "connected to", "sent a datagram", "read ", "wrote ")
+# Stands for a version that another process wrote. It equals no signature.
+_FOREIGN_VERSION = b"foreign"
 
 
 class FileUpdate(msgspec.Struct):
@@ -92,7 +94,7 @@ class CompletedWork(msgspec.Struct):
         """Return whether the cell at `index` updated a file in place, which a replay would do again."""
         return any(update.index == index for update in self.updates)
 
-    def record_updates(self, index: int, log: AccessLog, task_updates: Iterable[FileUpdate] = ()) -> None:
+    def record_updates(self, index: int, log: AccessLog, task_updates: Sequence[FileUpdate] = ()) -> None:
         """Is called when the cell at `index`, whose accesses are in `log`, has ended."""
         paths = list_replaced_paths(log)
         subjects = (item.subject for item in log.inputs if paths and item.kind is ObservationKind.FILE)
@@ -113,6 +115,13 @@ class CompletedWork(msgspec.Struct):
                 self.updates = [item for item in self.updates if item.path != path]
             self.updates.append(update)
         self.record_versions({*earliest, *log.modified_in_place, *log.logged_texts})
+        if updates:
+            from recell.tracing.outputs.close_watch import find_overwritten_paths
+
+            shared_paths = find_overwritten_paths(log, [item.path for item in task_updates])
+            for update in updates:
+                if os.path.realpath(update.path) in shared_paths:
+                    self.signatures[update.path] = _FOREIGN_VERSION
 
     def _attach_previous_entries(self, updates: list[FileUpdate], log: AccessLog) -> None:
         """Give `updates` their earlier contents from `log`, up to MAX_TOTAL_SIZE per run."""

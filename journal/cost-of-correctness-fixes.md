@@ -34,3 +34,14 @@ The same method.
 | Edit of cell 9, 100 tasks | 2.5, 2.8, 2.2 s | 3.0, 2.9, 3.1 s |
 
 The medians are 10% and 20% higher, and the ranges no longer overlap. Every edit restored cells 1 to 8. The increase was not attributed to single fixes.
+
+## After the fixes of the queue, the change log and outputs' attributes
+
+The same method.
+
+| Step | 8bcbccd (0.2.0) | 8065b45 |
+| --- | --- | --- |
+| First run, 8,400 tasks | 8.1, 7.9, 7.6 s | 8.8, 9.0, 8.6 s |
+| Edit of cell 9, 100 tasks | 1.9, 1.8, 1.8 s | 2.0, 2.2, 2.1 s |
+
+The medians are 11% and 17% higher. Every edit restored cells 1 to 8.

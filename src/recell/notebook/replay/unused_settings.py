@@ -5,6 +5,7 @@ from recell.notebook.engine import Engine
 from recell.notebook.process.settings import UMASK, WORKING_DIRECTORY, get_variable_name, is_variable_setting
 from recell.notebook.state import Origin
 from recell.tracing.environment.library_inputs import LIBRARY_KINDS, VARIABLE_KINDS, LibraryInputs
+from recell.tracing.environment.variables import is_session_variable
 
 
 def find_unused_settings(engine: Engine, origin: Origin, settings: list[str]) -> set[str]:
@@ -17,7 +18,8 @@ def find_unused_settings(engine: Engine, origin: Origin, settings: list[str]) ->
     if kinds & {ObservationKind.PROGRAM, ObservationKind.LIBRARIES}:
         return set()
     variables = {get_variable_name(name): name for name in filter(is_variable_setting, settings)}
-    inputs, read_names = LibraryInputs(engine.session.get_view()), set[str]()
+    inputs = LibraryInputs(engine.session.get_view())
+    read_names = set(filter(is_session_variable, variables))  # A library's reads of these are not recorded.
     for item in observations:
         is_name = item.kind is ObservationKind.ENVIRONMENT_VARIABLE
         if (kind := ObservationKind.LIBRARY_VARIABLES if is_name else item.kind) in VARIABLE_KINDS:

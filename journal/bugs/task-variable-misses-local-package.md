@@ -17,3 +17,5 @@ recognized, nor is a relative import in the task's function.
 **Test.** `tests/execution/test_late_imports.py`.
 
 **Cost.** Workers must see the files of more such modules.
+
+**Open case.** The relative import, for which no attempt is recorded: `test_relative_import_gets_the_variable_that_its_task_set`, which is expected to fail.

@@ -11,3 +11,6 @@
 **Tests.** `test_name_in_a_binary_is_no_read_of_a_withheld_variable`, `bundles/unrelated_secret_fails_partner_edit.py`.
 
 **Cost.** [Compiled code can find a withheld variable unset](library-missed-withheld-variable.md) again.
+
+**Open case.** A program's name still counts as a prefix, so a withheld `SORT_LOGIN` fails a new cell that runs `sort`:
+`test_program_needs_no_withheld_variable_that_only_starts_with_its_name`, which is expected to fail.

@@ -187,3 +187,13 @@ def test_repeated_import_shares_objects_with_the_client(project, statement):
         "print(compute_value.submit(get_unit.submit()).result())",
     ]
     assert project.run(cells).texts[-1] == "True\n"
+
+
+@pytest.mark.xfail(strict=True, reason="the client makes the relative imports of a task")
+def test_relative_import_gets_the_variable_that_its_task_set(project):
+    project.write_file("model/__init__.py", "")
+    project.write_file("model/settings.py", "import os\nSCALE = os.environ.get('SCALE')")
+    source = "import os\ndef get_scale():\n  os.environ['SCALE'] = '2'\n  from .settings import SCALE\n"
+    project.write_file("model/steps.py", source + "  return SCALE")
+    cells = ["import recell, model.steps", "print(recell.task(model.steps.get_scale).submit().result())"]
+    assert project.run(cells).texts[-1] == "2\n"

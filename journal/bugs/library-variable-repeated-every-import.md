@@ -20,3 +20,5 @@ A repeated import keeps equal enums, and gives instances of other equal classes 
 - A repeated import is refused if it uses a module that the client has loaded, even if it only copies `os.environ`. Using the snapshot would omit the variable silently.
 
 **Open case.** The refused import: `known/known_task_state_differs_from_plain_call.py --repeated-import`, which is expected to fail.
+
+**Open, without a test.** A module that reads the variable through a subprocess is not imported again, and misses it. No attempt is recorded.

@@ -45,3 +45,6 @@ The same method.
 | Edit of cell 9, 100 tasks | 1.9, 1.8, 1.8 s | 2.0, 2.2, 2.1 s |
 
 The medians are 11% and 17% higher. Every edit restored cells 1 to 8.
+
+c53ab48 gave noisier figures by the same method: 9.6, 9.1 and 8.7 s against 9.8, 10.6 and 7.7 s for the first run, and 3.1, 2.3 and
+2.2 s against 2.3, 2.0 and 1.9 s for the edit.

@@ -67,7 +67,7 @@ async def add_store_services(
     await _retry_until_available(prepare_coordinator)
     store = services.add(StoreService(config, node, coordinator, storage))
     if config.replicas > 1:
-        services.add(FailoverReserve(store, Path(node.data_dir)))
+        services.add(FailoverReserve(store, storage, Path(node.data_dir)))
     credentials = filter(None, (config.credential, config.coordinator.credential))
     services.add(QueueService(store, authorities=tuple(item.authority for item in credentials)))
     services.add(ChangeLogService(store, coordinator, backups))

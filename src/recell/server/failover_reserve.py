@@ -5,17 +5,21 @@ import contextlib
 from pathlib import Path
 
 from recell.cluster.store_service import StoreService
+from recell.storage.node_storage import NodeStorage
 from recell.storage.space_reserve import RESERVE_SIZE, adjust_space_reserve
 
 _RESERVE_NAME = "failover.reserve"
 _MIN_RESERVE_SIZE = 256 << 10
 # A failover adds the lost node's entries to both the log and the index, whose pages are copied on write.
 _INDEX_SIZE_FACTOR = 4
+# The bytes by which a row that is still only in the log will extend the index.
+_ROW_SIZE = 256
 _CHECK_INTERVAL = 1.0
 
 
 class FailoverReserve:
-    def __init__(self, store: StoreService, directory: Path) -> None:
+    def __init__(self, store: StoreService, storage: NodeStorage, directory: Path) -> None:
+        self._storage = storage
         self._store = store
         self._directory = directory
 
@@ -25,12 +29,13 @@ class FailoverReserve:
                 self._store.node_id in partition.replicas and not partition.is_clean
                 for partition in self._store.placement.partitions
             )
-            await asyncio.to_thread(self._adjust_reserve, is_recovering)
+            unflushed_size = _ROW_SIZE * self._storage.engine.table.unflushed_row_count
+            await asyncio.to_thread(self._adjust_reserve, unflushed_size, is_recovering)
             await asyncio.sleep(_CHECK_INTERVAL)
 
-    def _adjust_reserve(self, is_recovering: bool) -> None:
+    def _adjust_reserve(self, unflushed_size: int, is_recovering: bool) -> None:
         size = _MIN_RESERVE_SIZE
         with contextlib.suppress(OSError):  # A new node has no index yet.
-            index_size = (self._directory / "index/data.mdb").stat().st_size
+            index_size = (self._directory / "index/data.mdb").stat().st_size + unflushed_size
             size = max(size, min(_INDEX_SIZE_FACTOR * index_size, RESERVE_SIZE))
         adjust_space_reserve(self._directory, _RESERVE_NAME, size, may_release=is_recovering)

@@ -1,16 +1,19 @@
-# Open: a cluster's only store node serves from an empty disk
+# A cluster's only store node served from an empty disk
 
 **Found by** a developer, from a tester's lead.
 
 **Symptom.** With `--stores 1` and the disk unmounted, a saved task executed again and returned another value. The first value
 returned with the disk.
 
-**Cause.** `can_replace_disk` accepts any disk if the cluster keeps one copy.
+**Cause.** `can_replace_disk` accepted any disk if the cluster kept one copy.
 
-**Attempt, undone.** Accepting only the same disk or a salvaged one made the test pass. But an embedded cluster whose store directory was
-deleted then did not serve again, and `drain --force` refuses the only store node. The wait needs a command that gives up that disk,
-or an exception for the embedded cluster. Neither was tried.
+**Fix.** That exception is gone, so the node waits and logs why. `cluster drain NODE --force` removes the waiting node from the placement
+map, and it joins as a new member. The command is refused once the node has joined with its disk. The embedded cluster does not wait:
+its store shares a directory with its coordinator, and it is created on demand.
 
-**Test.** `history/single_store_serves_from_empty_disk.py` in `tests/known_bugs/scripts/` is expected to fail.
+**Failed attempt.** Without that command and the embedded case, a cluster whose store directory was deleted never served again.
 
-**Cost.** There is no fix yet. The one attempt cost an embedded cluster its availability.
+**Test.** `test_only_store_waits_for_its_disk_until_that_is_given_up` and
+`test_embedded_cluster_serves_after_its_store_directory_was_deleted` in `tests/server/test_lost_state.py`.
+
+**Cost.** Replacing the only store node's disk needs one command.

@@ -232,3 +232,47 @@ def test_empty_node_that_starts_first_after_a_restore_refuses_a_revoked_admin(cr
     cluster.start_nodes("store-0")
     with pytest.raises(ClusterError):
         call_all_stores(load_config(revoked_file), LIST_STATUSES, None)
+
+
+def test_only_store_waits_for_its_disk_until_that_is_given_up(create_cluster, tmp_path):
+    cluster = create_cluster(stores=1, workers=0)
+    commit_notebook(cluster, tmp_path, "first")
+    data_directory = cluster.get_data_directory("store-0")
+    drain_arguments = ["cluster", "drain", "store-0", "--force"]
+
+    def restart_without_disk():
+        cluster.kill_nodes()
+        data_directory.rename(tmp_path / "disk")
+        cluster.directory.get_log_file("store-0").unlink()
+        cluster.start_nodes("store-0")
+        wait_until(lambda: "the disk is empty or replaced" in read_log(cluster, "store-0"))
+        assert cluster.get_statuses()["store-0"]["state"] == "starting"
+
+    restart_without_disk()
+    cluster.kill_nodes()
+    shutil.rmtree(data_directory)
+    (tmp_path / "disk").rename(data_directory)
+    cluster.start()
+    assert "has its disk" in cluster.run_recell(*drain_arguments, check=False).stderr
+    cluster.run_recell("fsck")
+
+    restart_without_disk()
+    cluster.run_recell(*drain_arguments)
+    commit_notebook(cluster, tmp_path, "second")
+    cluster.kill_nodes()
+    cluster.start()
+    assert list_names(cluster) == ["first", "second"]
+
+
+def test_embedded_cluster_serves_after_its_store_directory_was_deleted(tmp_path):
+    environment = {"RECELL_HOME": tmp_path / "home", "RECELL_CLUSTER": None, "RECELL_WORKERS": 1}
+    cluster = LocalCluster(tmp_path / "home" / "cluster")
+    path = tmp_path / "analysis.ipynb"
+    path.write_text(json.dumps(build_notebook(["print(6 * 7)"])))
+    try:
+        run_recell("run", path, env=environment)
+        cluster.stop()
+        shutil.rmtree(cluster.get_data_directory("store-0"))
+        assert "42" in run_recell("run", path, env=environment).stdout
+    finally:
+        cluster.destroy()

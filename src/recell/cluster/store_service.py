@@ -47,6 +47,7 @@ class StoreService:
 
     The local operations raise NotPrimaryError unless this node is the primary of every name. The caller runs
     and closes `storage`. A simulation injects `create_pool` and `rng`.
+    A node that `accepts_any_disk` reports its disk as salvaged, which means that no better copy can return.
     """
 
     def __init__(
@@ -57,6 +58,8 @@ class StoreService:
         storage: AsyncStorage,
         create_pool: Callable[[], ConnectionPool] | None = None,
         rng: random.Random | None = None,
+        *,
+        accepts_any_disk: bool = False,
     ) -> None:
         create_pool = create_pool or (lambda: ConnectionPool(config.credential))
         rng = rng or random.Random()
@@ -74,6 +77,7 @@ class StoreService:
         )
         self._election = Election(tracker, coordinator, peers, [seed.id for seed in config.store_nodes])
         self._generation = DiskGeneration(tracker, storage, peers)
+        self._generation.is_disk_salvaged |= accepts_any_disk
         self._routes = RoutingTable()
         self._examined_version = -1
         self._lookup_count = self._publish_count = self._received_blob_bytes = 0
@@ -266,6 +270,11 @@ class StoreService:
             member = self.placement.members.get(request.node_id)
             if member and member.disk_id != request.disk_id and not self.placement.is_restored:
                 raise InvalidInputError(f"The disk of {request.node_id} was replaced; repeat the command")
+            is_only_member = self.placement.members.keys() == {request.node_id}
+            if request.action == "remove" and is_only_member and self._tracker.is_member:
+                raise InvalidInputError(
+                    f"{request.node_id} cannot be removed: it is the only store node, and has its disk"
+                )
             successor = plan_member_change(self.placement, request.node_id, request.action)
             if successor is self.placement or await self._tracker.publish_placement(successor):
                 return

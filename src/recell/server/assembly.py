@@ -65,7 +65,9 @@ async def add_store_services(
         await revocations.load_serials()
 
     await _retry_until_available(prepare_coordinator)
-    store = services.add(StoreService(config, node, coordinator, storage))
+    store = services.add(
+        StoreService(config, node, coordinator, storage, accepts_any_disk=startup.is_embedded)
+    )
     if config.replicas > 1:
         services.add(FailoverReserve(store, storage, Path(node.data_dir)))
     credentials = filter(None, (config.credential, config.coordinator.credential))

@@ -93,11 +93,17 @@ def remove_node(
 
     With `force`, a store node is stopped first, and data that only it holds is given up. The directory is
     not locked while data moves, because that may wait for `recell cluster up`.
+    The only store node stays: `force` gives up the disk for which it is waiting, and it joins as a new node.
     """
     config = load_config(directory.cluster_file)
     if force and all(node.id != node_id for node in config.nodes) and remove_awaited_store(config, node_id):
+        report(f"Removed {node_id}.")
         return
     node = config.get_node(node_id)
+    if force and config.store_nodes == [node]:
+        asyncio.run(remove_store(config, node.id))
+        report(f"Gave up the former disk of {node.id}, which continues with its present data directory.")
+        return
     if "etcd" in node.roles or config.store_nodes == [node]:
         raise InvalidInputError(f"{node.id} cannot be removed: it is an etcd member or the only store node")
     if force:
@@ -116,6 +122,7 @@ def remove_node(
         nodes = tuple(other for other in config.nodes if other.id != node.id)
         save_cluster(directory, replace(config, nodes=nodes))
         directory.get_node_file(node.id).unlink(missing_ok=True)
+    report(f"Removed {node.id}.")
 
 
 def wait_until_ready(

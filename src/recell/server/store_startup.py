@@ -22,6 +22,8 @@ class StoreStartup:
     """Records, outside the data directory, that the node has run."""
     on_waiting: Callable[[], None] = lambda: None
     """Called while the node waits for the other store nodes, which its launcher may not have started yet."""
+    is_embedded: bool = False
+    """The embedded cluster has no operator, so its node never waits for a former disk."""
 
     async def join_coordinator(
         self, config: ClusterConfig, coordinator: GuardedCoordinator, engine: StorageEngine

@@ -190,7 +190,6 @@ def print_status(directory_path: str | None, as_json: bool) -> None:
 def drain_node(node_id: str, directory: ClusterDirectory, force: bool) -> None:
     """Move a node's data and work elsewhere, then remove it. `up` adds nodes."""
     launcher.remove_node(directory, node_id, force, click.echo)
-    click.echo(f"Removed {node_id}.")
 
 
 @command.command("backup")

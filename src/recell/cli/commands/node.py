@@ -96,7 +96,7 @@ def command(
     marker_file = None
     if node_file and embedded_idle_timeout is None:
         marker_file = Path(node_file).expanduser().with_name(f"{node.id}.{config.cluster_id}.started")
-    process = Node(config, node, StoreStartup(marker_file, on_listening))
+    process = Node(config, node, StoreStartup(marker_file, on_listening, embedded_idle_timeout is not None))
     if embedded_idle_timeout is not None:
         process.services.add(
             EmbeddedLifetime(ClusterDirectory(os.curdir), node.id, embedded_idle_timeout, process)

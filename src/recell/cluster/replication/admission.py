@@ -34,10 +34,10 @@ def can_replace_disk(
     """Return whether giving up the former disk of `node_id`, which may only be unmounted, loses nothing.
 
     Each of its replica sets needs a member in `intact_ids`, unless every disk of the set was salvaged: no
-    better copy can return then. A single replica has no partner that could overwrite a returning disk.
+    better copy can return then.
     """
     salvaged_ids = {other for other, heartbeat in heartbeats.items() if heartbeat.is_disk_salvaged}
-    return placement.replica_count == 1 or all(
+    return all(
         not partners.isdisjoint(intact_ids) or salvaged_ids >= {node_id, *partners}
         for partners in _list_partners(placement, node_id)
     )

@@ -63,6 +63,13 @@ def _observe_numba(module: object) -> None:
 _call_after_import("numba", _observe_numba)
 
 
+def _observe_dataset_files(module: object) -> None:
+    """A script may open a dataset and replace its file before its first task."""
+    from recell.tracing.hooks.libraries import install_file_manager_hook
+
+    install_file_manager_hook()
+
+
 def _is_imported_by_name() -> bool:
     """Return whether the importer names this package itself. recell's own processes import a submodule."""
     import sys
@@ -76,4 +83,5 @@ def _is_imported_by_name() -> bool:
 if _is_imported_by_name():
     from recell.tracing.library_state.script_watch import start_script_watch as _start_script_watch
 
+    _call_after_import("xarray.backends.file_manager", _observe_dataset_files)
     _start_script_watch()

@@ -159,10 +159,64 @@ def test_dataset_in_class_or_module_keeps_its_file(project, holder):
         "",
         "import logging, sys\nlogger, stream = logging.getLogger(), sys.stdout",
         "TABLE = [[index] for index in range(250_000)]",
+        "from xarray import *\nfrom pandas import *\nfrom matplotlib.pyplot import *\nimport logging\n"
+        "OBJECTS = figure(), logging.getLogger(), [[index] for index in range(250_000)]",
     ],
-    ids=["empty", "logger", "table"],
+    ids=["empty", "logger", "table", "libraries"],
 )
 def test_local_module_does_not_keep_released_dataset_open(project, module_source):
     project.write_file("helpers.py", module_source)
     project.run([f"{IMPORTS}\nimport helpers", OPEN, f"{PRINT}\ndel data\n{REWRITE}"])
     assert int(xr.load_dataset(project.directory / "data/a.nc").t.sum()) == 30
+
+
+@pytest.mark.parametrize("replacement", [f"os.remove('data/a.nc')\n{REWRITE}", REPLACEMENTS["shell"]])
+def test_dataset_in_large_module_keeps_its_file(project, replacement):
+    project.write_file("holder.py", "DATASETS, TABLE = [], [[index] for index in range(210_000)]")
+    source = f"import holder\nholder.DATASETS.append(data)\ndata = None\n{replacement}\n"
+    source += "print(int(holder.DATASETS.pop().t.sum()))"
+    assert project.run([IMPORTS, OPEN, source]).texts[-1] == "3\n"
+
+
+TASK_SCRIPT = """
+import os, sqlite3, {imports}
+
+def write_dataset(path, value):
+    xarray.Dataset(dict(t=('x', [value]))).to_netcdf(path)
+
+@recell.task
+def replace_file(path, creates_file=False):
+    if creates_file:
+        write_dataset(path, 3)
+    previous = xarray.open_dataset(path)
+    write_dataset('new.nc', 30)
+    os.replace('new.nc', path)
+    return previous
+"""
+
+
+@pytest.mark.parametrize("imports", ["recell, xarray", "xarray, recell"])
+def test_task_argument_of_script_keeps_its_replaced_file(project, imports):
+    call = "print(recell.task(lambda data: int(data.t.sum())).submit(replace_file('data/a.nc')).result())"
+    assert project.run_python("-c", TASK_SCRIPT.format(imports=imports) + call).stdout == "3\n"
+
+
+@pytest.mark.parametrize("creates_file", [False, True])
+def test_task_cannot_return_dataset_of_replaced_file(project, creates_file):
+    call = f"print(replace_file.submit('data/a.nc', {creates_file}).result().t.values)"
+    process = project.run_python("-c", TASK_SCRIPT.format(imports="recell, xarray") + call, exit_code=1)
+    assert "a.nc open, which has since been replaced" in process.stderr
+
+
+def test_task_returns_dataset_that_it_opened_before_staging_ended(project):
+    source = """
+def create_dataset():
+    write_dataset('new.nc', 7)
+    dataset = xarray.open_dataset('new.nc')
+    sqlite3.connect('log.db').execute('create table log (name)').connection.close()
+    os.symlink('new.nc', 'latest.nc')
+    return dataset
+print(int(recell.task(create_dataset).submit().result().t.sum()))
+"""
+    project.write_file("log.db", "")
+    assert project.run_python("-c", TASK_SCRIPT.format(imports="recell, xarray") + source).stdout == "7\n"

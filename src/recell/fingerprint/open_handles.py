@@ -1,8 +1,8 @@
 """What identifies the files that live values have open."""
 
 import contextvars
-import os
 import weakref
+from collections.abc import Callable
 from typing import Any
 
 from recell.fingerprint.encoder import Encoder
@@ -16,8 +16,8 @@ DATASET_FILE_PREFIX = "dataset file "
 # The default size of xarray's file cache. A value's further files are not marked.
 _MAX_MARKED_FILE_COUNT = 128
 
-# For each of xarray's read-only file managers, the status of the file that it last opened.
-opened_statuses: weakref.WeakKeyDictionary[Any, os.stat_result] = weakref.WeakKeyDictionary()
+# For each of xarray's read-only file managers, whether the file that it last opened has been replaced.
+replacement_checks: weakref.WeakKeyDictionary[Any, Callable[[], bool]] = weakref.WeakKeyDictionary()
 # The file managers that the notebook has closed and not read since. Eviction from the cache does not count.
 closed_managers: weakref.WeakSet[Any] = weakref.WeakSet()
 # The read-only file managers that a kernel has restored, and whose files may not be open.
@@ -46,16 +46,11 @@ def mark_dataset_file(path: str, encoder: Encoder) -> None:
 
 def holds_replaced_file(manager: Any) -> bool:
     """Return whether `manager` has a file open to which its path no longer leads."""
-    status = opened_statuses.get(manager)
-    if status is None or manager._key not in manager._cache:
-        return False
-    try:
-        return not os.path.samestat(status, os.stat(manager._args[0]))
-    except OSError:
-        return True
+    is_replaced = replacement_checks.get(manager)
+    return is_replaced is not None and manager._key in manager._cache and is_replaced()
 
 
 def has_replaced_files() -> bool:
     """Return whether `holds_replaced_file` is true for any manager."""
-    managers = (reference() for reference in opened_statuses.keyrefs())
+    managers = (reference() for reference in replacement_checks.keyrefs())
     return any(manager is not None and holds_replaced_file(manager) for manager in managers)

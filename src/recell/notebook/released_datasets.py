@@ -5,7 +5,6 @@ Such values are kept until the cell is captured, so their finalizers do not rele
 
 import builtins
 import collections
-import contextlib
 import gc
 import sys
 import traceback
@@ -29,6 +28,8 @@ class ReleasedDatasets:
     def __init__(self, variables: LiveVariables, written_names: set[str]) -> None:
         self._variables, self._written_names = variables, written_names
         self._has_exceeded_limit = False
+        # The keys of the managers that only an unlimited search finds. It is not repeated for them.
+        self._held_keys: set[object] = set()
 
     def close_files(self) -> None:
         """Close the file managers that only the earlier values of `written_names` reference."""
@@ -48,21 +49,27 @@ class ReleasedDatasets:
             managers = {
                 item._key: item
                 for item in self._iterate_managers(earlier_values)
-                if item not in closed_managers
+                if item not in closed_managers and item._key not in self._held_keys
             }
             self._discard_held_managers(managers, enters_namespaces=False)
         except LimitExceededError:
             self._has_exceeded_limit = True
             return
         # A module may reach a large table or a library's registry, which must not keep every file locked.
-        with contextlib.suppress(LimitExceededError):
+        try:
             self._discard_held_managers(managers, enters_namespaces=True)
+        except LimitExceededError:
+            keys = set(managers)
+            self._discard_held_managers(managers, enters_namespaces=True, max_count=sys.maxsize)
+            self._held_keys |= keys - managers.keys()
         for manager in managers.values():
             manager.close()
 
-    def _discard_held_managers(self, managers: dict[object, Any], enters_namespaces: bool) -> None:
+    def _discard_held_managers(
+        self, managers: dict[object, Any], enters_namespaces: bool, max_count: int = MAX_VISITED_OBJECT_COUNT
+    ) -> None:
         values = self._list_present_values() if managers else []
-        for manager in self._iterate_managers(values, enters_namespaces):
+        for manager in self._iterate_managers(values, enters_namespaces, max_count):
             managers.pop(manager._key, None)
             if not managers:
                 break
@@ -74,8 +81,13 @@ class ReleasedDatasets:
                 values += frame.f_locals.values()
         return values
 
-    def _iterate_managers(self, values: Iterable[Any], enters_namespaces: bool = False) -> Iterator[Any]:
-        """Raises LimitExceededError after MAX_VISITED_OBJECT_COUNT objects."""
+    def _iterate_managers(
+        self,
+        values: Iterable[Any],
+        enters_namespaces: bool = False,
+        max_count: int = MAX_VISITED_OBJECT_COUNT,
+    ) -> Iterator[Any]:
+        """Raises LimitExceededError after `max_count` objects."""
         manager_class = getattr(sys.modules.get("xarray.backends.file_manager"), "CachingFileManager", None)
         visited_ids = {id(self._variables), id(self._variables.namespace.globals), id(vars(builtins))}
         pending = collections.deque(values)
@@ -84,8 +96,8 @@ class ReleasedDatasets:
             if id(value) in visited_ids or _is_excluded(value, enters_namespaces):
                 continue
             visited_ids.add(id(value))
-            if len(visited_ids) > MAX_VISITED_OBJECT_COUNT:
-                raise LimitExceededError(f"The values reference over {MAX_VISITED_OBJECT_COUNT} objects")
+            if len(visited_ids) > max_count:
+                raise LimitExceededError(f"The values reference over {max_count} objects")
             if type(value) is types.FunctionType:
                 visited_ids.update((id(value.__globals__), id(value.__builtins__)))  # type: ignore[attr-defined, unused-ignore]
             if type(value) is manager_class:

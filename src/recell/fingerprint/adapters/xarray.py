@@ -23,7 +23,7 @@ from recell.fingerprint.open_handles import (
     holds_replaced_file,
     loaded_closed_paths,
     mark_dataset_file,
-    opened_statuses,
+    replacement_checks,
     unopened_managers,
 )
 from recell.fingerprint.registry import (
@@ -204,7 +204,7 @@ def _reduce_file_closer(closer: FileCloser, encoder: Encoder) -> Reduction:
 
 def close_read_only_files(paths: set[str] | None = None) -> None:
     """Close `paths`, by default all files that xarray has open for reading, unless it cannot reopen them."""
-    kept_keys = {manager._key for manager in list(opened_statuses) if holds_replaced_file(manager)}
+    kept_keys = {manager._key for manager in list(replacement_checks) if holds_replaced_file(manager)}
     for key in list(FILE_CACHE):
         if key in kept_keys or (paths is not None and paths.isdisjoint(key[1][:1])):
             continue

@@ -1,6 +1,7 @@
 """Adapters for libraries whose system calls hide a read or suggest a dependency that does not exist."""
 
 import contextlib
+import functools
 import inspect
 import os
 import posix
@@ -9,7 +10,7 @@ import threading
 from typing import Any
 
 from recell.fingerprint.files import PortablePath
-from recell.fingerprint.open_handles import closed_managers, opened_statuses
+from recell.fingerprint.open_handles import closed_managers, replacement_checks
 from recell.formats.untraced_files import UNTRACED_DESCRIPTOR
 from recell.libraries.import_hooks import call_after_import
 from recell.tracing.files.mounts import get_mount_table
@@ -19,6 +20,7 @@ from recell.tracing.hooks.patching import Function, wrap_function, wrap_permanen
 from recell.tracing.hooks.path_functions import record_links
 from recell.tracing.hooks.writers import install_writer_hooks
 from recell.tracing.locations.path_origins import find_origin
+from recell.tracing.outputs.locations import is_file_replaced
 from recell.tracing.recording.access_log import Note, NoteKind
 from recell.tracing.scope import (
     PROGRAM_MODE_INDEX,
@@ -85,7 +87,12 @@ def install_library_hooks() -> None:
     for name in ("define", "load_definitions", "enable_contexts"):
         wrap_permanently("pint.registry", f"UnitRegistry.{name}", _customize_registry)
     wrap_function("subprocess", "Popen.__init__", _start_program)
-    # Loading a variable can open its file before the observation of a cell begins.
+    install_file_manager_hook()
+
+
+@functools.cache
+def install_file_manager_hook() -> None:
+    """A script has no observation, and loading a variable can open its file before that of a cell begins."""
     wrap_permanently(
         "xarray.backends.file_manager", "CachingFileManager._acquire_with_cache_info", _acquire_file
     )
@@ -296,10 +303,12 @@ def _acquire_file(original: Function, manager: Any, *args: Any, **kwargs: Any) -
                 for key in _opened_signatures.keys() - set(manager._cache):
                     _opened_signatures.pop(key, None)
             _opened_signatures[manager._key] = signature
-            # A task or a sandbox may have opened a private copy, which its path will never lead to.
             is_task = state.staging_directory and Note(NoteKind.KEEP_STAGED) not in state.sent_notes
-            if status and os.path.isabs(path) and not (is_task or state.sandbox):
-                opened_statuses[manager] = status
+            # A sandbox may have opened a private copy, which its path will never lead to.
+            if status and os.path.isabs(path) and not state.sandbox:
+                replacement_checks[manager] = functools.partial(
+                    is_file_replaced, os.fspath(path), status, bool(is_task)
+                )
         else:
             record_read(path)
             if _opened_signatures.setdefault(manager._key, signature) != signature:

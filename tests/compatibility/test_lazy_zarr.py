@@ -5,8 +5,6 @@ Release 0.2.0 wrote the fixture: `python -m tests.compatibility.test_lazy_zarr`.
 
 from pathlib import Path
 
-import pytest
-
 from tests.compatibility.test_unlinked_contents import create_fixture, create_fixture_project, extract_cluster
 
 STORE_PATH = Path(__file__).with_name("lazy-zarr-0.2.0.tar.xz")
@@ -17,7 +15,6 @@ CELLS = [
 ]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2.0 bound no fsspec store to its files")
 def test_fsspec_store_of_an_earlier_release_gives_no_fill_values_for_absent_chunks(tmp_path):
     cluster = extract_cluster(STORE_PATH, tmp_path / "cluster")
     try:

@@ -314,10 +314,16 @@ for total in totals:
     assert project.run_python("-c", reader).stdout.split() == ["3"] * 8 + ["refused"] * 6 + ["3", "refused"]
 
 
-@pytest.mark.xfail(strict=True, reason="only the module attribute `dask.optimize` is wrapped")
-def test_optimize_imported_before_the_load_keeps_the_input_check(project):
+@pytest.mark.parametrize(
+    "last_cell",
+    [
+        "bag.compute()",
+        pytest.param("pass", marks=pytest.mark.xfail(strict=True, reason="no cell read the file")),
+    ],
+)
+def test_optimize_imported_before_the_load_keeps_the_input_check(project, last_cell):
     project.write_file("counts.csv", "1\n2\n")
-    project.run(["import dask.bag as db", "bag = db.read_text('counts.csv').map(int)"])
+    project.run(["import dask.bag as db", "bag = db.read_text('counts.csv').map(int)", last_cell])
     reader = f"""
 import pathlib, recell
 from dask import optimize
@@ -327,3 +333,48 @@ print(total.compute(scheduler='sync'))
 """
     process = project.run_python("-c", reader, exit_code=None)
     assert process.stdout == "3\n" or "InputChangedError" in process.stderr
+
+
+COLLECTION_CELLS = [
+    "import dask, dask.bag as db, dask.dataframe as dd, numpy",
+    "column = dd.read_csv('counts.csv', names=['n']).n\nbag = db.read_text('counts.csv').map(int)",
+    "array, call = column.to_dask_array(lengths=True), dask.delayed(numpy.loadtxt)('counts.csv')",
+]
+PRINT_TOTALS = """
+import copy, dask, dask.dataframe as dd, pathlib, pickle, recell
+from recell.formats.errors import InputChangedError
+
+def print_totals(collections):
+    for content in ('1\\n2\\n', '7\\n8\\n', '1\\n2\\n'):
+        pathlib.Path('counts.csv').write_text(content)
+        for collection in collections:
+            try:
+                print(int(collection.sum().compute(scheduler='sync')))
+            except InputChangedError:
+                print('refused')
+"""
+
+
+def test_bag_of_dataframe_and_saved_array_are_checked_at_each_computation(project):
+    project.write_file("counts.csv", "1\n2\n")
+    project.run(COLLECTION_CELLS)
+    reader = f"""
+column, array = map(recell.load_checkpoint({project.name!r}).get, ('column', 'array'))
+print_totals([column.to_bag(), dd.to_bag(column), array, array.to_delayed()[0], *dask.optimize(array)])
+"""
+    output = project.run_python("-c", PRINT_TOTALS + reader).stdout
+    assert output.split() == ["3"] * 5 + ["refused"] * 5 + ["3"] * 5
+
+
+def test_pickled_collection_is_checked_in_another_process(project):
+    project.write_file("counts.csv", "1\n2\n")
+    project.run(COLLECTION_CELLS)
+    writer = f"""
+values = list(map(recell.load_checkpoint({project.name!r}).get, ('column', 'array', 'bag', 'call')))
+values += [values[0].optimize(), *map(copy.deepcopy, values)]
+pathlib.Path('values.pickle').write_bytes(pickle.dumps(values))
+"""
+    project.run_python("-c", PRINT_TOTALS + writer)
+    reader = "print_totals(pickle.loads(pathlib.Path('values.pickle').read_bytes()))"
+    output = project.run_python("-c", PRINT_TOTALS + reader).stdout
+    assert output.split() == ["3"] * 9 + ["refused"] * 9 + ["3"] * 9

@@ -14,6 +14,7 @@ from typing import TYPE_CHECKING, NamedTuple
 
 from recell.client.file import copy_saved_file
 from recell.client.live_references import add_holder
+from recell.client.pickled_inputs import PickledInputs, hash_directory
 from recell.cluster.catalog_messages import Run
 from recell.cluster.imports import load_import_details
 from recell.cluster.process_store import get_process_store
@@ -208,6 +209,24 @@ class LoadedInputs(CheckpointInputs):
                 if self.namespace
                 else paths + self._list_changed_directories()
             )
+
+    def create_pickled_inputs(self) -> PickledInputs:
+        """A directory that `list_changed_files` accepts now must keep its present entries."""
+        files = [item for item in self._dask_observations if item.kind is ObservationKind.FILE]
+        with suspend_tracing():
+            changed = (
+                self._list_changed_import_directories()
+                if self.namespace
+                else self._list_changed_directories()
+            )
+            listings = [
+                (path, item.subject, b"" if f"{path}/" in changed else hash_directory(path, item.subject))
+                for item in self._dask_observations
+                if item.kind is ObservationKind.LISTING
+                and (path := self._mapper.to_path(strip_selector(item.subject)))
+            ]
+            states = [(path, self._versions[path].state) for path in _list_versions(files, self._mapper)]
+        return PickledInputs(tuple(sorted(states)), tuple(sorted(listings)), bool(self.namespace))
 
     def _list_changed_directories(self) -> list[str]:
         """The run's own later outputs change listings too, but not after its commit."""

@@ -9,6 +9,7 @@ from recell.client.recorded_inputs import LoadedInputs
 from recell.client.session import Session, get_session
 from recell.fingerprint.files import checks_file_states
 from recell.fingerprint.input_binding import bind_inputs
+from recell.fingerprint.legacy_stores import install_legacy_store_hook
 from recell.fingerprint.library_objects import copy_selector, get_holding_module
 from recell.fingerprint.modules import is_local_module
 from recell.formats.context_variables import use_value
@@ -156,4 +157,6 @@ def load_checkpoint(name: str, cell: int | None = None) -> Mapping[str, Any]:
     mark_volatile(f"loaded the checkpoint {name}")
     checkpoint = find_checkpoint(session, name)
     checkpoint.report_early_release()
+    if not all(item.record.cell_version for item in checkpoint.cells):
+        install_legacy_store_hook()
     return CheckpointMapping(checkpoint, cell, session)

@@ -2,32 +2,40 @@
 
 Every computation, under any scheduler, starts with `Expr.simplify`. Until then, a derived collection contains
 the loaded dataframe's expression, or the loaded output layer of another collection, as the same object.
-An optimized or converted copy inherits the checks of its original.
+An optimized, converted or pickled copy inherits the checks of its original.
 """
 
 import contextvars
 import functools
+import inspect
+import sys
 import weakref
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
+from copy import copy as copy_object
 from typing import Any
 
-from dask.base import DaskMethodsMixin, collections_to_expr, unpack_collections
+from dask._expr import HLGExpr
+from dask.base import DaskMethodsMixin, collections_to_expr, optimize
 from dask.core import flatten
 from dask.delayed import Delayed
 from dask.highlevelgraph import HighLevelGraph
 
 from recell.client.dask.internals import optimize_collection
+from recell.client.dask.layers.segments import DeferredLayer
 from recell.client.dask.unbound_reads import check_graph, list_unbound_collections
+from recell.client.pickled_inputs import PickledInputs
 from recell.client.recorded_inputs import LoadedInputs
 from recell.formats.context_variables import use_value
 from recell.libraries.patching import patch_function
 
+_Inputs = LoadedInputs | PickledInputs
 # By the id of a live expression or layer. Equal expressions of two checkpoints are one object.
-_bindings: dict[int, set[LoadedInputs]] = {}
+_bindings: dict[int, set[_Inputs]] = {}
 # The inputs of a loaded part, and a function that returns its graph and output keys.
-_Check = tuple[LoadedInputs, Callable[[], tuple[Any, list[Any]]]]
+_Check = tuple[_Inputs, Callable[[], tuple[Any, list[Any]]]]
 # By the id of a live copy, and then by those of the loaded part and its inputs.
 _inherited_checks: dict[int, dict[tuple[int, int], _Check]] = {}
+_FRAME_MODULE = "dask.dataframe.dask_expr._collection"
 _is_checking = contextvars.ContextVar("is_checking", default=False)
 
 
@@ -38,11 +46,15 @@ def bind_collections(objects: Iterable[Any], inputs: LoadedInputs) -> None:
     with use_value(_is_checking, True):
         for collection in collections:
             check_graph(functools.partial(optimize_collection, collection), paths)
-    for root in (root for collection in collections for root in _list_roots(collection)):
-        _install_hook()
+    _bind_roots([root for collection in collections for root in _list_roots(collection)], [inputs])
+
+
+def _bind_roots(roots: list[Any], inputs: Collection[_Inputs]) -> None:
+    _install_hook()
+    for root in roots if inputs else ():
         if id(root) not in _bindings:
             weakref.finalize(root, _bindings.pop, id(root))
-        _bindings.setdefault(id(root), set()).add(inputs)
+        _bindings.setdefault(id(root), set()).update(inputs)
 
 
 def _list_roots(collection: Any) -> list[Any]:
@@ -57,13 +69,17 @@ def _list_roots(collection: Any) -> list[Any]:
 def _install_hook() -> None:
     patch_function("dask._expr", "Expr.simplify", _check_expression, is_optional=True)
     patch_function("dask._expr", "optimize_until", _bind_optimized, is_optional=True)
-    for name in ("FrameBase.to_delayed", "FrameBase.to_dask_array", "FrameBase.map_partitions"):
-        patch_function("dask.dataframe.dask_expr._collection", name, _bind_converted, is_optional=True)
+    for name in ("to_delayed", "to_dask_array", "map_partitions"):
+        patch_function(_FRAME_MODULE, f"FrameBase.{name}", _bind_converted, is_optional=True)
+    for name in ("DataFrame.to_bag", "Series.to_bag"):
+        patch_function(_FRAME_MODULE, name, _bind_converted, is_optional=True)
+    patch_function("dask.dataframe", "to_bag", _bind_converted, is_optional=True)
     for name in ("Bag.to_dataframe", "Bag.to_delayed", "Item.to_delayed"):
         patch_function("dask.bag.core", name, _bind_converted, is_optional=True)
     patch_function("dask.array.core", "Array.to_delayed", _bind_converted, is_optional=True)
-    for module_name in ("dask", "dask.base"):
-        patch_function(module_name, "optimize", _bind_optimized_collections, is_optional=True)
+    patch_function("dask.base", "unpack_collections", _bind_optimized_collections, is_optional=True)
+    patch_function(_FRAME_MODULE, "FrameBase.__reduce_ex__", _reduce_with_inputs, is_optional=True)
+    patch_function("dask.highlevelgraph", "HighLevelGraph.__reduce_ex__", _reduce_with_inputs)
 
 
 def _bind_optimized(original: Any, expression: Any, stage: str) -> Any:
@@ -73,36 +89,102 @@ def _bind_optimized(original: Any, expression: Any, stage: str) -> Any:
     return optimized
 
 
-def _bind_converted(original: Any, source: Any, /, *args: Any, **kwargs: Any) -> Any:
-    result = original(source, *args, **kwargs)
+def _bind_converted(original: Any, /, *args: Any, **kwargs: Any) -> Any:
+    result, source = original(*args, **kwargs), args[0] if args else kwargs.get("df")
     is_collection = isinstance(result, DaskMethodsMixin)
     _copy_checks(source, [result] if is_collection else getattr(result, "flat", result))
     return result
 
 
 def _bind_optimized_collections(original: Any, /, *args: Any, **kwargs: Any) -> Any:
-    results = original(*args, **kwargs)
-    sources, copies = (
-        unpack_collections(*items, traverse=kwargs.get("traverse", True))[0] for items in (args, results)
-    )
-    for source, copy in zip(sources, copies, strict=False):
-        _copy_checks(source, [copy])
-    return results
+    """Wrap a step of `dask.optimize`, because the caller may have imported that function before the load."""
+    sources, repack = original(*args, **kwargs)
+    if sys._getframe(2).f_code is not inspect.unwrap(optimize).__code__:
+        return sources, repack
+
+    def repack_copies(copies: list[Any]) -> Any:
+        for source, copy in zip(sources, copies, strict=True):
+            _copy_checks(source, [copy])
+        return repack(copies)
+
+    return sources, repack_copies
 
 
 def _copy_checks(source: Any, copies: Iterable[Any]) -> None:
-    if not _bindings or _is_checking.get() or not isinstance(source, DaskMethodsMixin):
+    if _is_checking.get() or not isinstance(source, DaskMethodsMixin):
         return
-    if checks := _find_checks(collections_to_expr([source])):
-        for copy in copies:
-            expression = getattr(copy, "__dict__", {}).get("_expr")
-            own_checks = {} if expression is None else _find_checks(expression)
-            if expression is None and not isinstance(copy.dask, HighLevelGraph):
-                # A plain dictionary has no layer that derived collections would share.
-                graph = HighLevelGraph.from_collections(copy.__dask_layers__()[0], copy.dask)
-                setattr(copy, "_dask" if isinstance(copy, Delayed) else "dask", graph)
-            for root in _list_roots(copy):
-                _inherit_checks(root, checks, own_checks)
+    source_expression = collections_to_expr([source])
+    checks, layer_inputs = _find_checks(source_expression), _find_layer_inputs(source_expression)
+    for copy in copies if checks or layer_inputs else ():
+        expression = getattr(copy, "__dict__", {}).get("_expr")
+        own_checks = {} if expression is None else _find_checks(expression)
+        if expression is None and not isinstance(copy.dask, HighLevelGraph):
+            # A plain dictionary has no layer that derived collections would share.
+            graph = HighLevelGraph.from_collections(copy.__dask_layers__()[0], copy.dask)
+            setattr(copy, "_dask" if isinstance(copy, Delayed) else "dask", graph)
+        _bind_roots(roots := _list_roots(copy), layer_inputs)
+        for root in roots:
+            _inherit_checks(root, checks, own_checks)
+
+
+def _reduce_with_inputs(original: Any, value: Any, protocol: int) -> Any:
+    """Reduce the dataframe or HighLevelGraph `value` together with the inputs that it is checked against."""
+    expression = HLGExpr(value) if isinstance(value, HighLevelGraph) else value.expr
+    for layer in _list_deferred_layers(expression):
+        if isinstance(layer.segment.binding, LoadedInputs):
+            layer.is_materialized()  # Loading the layer shows whether it reads files by path.
+    inputs = _find_layer_inputs(expression).union(item for item, _ in _find_checks(expression).values())
+    reduction = original(value, protocol)
+    return (
+        (restore_bound_copy, (reduction, [item.create_pickled_inputs() for item in inputs]))
+        if inputs
+        else reduction
+    )
+
+
+class _ReducedValue:
+    def __init__(self, reduction: tuple[Any, ...]) -> None:
+        self._reduction = reduction
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return self._reduction
+
+
+def restore_bound_copy(reduction: tuple[Any, ...], inputs: list[PickledInputs]) -> Any:
+    """Invert `_reduce_with_inputs`. Pickles refer to this function by name."""
+    value: Any = copy_object(_ReducedValue(reduction))
+    if isinstance(value, HighLevelGraph):
+        _bind_roots([value.layers[name] for name, names in value.dependents.items() if not names], inputs)
+    else:
+        _bind_roots([value.expr], inputs)
+    return value
+
+
+def _list_deferred_layers(expression: Any) -> list[DeferredLayer]:
+    graphs = (graph for node in expression.walk() for graph in _iterate_graphs(node))
+    return [layer for graph in graphs for layer in graph.layers.values() if isinstance(layer, DeferredLayer)]
+
+
+def _iterate_graphs(node: Any) -> Iterator[HighLevelGraph]:
+    for operand in node.operands:
+        if isinstance(graph := operand.dask if isinstance(operand, Delayed) else operand, HighLevelGraph):
+            yield graph
+
+
+def _find_layer_inputs(expression: Any) -> set[_Inputs]:
+    """Return the inputs of the arrays in `expression` whose loaded layers may read files by path."""
+    return {
+        layer.segment.binding
+        for layer in _list_deferred_layers(expression)
+        if layer.segment.changed_paths and isinstance(layer.segment.binding, LoadedInputs)
+    }
+
+
+def _discard_layer_checks(expression: Any) -> None:
+    """Unload the layers that may read files by path. They are checked when they load."""
+    for layer in [item for item in _list_deferred_layers(expression) if item.segment.changed_paths]:
+        vars(layer).pop("loaded_layer", None)
+        layer.segment.changed_paths.clear()
 
 
 def _inherit_checks(
@@ -115,8 +197,9 @@ def _inherit_checks(
 
 
 def _check_expression(original: Any, expression: Any) -> Any:
-    if _bindings and not _is_checking.get():
-        list_changed_files = functools.cache(LoadedInputs.list_changed_files)
+    if not _is_checking.get():
+        _discard_layer_checks(expression)
+        list_changed_files = functools.cache(lambda inputs: inputs.list_changed_files())
         with use_value(_is_checking, True):
             for inputs, build_graph in _find_checks(expression).values():
                 check_graph(build_graph, list_changed_files(inputs))
@@ -136,9 +219,8 @@ def _iterate_loaded_roots(expression: Any) -> Iterator[tuple[Any, Any]]:
     for node in expression.walk():
         if id(node) in _bindings or id(node) in _inherited_checks:
             yield node, functools.partial(_optimize_expression, node)
-        for operand in node.operands:
-            graph = operand.dask if isinstance(operand, Delayed) else operand
-            for name, layer in graph.layers.items() if isinstance(graph, HighLevelGraph) else ():
+        for graph in _iterate_graphs(node):
+            for name, layer in graph.layers.items():
                 if id(layer) in _bindings or id(layer) in _inherited_checks:
                     yield layer, functools.partial(_select_layer, graph, name)
 

@@ -11,7 +11,7 @@ from recell.fingerprint.registry import (
     Reference,
     Shared,
     Sharing,
-    reduce_by_protocol,
+    convert_reduction,
     reduce_with_state,
     register_reducer,
 )
@@ -74,7 +74,8 @@ def _reduce_bag(bag: Any, encoder: Encoder) -> Reduction:
 
 
 def _reduce_frame(frame: Any, encoder: Encoder) -> Reduction | Reference:
-    return _add_attributes(reduce_by_protocol(frame), frame)
+    """`__reduce_ex__` would add the absolute paths of a checkpoint's inputs (loaded_graphs.py)."""
+    return _add_attributes(convert_reduction(frame, frame.__reduce__(), Sharing.ALIASED), frame)
 
 
 def _add_attributes(reduction: Reduction | Reference, collection: Any) -> Reduction | Reference:

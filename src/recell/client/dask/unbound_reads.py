@@ -63,15 +63,15 @@ def check_layer(layer: SavedLayer, changed_paths: dict[Segment, str]) -> None:
     if isinstance(inputs, LoadedInputs) and any(
         map(_may_read_files, _iterate_objects(segment, layer.record))
     ):
-        if segment not in changed_paths:
+        if (path := changed_paths.get(segment)) is None:  # Another thread may clear `changed_paths`.
             members = (*segment.ancestors, segment)
             pairs = ((member, record) for member in members for record in member.index.all_records.values())
             paths = inputs.list_changed_files()
             objects = [item for pair in pairs for item in _iterate_objects(*pair)] if paths else []
             is_numeric = all(map(is_numeric_constant, objects))
-            changed_paths[segment] = "" if is_numeric else _find_unbound_path(paths, objects)
-        if changed_paths[segment]:
-            raise InputChangedError(changed_paths[segment])
+            path = changed_paths[segment] = "" if is_numeric else _find_unbound_path(paths, objects)
+        if path:
+            raise InputChangedError(path)
 
 
 def guard_tasks(layer: SavedLayer, tasks: Any, changed_paths: dict[Segment, str]) -> Any:

@@ -119,7 +119,7 @@ def restore_local_store(root: str, fields: tuple[tuple[str, Any], ...]) -> Any:
 
 @register_reducer(FsspecStore, BoundFsspecStore)
 def _reduce_fsspec_store(store: Any, encoder: Encoder) -> Reduction | Reference:
-    if type(getattr(store.fs, "sync_fs", store.fs)).__name__ != "LocalFileSystem":
+    if not _is_local_store(store):
         return reduce_by_protocol(store)
     fields = _list_fields(store, encoder)
     has_existed = type(store) is BoundFsspecStore or os.path.isdir(store.path)
@@ -129,6 +129,18 @@ def _reduce_fsspec_store(store: Any, encoder: Encoder) -> Reduction | Reference:
 def restore_fsspec_store(fields: tuple[tuple[str, Any], ...], has_existed: bool) -> Any:
     state = dict(fields)
     return _create_store(FsspecStore, BoundFsspecStore, state["path"], state, has_existed)
+
+
+def bind_fsspec_store(store: Any) -> None:
+    """Bind in place a `store` that was saved by its own pickle, as in release 0.2.0."""
+    if _is_local_store(store):
+        bound = restore_fsspec_store(tuple(vars(store).items()), store._is_open)
+        vars(store).update(vars(bound))
+        store.__class__ = type(bound)
+
+
+def _is_local_store(store: Any) -> bool:
+    return type(getattr(store.fs, "sync_fs", store.fs)).__name__ == "LocalFileSystem"
 
 
 def _create_store(cls: type, bound_cls: type, root: str, state: dict[str, Any], has_existed: bool) -> Any:

@@ -118,7 +118,8 @@ class Segment:
     Unless `is_stored`, the packs are inline, as in a task's result. `trees` are blobs to upload.
     `binding` says which versions of its input files the segment may read, if only the recorded ones.
     `substitute_tasks` then adapts the tasks of each layer for schedulers that know no summaries, and
-    `check_layer` raises if those tasks may not run.
+    `check_layer` raises if those tasks may not run. `changed_paths` is its cache for `substitute_tasks`, and
+    stays empty unless a loaded layer may read files by path.
     """
 
     def __init__(
@@ -134,6 +135,7 @@ class Segment:
         self.binding = get_binding()
         self.substitute_tasks: Callable[[SavedLayer, Any], Any] | None = None
         self.check_layer: Callable[[SavedLayer, dict[Segment, str]], None] | None = None
+        self.changed_paths: dict[Segment, str] = {}
 
     def load_packed_layer(self, record: LayerRecord) -> PackedLayer:
         if record.pack_index not in self.index.loaded_packs:

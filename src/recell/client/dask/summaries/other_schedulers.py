@@ -15,10 +15,9 @@ from recell.client.dask.unbound_reads import check_layer, guard_tasks
 def substitute_saved_blocks(segment: Segment) -> None:
     """Make the layers of `segment` load each saved block instead of computing it."""
     providers: list[SavedBlocks] = []
-    changed_paths: dict[Segment, str] = {}
 
     def substitute_tasks(saved_layer: SavedLayer, layer: Any) -> Any:
-        layer = guard_tasks(saved_layer, layer, changed_paths)
+        layer = guard_tasks(saved_layer, layer, segment.changed_paths)
         if not providers:
             summaries = load_summaries(list_closure([segment]), emulates_threads=False)
             providers.append(SavedBlocks([item for item in summaries if item.segment is segment], None))

@@ -12,8 +12,4 @@
 
 **Cost.** Such a copy keeps its original alive.
 
-**Left.** A pickled copy (`dask/loaded_dataframe_reads_later_change.py --pickled`). `optimize` is not wrapped under a name
-that was imported from `dask` before the first load: `test_optimize_imported_before_the_load_keeps_the_input_check` gets 15 for 3, and is expected to fail.
-
-**Open cases.** `to_bag` inherits no check, and an array from `to_dask_array` is checked only at its first computation. No attempt is recorded.
-`jupyter/converted_dataframe_reads_changed_input.py`, also with `--array`, is expected to fail.
+**Later fix.** [Pickles, `to_bag` and saved arrays](copied-collection-read-later-change.md).

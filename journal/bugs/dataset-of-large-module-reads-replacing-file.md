@@ -1,14 +1,15 @@
-# Open: a dataset in a large module reads the file that replaced its own
+# A dataset in a large module read the file that replaced its own
 
 **Found by** the independent test of the fixes to released datasets.
 
 **Symptom.** Only a local module with over 200,000 containers holds an open dataset. After its file is replaced, it gives the new values.
 
-**Cause.** The search for holders stops at its limit, and closes the datasets that it has not reached. xarray then reopens the path.
+**Cause.** The search for holders stopped at its limit, and closed the datasets that it had not reached. xarray then reopened the path.
 
-**Fix.** None. Closing nothing once the limit is reached gave the right values, but [kept released datasets' files locked](local-module-kept-released-dataset-open.md)
-in ordinary notebooks, so 670eb21a removed that rule.
+**Fix.** The search through modules is completed. It is not repeated in that cell for a dataset that it found beyond the limit.
 
-**Test.** `jupyter/dataset_of_large_module_reads_replacing_file.py`, which is expected to fail.
+**Failed attempt.** Closing nothing once the limit is reached [kept released datasets' files locked](local-module-kept-released-dataset-open.md).
 
-**Cost.** There is no fix yet.
+**Test.** `test_dataset_in_large_module_keeps_its_file`.
+
+**Cost.** A cell that releases an open dataset, and then writes one or starts a program, visits every container of its local modules; not measured.

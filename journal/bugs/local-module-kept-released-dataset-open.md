@@ -11,4 +11,4 @@ streams lead to the shell, which holds the earlier value, or exhaust the search'
 
 **Test.** `test_local_module_does_not_keep_released_dataset_open` in `tests/notebook/test_restored_datasets.py`.
 
-**Cost.** A dataset that only a class or module holds is closed if 200,000 objects precede it in the second search. xarray then reopens it by path.
+**Regression.** A dataset beyond that limit [was closed](dataset-of-large-module-reads-replacing-file.md).

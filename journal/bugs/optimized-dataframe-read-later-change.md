@@ -10,4 +10,4 @@
 
 **Cost.** Such a copy keeps its original alive.
 
-**Left.** A pickled copy (`dask/loaded_dataframe_reads_later_change.py --pickled`), and a change during the computation.
+**Left.** A change during the computation. Pickled copies have [their own fix](copied-collection-read-later-change.md).

@@ -220,3 +220,10 @@ print(int(recell.task(create_dataset).submit().result().t.sum()))
 """
     project.write_file("log.db", "")
     assert project.run_python("-c", TASK_SCRIPT.format(imports="recell, xarray") + source).stdout == "7\n"
+
+
+@pytest.mark.xfail(strict=True, reason="no hook records an open that precedes `import recell`")
+def test_dataset_opened_before_the_import_keeps_its_replaced_file(project):
+    source = f"import os, xarray as xr\n{OPEN}\n{REPLACEMENTS['replace']}\nimport recell\n"
+    source += "print(recell.task(lambda data: int(data.t.sum())).submit(data).result())"
+    assert project.run_python("-c", source).stdout == "3\n"

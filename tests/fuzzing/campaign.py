@@ -22,7 +22,7 @@ import numpy as np
 import xarray as xr
 
 from tests.fuzzing import indirect_statements, library_statements, opaque_statements
-from tests.fuzzing.bundles import ABSENT_INPUT_MESSAGE, choose_options, transfer_project
+from tests.fuzzing.bundles import ABSENT_INPUT_MESSAGE, AssumedUrls, choose_options, transfer_project
 from tests.fuzzing.interfaces import run_with_command, run_with_kernel
 from tests.fuzzing.oracle import call_in_new_process, execute_cells
 from tests.fuzzing.programs import Program
@@ -73,11 +73,12 @@ def write_inputs(program, directory, includes_data=True):
             path.write_bytes(encode_file(relative_path, text))
 
 
-def check_run(program, cells, project, run_cells, seen_inputs, export_options=None):
+def check_run(program, cells, project, run_cells, seen_inputs, assumed_urls, export_options=None):
     """Assert that outputs, variables and written files are right. Return the run and its needless cells.
 
     With `export_options`, `project` has only the data of a bundle that was exported with them. If it has
     none, a cell may fail for an absent input. Only earlier cells are then compared, and the run is None.
+    The same holds for a cell that fails for one of `assumed_urls`.
     """
     has_inputs = export_options is None or "--with-inputs" in export_options
     reference_directory = project.root / "reference"
@@ -88,15 +89,18 @@ def check_run(program, cells, project, run_cells, seen_inputs, export_options=No
     run_reference = functools.partial(
         execute_cells, uses_ipython=program.is_external, has_front_end=run_cells is run_with_kernel
     )
-    expected = call_in_new_process(run_reference, cells, reference_directory, project.environment)
+    with assumed_urls.serve_reference():
+        expected = call_in_new_process(run_reference, cells, reference_directory, project.environment)
     expected["variables"] = {
         name: value for name, value in expected["variables"].items() if is_described(name, has_inputs)
     }
 
     outcome = run_cells(project, cells) if has_inputs else run_with_command(project, cells, has_inputs=False)
 
-    refused = [index for index, error in outcome.errors.items() if ABSENT_INPUT_MESSAGE.search(error[1])]
-    if refused and not has_inputs:
+    refused = assumed_urls.list_refused_cells(outcome.errors, expected)
+    if not has_inputs:
+        refused += [index for index, error in outcome.errors.items() if ABSENT_INPUT_MESSAGE.search(error[1])]
+    if refused:
         texts, expected_texts = (items[: min(refused) - 1] for items in (outcome.texts, expected["texts"]))
         assert texts == expected_texts, f"outputs {texts}, expected {expected_texts}"
         return None, []
@@ -129,7 +133,7 @@ def run_sequence(
     counts, seen_inputs, option_generator = collections.Counter(), set(), random.Random(f"bundles {seed}")
     cluster_files, bodies = itertools.cycle([partner_cluster, os.environ.get("RECELL_CLUSTER")]), {}
     with tempfile.TemporaryDirectory() as root, run_http_server(bodies) as base_url:
-        project = create_project(Path(root))
+        project, assumed_urls = create_project(Path(root)), AssumedUrls(base_url, bodies)
         project.environment |= {"FUZZ_URL": base_url} if is_external else {}
         for step in range(edit_count + 1):
             is_transfer = partner_cluster and step % EDITS_PER_PARTNER == 1
@@ -150,7 +154,11 @@ def run_sequence(
                         project, f"partner{step}", next(cluster_files), export_options, import_options
                     )
                     counts.update(bundles=1)
-                outcome, needless = check_run(program, cells, project, run_cells, seen_inputs, export_options)
+                    assumed_urls.load_bundle(project)
+                assumed_urls.set_responses(program.responses)
+                outcome, needless = check_run(
+                    program, cells, project, run_cells, seen_inputs, assumed_urls, export_options
+                )
             except Exception as error:
                 body = [f"--- {index}\n{cell}" for index, cell in enumerate(cells, 1)][
                     len(program.preamble) :

@@ -8,6 +8,7 @@ import os
 import random
 import re
 import sys
+import time
 import types
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
@@ -98,10 +99,11 @@ def create_shell(namespace, widgets):
 def execute_cells(cells, uses_ipython=False, has_front_end=False):
     sys.modules["recell"] = types.SimpleNamespace(task=SerialTask, File=os.path.abspath)
     namespace, texts, inputs, errors = {"__name__": "__main__"}, [], [], {}
-    opaque_history, new_widgets = "", []
+    opaque_history, new_widgets, start_times = "", [], []
     if uses_ipython:
         cells = list(map(create_shell(namespace, new_widgets).transform_cell, cells))
     for index, source in enumerate(cells, 1):
+        start_times.append(time.monotonic())
         inputs.append(describe_inputs(source, namespace))
         if OPAQUE_NAME.search(source):  # Such state has no description, except the cells that led to it.
             opaque_history = inputs[-1] = opaque_history + inputs[-1]
@@ -115,7 +117,13 @@ def execute_cells(cells, uses_ipython=False, has_front_end=False):
             if has_front_end and (update := SLIDER_UPDATE.fullmatch(getattr(widget, "description", ""))):
                 widget.set_state({"value": int(update[1])})
         new_widgets.clear()
-    return {"variables": describe_variables(namespace), "texts": texts, "inputs": inputs, "errors": errors}
+    return {
+        "variables": describe_variables(namespace),
+        "texts": texts,
+        "inputs": inputs,
+        "errors": errors,
+        "start_times": start_times,
+    }
 
 
 def describe_checkpoint(name, has_inputs=True):

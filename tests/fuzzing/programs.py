@@ -129,7 +129,6 @@ class Program:
 
     def __init__(self, seed, is_opaque=False, is_indirect=False, is_external=False, is_exported=False):
         self._is_opaque, self._is_indirect, self.is_external = is_opaque, is_indirect, is_external
-        self._is_exported = is_exported
         self._random = random.Random(seed)
         self.preamble, self._statements, self._suffixes = PREAMBLE, STATEMENTS, ["txt"]
         if seed % 2:
@@ -180,8 +179,6 @@ class Program:
         )
         if kind == "file" and not can_edit_inputs:
             kind = "insert"
-        if kind == "status" and self._is_exported:  # An import takes an unavailable URL as unchanged.
-            kind = "response"
         # An error status lasts for one run.
         self.responses |= {
             path: external_statements.RESPONSES[path]

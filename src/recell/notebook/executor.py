@@ -77,7 +77,7 @@ from recell.tracing.outputs.backups import Backups
 from recell.tracing.outputs.effects import BatchedFiles, save_effects
 from recell.tracing.outputs.invalid_outputs import list_implicit_creations, remove_files
 from recell.tracing.outputs.updates import add_updated_inputs, convert_updates
-from recell.tracing.recording.access_log import AccessLog
+from recell.tracing.recording.access_log import AccessLog, NoteKind
 from recell.tracing.scope import mark_volatile
 from recell.tracing.scope import state as tracing_state
 from recell.tracing.seccomp.launcher import Supervisor
@@ -246,6 +246,11 @@ class Executor:
     def _list_searches(self, cell: RunningCell, log: AccessLog) -> list[Observation]:
         """Return what the stopped `cell` looked for, also through its failed tasks and earlier imports."""
         searches = [*log.inputs, *iterate_failed_searches(cell.tasks.batches)]
+        searches += [
+            Observation(ObservationKind.URL, note.subject, note.detail.encode())
+            for note in log.notes
+            if note.kind is NoteKind.URL
+        ]
         records = (
             step.cell.record for step in self._engine.steps if step.cell.record.code == cell.source.digest
         )

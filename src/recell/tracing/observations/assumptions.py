@@ -52,6 +52,7 @@ MAX_ASSUMED_ENTRY_COUNT = 4096
 MAX_ADDED_ENTRY_COUNT = 64
 _VARIABLE_PREFIX = "the environment variable "
 _UNUSED_FILES_SUFFIX = ", of which the author has files that the exported run did not use"
+_HTTP_PREFIXES = ("http://", "https://")
 _MODULE_SUFFIXES = (".py", ".pyc", ".so")
 
 
@@ -64,6 +65,11 @@ class AbsentInputError(RecellError):
     def __str__(self) -> str:
         if self.args[0].endswith(_UNUSED_FILES_SUFFIX):
             return f"The result is not valid: it lists {self.args[0]}. Provide those, or do not list it"
+        if self.args[0].startswith(_HTTP_PREFIXES):
+            return (
+                f"The result is not valid: it depends on {self.args[0]}, an input of the imported notebook "
+                "that its server no longer has. Restore that URL, or read the data from another location"
+            )
         if self.args[0].startswith(_VARIABLE_PREFIX):
             return (
                 f"The result is not valid: it depends on {self.args[0]}, whose value the imported notebook "
@@ -177,6 +183,8 @@ class Assumptions:
                     path = paths.find_unlisted_input(item, mapper, view)
                 elif item.kind in READER_KINDS and (name := find_withheld_variable(item, view)):
                     path = _VARIABLE_PREFIX + name
+                elif _is_absent_url(item) and (item.kind, item.subject) in self._states:
+                    path = None if self._is_assumed(item) else item.subject
                 if path:
                     missed[item] = path
         return missed
@@ -416,7 +424,17 @@ def select_searches(observations: Iterable[Observation]) -> list[Observation]:
         if item.kind is ObservationKind.LISTING
         or item.kind in READER_KINDS
         or (item.kind is ObservationKind.PROBE and item.state == ABSENT)
+        or _is_absent_url(item)
     ]
+
+
+def _is_absent_url(observation: Observation) -> bool:
+    """Return False for S3, where work may delete or create the object itself."""
+    return (
+        observation.kind is ObservationKind.URL
+        and observation.state == ABSENT
+        and observation.subject.startswith(_HTTP_PREFIXES)
+    )
 
 
 def group_by_directory(paths: Iterable[str]) -> dict[str, set[str]]:

@@ -42,6 +42,10 @@ class VersionUnavailableError(RecellError):
     """A server cannot be reached, or reports no version of an object."""
 
 
+class UnverifiableResponseError(VersionUnavailableError):
+    """An HTTP server answers with a temporary error or without a strong ETag, so the object is not absent."""
+
+
 def account_network() -> contextlib.AbstractContextManager[None]:
     """Exempt the connections of the calling context, and of coroutines that it starts, from volatility."""
     return use_value(is_network_accounted, True)
@@ -85,7 +89,10 @@ def fetch_version(subject: str, is_listing: bool) -> str:
         except FileNotFoundError:
             return ABSENT_VERSION
         except Exception as error:
-            raise VersionUnavailableError(f"read {url}, which has no version to check ({error})") from error
+            error_type = (
+                type(error) if isinstance(error, VersionUnavailableError) else VersionUnavailableError
+            )
+            raise error_type(f"read {url}, which has no version to check ({error})") from error
 
 
 def find_mutable_urls(texts: Iterable[str], url_prefixes: Iterable[str]) -> list[str]:
@@ -133,9 +140,11 @@ def _fetch_http_version(url: str, method: str = "HEAD") -> str:
             return _fetch_http_version(url, "GET")
         if error.code in ABSENT_STATUSES:
             return ABSENT_VERSION
+        if error.code in (408, 429) or error.code >= 500:
+            raise UnverifiableResponseError(str(error)) from error
         raise
     if not etag or etag.startswith("W/"):
-        raise ValueError("the server sends no strong ETag")
+        raise UnverifiableResponseError("the server sends no strong ETag")
     if final_url == request.full_url:
         return etag
     # The query of a signed URL is secret, and differs in each redirect.

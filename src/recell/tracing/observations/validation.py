@@ -54,7 +54,12 @@ from recell.tracing.locations.paths import (
 )
 from recell.tracing.observations.assumptions import Assumptions
 from recell.tracing.observations.identity import hash_location, observe_identity
-from recell.tracing.observations.urls import VersionUnavailableError, fetch_version, get_url
+from recell.tracing.observations.urls import (
+    UnverifiableResponseError,
+    VersionUnavailableError,
+    fetch_version,
+    get_url,
+)
 from recell.tracing.observations.withheld import LIBRARY_READER_KINDS, add_withheld_variables
 from recell.tracing.outputs.accounts import AccountError, find_denied_input, is_foreign
 from recell.tracing.recording.access_log import NoteKind
@@ -63,6 +68,8 @@ from recell.tracing.scope import add_note, suspend_tracing
 _CONTENT_KINDS = (ObservationKind.FILE, ObservationKind.PROGRAM)
 _STAMPED_KINDS = frozenset({*_CONTENT_KINDS, ObservationKind.PROBE})
 _SAMPLE_COUNT = 16
+# Unlike UNAVAILABLE, an import does not take this state for an absent input.
+_UNVERIFIABLE_VERSION = b"unverifiable version"
 
 
 class Validator:
@@ -312,6 +319,8 @@ class Validator:
                     return self._libraries.get_state(kind, subject)
                 case _:
                     return fetch_version(subject, kind == ObservationKind.URL_LISTING).encode()
+        except UnverifiableResponseError:
+            return _UNVERIFIABLE_VERSION
         except (OSError, InvalidInputError, VersionUnavailableError):
             return UNAVAILABLE
 

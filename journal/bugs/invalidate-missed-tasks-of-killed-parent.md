@@ -7,10 +7,8 @@
 **Cause.** Only the parent's own process stored its task tree.
 
 **Fix.** The process sends each nested result to its worker before the task can read it. If it dies, the worker stores the tree
-with the failure. The tasks below a nested parent that is still running are not in that tree.
+with the failure. The tasks below a nested parent that is still running are [found separately](invalidate-missed-unfinished-calls.md).
 
 **Test.** `history/invalidate_keeps_nested_results_of_killed_parent.py` in `tests/known_bugs/scripts/`.
 
 **Cost.** One message to the worker per group of nested results, whose rows it holds until the parent ends. Not timed.
-
-**Open case.** A nested parent that is still running, for which no attempt is recorded: `history/invalidate_keeps_nested_results_of_killed_parent.py --grandparent`, which is expected to fail.

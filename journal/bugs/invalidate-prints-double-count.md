@@ -1,5 +1,13 @@
-# Open: `invalidate` can print twice the count of task results
+# `invalidate` printed twice the count of task results
 
-**Found by** an independent test of the fixes. The cause is not recorded, and no test shows it.
+**Found by** an independent test of the fixes.
 
-**Cost.** There is no fix yet.
+**Symptom.** A cell with 3 tasks and a guarded output had run twice. `invalidate` reported 6 task results.
+
+**Cause.** It added the counts of the cell and of the execution that wrote the file, which share their tasks. It also counted Dask's layer summaries.
+
+**Fix.** It counts the distinct tasks.
+
+**Test.** `test_invalidate_counts_a_task_of_several_executions_once`.
+
+**Cost.** None.

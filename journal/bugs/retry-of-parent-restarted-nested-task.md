@@ -11,5 +11,5 @@
 **Test.** `test_nested_task_is_cancelled_only_after_the_last_timeout_of_its_parent` in `tests/execution/test_worker_faults.py`,
 and `history/retry_of_parent_restarts_nested_task.py` in `tests/known_bugs/scripts/`.
 
-**Cost.** The new field `Lease.last_retry_ids`. As after a crash of the parent, a nested task that the last attempt does not join
-runs to its end, and a retry waits if such tasks hold every slot.
+**Cost.** The new field `Lease.last_retry_ids`. A retry [waits for a limited time](retry-of-parent-waited-forever.md)
+if the nested tasks hold every slot.

@@ -226,6 +226,12 @@ def test_nested_task_is_cancelled_only_after_the_last_timeout_of_its_parent(crea
     wait_until(lambda: not cluster.get_statuses()["store-0"]["metrics"].get("queue_claimed_tasks"))
 
 
+def test_retry_of_a_parent_starts_although_its_endless_nested_task_holds_every_slot(create_client):
+    _, client = create_client(stores=1, workers=1)
+    source = "recell.task(timeout=3, retries=1)(lambda: wait_for_gate.submit(0).result()).submit().result()"
+    assert "exceeded its timeout" in client.start_script(source).communicate(timeout=120)[1]
+
+
 def test_interrupt_waits_for_no_failover_while_every_store_is_down(create_client):
     cluster, client = create_client(stores=1, workers=1)
     source = """

@@ -200,7 +200,11 @@ def _build_table(name: str, batches: "list[Batch]") -> TaskTable:
         unsaved = (
             {index for index, item in enumerate(batch.results) if not item} if batch.pending_count else set()
         )
-        unsaved |= batch.errors.copy().keys() | batch.volatile_reasons.copy().keys()
+        errors = batch.errors.copy()
+        cancelled = {index for index, error in errors.items() if isinstance(error, CancelledError)}
+        unfinished = sorted((unsaved - errors.keys() | cancelled) - batch.withdrawn_indices)
+        table.unfinished_fingerprints += filter(None, map(batch.fingerprints.__getitem__, unfinished))
+        unsaved |= errors.keys() | batch.volatile_reasons.copy().keys()
         effect_indices = range(len(batch.results) if has_files else 0)
         for target, column in (
             (table.fingerprints, batch.fingerprints),

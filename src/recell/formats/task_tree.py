@@ -10,7 +10,8 @@ from typing import IO
 import msgspec
 
 from recell.formats.content import Content, Payload
-from recell.formats.digest import Digest
+from recell.formats.digest import Digest, hash_parts
+from recell.formats.entry import EntryKind, Key, make_key
 from recell.formats.records import decode_record, encode_record
 
 # The size of the length that follows each MessagePack marker of bytes, strings and arrays.
@@ -24,6 +25,8 @@ class TaskTable(msgspec.Struct, array_like=True, omit_defaults=True):
 
     `effects` is empty, or a fourth column with the hash of `Entry.effects` of each task that changed files.
     The content itself may be inline, and would put excluded files into bundles.
+    `unfinished_fingerprints` are the calls that were cancelled, or pending when their parent failed. Only
+    `invalidate` reads them. One that also has a row in the tree has finished.
     """
 
     name: str
@@ -32,6 +35,7 @@ class TaskTable(msgspec.Struct, array_like=True, omit_defaults=True):
     results: list[Content]
     subtrees: list[Content] = []
     effects: list[Content] = []
+    unfinished_fingerprints: list[Digest] = []
 
     def iterate_rows(self) -> Iterator[tuple[Digest, bytes, Content]]:
         """Yield the fingerprint, variant and result of each task."""
@@ -40,6 +44,11 @@ class TaskTable(msgspec.Struct, array_like=True, omit_defaults=True):
 
 def encode_task_tree(tables: list[TaskTable]) -> Payload:
     return encode_record(tables, (tree for table in tables for tree in table.subtrees))
+
+
+def make_orphaned_tree_key(task_key: Key) -> Key:
+    """Return the key for the trees of those attempts of `task_key` whose outcome no call received."""
+    return make_key(EntryKind.TASK, hash_parts(b"orphaned task tree", task_key))
 
 
 def iterate_column_items(stream: IO[bytes]) -> Iterator[tuple[str, bytes]]:

@@ -17,6 +17,7 @@ from recell.execution.protocol import (
     Lease,
     MissingInput,
     TaskId,
+    get_task_key,
 )
 from recell.execution.worker.claims import Claims
 from recell.execution.worker.fork_client import ForkClient
@@ -30,10 +31,12 @@ from recell.execution.worker.store_access import LeaseFiles, StoreAccess
 from recell.execution.worker.task_process import TaskProcess
 from recell.formats.arguments import list_stored_contents
 from recell.formats.blob import decode_blob
-from recell.formats.content import Content, get_digest, get_size
-from recell.formats.errors import ContentMissingError, CorruptDataError
+from recell.formats.content import INLINE_TAG, Content, get_digest, get_size
+from recell.formats.digest import hash_parts
+from recell.formats.entry import Entry
+from recell.formats.errors import ContentMissingError, CorruptDataError, RecellError
 from recell.formats.merkle import build_tree, read_single_blob
-from recell.formats.task_tree import encode_task_tree
+from recell.formats.task_tree import TaskTable, encode_task_tree, make_orphaned_tree_key
 from recell.rpc.connection import Connection
 from recell.tracing.outputs.update_gate import UpdatedFile, UpdateRequest
 
@@ -42,6 +45,8 @@ OVERRUN_DURATION = 2 * LEASE_DURATION
 OVERRUN_FRACTION = 0.25
 LIMIT_CHECK_INTERVAL = 0.16
 ORPHAN_CHECK_INTERVAL = 0.5
+# The time that a parent's retry may take to get a slot and a process.
+RETRY_START_TIMEOUT = 10.0
 MIN_TASK_COST = 1e-6
 # A queue sizes leases by the mean of their inputs, which a lease may far exceed.
 MAX_LEASE_DOWNLOAD_SIZE = 2 * MAX_LEASE_INPUT_SIZE
@@ -75,6 +80,7 @@ class LeaseRun:
         self._report = Report(lease.group_id, resources.store.client.gc_epoch)
         self._files = LeaseFiles(self._report.uploads)
         self._process: TaskProcess | None = None
+        self._parent_id: TaskId | None = None
         self._finished_count = 0
         self._expected_duration = 0.0
         self._orphan_watch: asyncio.Task[None] | None = None
@@ -158,7 +164,7 @@ class LeaseRun:
     async def serve_request(self, request: channel.StoreRequest) -> channel.StoreResponse:
         if not isinstance(request, channel.AcquireLock):
             return await self._resources.store.serve_request(request, self._files)
-        task_id = self._find_running_task()
+        task_id = self._parent_id = self._find_running_task()
         if task_id and await self._resources.claims.acquire_lock(task_id):
             return channel.StoreResponse(msgspec.msgpack.encode(None))
         return channel.StoreResponse(b"", "the worker has revoked this attempt")
@@ -243,6 +249,9 @@ class LeaseRun:
             kill_reason = await self._supervise_batch(process, overrun_time)
             if process.parent_attempt_id and self._is_cancelled:
                 self._resources.cancel_nested_calls(process.parent_attempt_id)
+            if process.nested_tables and self._parent_id:
+                publication = self._publish_orphaned_tree(self._parent_id, process.nested_tables)
+                self._report_tasks.append(asyncio.create_task(publication))
             process.revoke_unstarted()
             self._collect_records(process)
             if process.spool_offset > MAX_LEASE_RESULT_SIZE:
@@ -251,16 +260,37 @@ class LeaseRun:
             failure = process.describe_death(
                 self._lease.task_ids[0], self._group.definition.name, kill_reason
             )
-            has_retry = self._group.definition.retries and failure.task_id not in self._lease.last_retry_ids
-            # A retry joins the nested tasks that are still running.
-            if process.parent_attempt_id and kill_reason and not (has_retry and failure.can_retry):
-                self._resources.cancel_nested_calls(process.parent_attempt_id)
+            if process.parent_attempt_id and kill_reason:
+                can_retry = failure.can_retry and failure.task_id not in self._lease.last_retry_ids
+                self._cancel_calls_of_killed_parent(process.parent_attempt_id, can_retry)
             if process.nested_tables:
                 tree = build_tree(encode_task_tree(process.nested_tables))
                 failure.failure = msgspec.structs.replace(failure.failure, task_tree=tree.content)
                 await self._resources.store.contents.put_trees([tree])
             if failure.task_id in self._lease.task_ids:  # It may have been revoked during the upload.
                 self._add_attempts([failure])
+
+    def _cancel_calls_of_killed_parent(self, attempt_id: bytes, can_retry: bool) -> None:
+        """Nested tasks run for as long as the retries could wait for them, and then free their slots.
+
+        Those that a retry has joined are not cancelled.
+        """
+        definition, cancel_calls = self._group.definition, self._resources.cancel_nested_calls
+        if not (can_retry and definition.retries):
+            cancel_calls(attempt_id)
+        elif definition.timeout:
+            delay = RETRY_START_TIMEOUT + definition.timeout * definition.retries
+            self._loop.call_later(delay, cancel_calls, attempt_id)
+
+    async def _publish_orphaned_tree(self, task_id: TaskId, tables: list[TaskTable]) -> None:
+        """If no call waits for the parent `task_id`, index its nested `tables` for `invalidate`."""
+        store = self._resources.store
+        with contextlib.suppress(RecellError):
+            if not await self._resources.claims.is_call_waiting(task_id):
+                tree = build_tree(encode_task_tree(tables))
+                await store.contents.put_trees([tree])
+                entry = Entry(hash_parts(tree.content), INLINE_TAG, tasks=tree.content)
+                await store.client.publish([(make_orphaned_tree_key(get_task_key(task_id)), entry)])
 
     async def _supervise_batch(self, process: TaskProcess, overrun_time: float) -> str:
         """Wait until `process` is idle. Return the limit that the running task exceeded, if any."""

@@ -1,14 +1,18 @@
 """Discarding the saved results of a cell."""
 
 import contextlib
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 
+from recell.client.dask.summaries.records import SUMMARY_TABLE_NAME
 from recell.client.lost_results import load_task_results
 from recell.client.session import Session
 from recell.cluster.imports import wait_for_task_entries
+from recell.cluster.reachability import load_task_tables
 from recell.cluster.variants import lookup_variants
 from recell.formats.digest import Digest
 from recell.formats.entry import (
+    LINK,
+    SELECTOR,
     SHARED_NAMESPACE,
     Entry,
     EntryKind,
@@ -19,6 +23,7 @@ from recell.formats.entry import (
 )
 from recell.formats.errors import ContentMissingError
 from recell.formats.records import load_record
+from recell.formats.task_tree import TaskTable, make_orphaned_tree_key
 from recell.formats.trace import EffectKind, Effects
 from recell.notebook.cell_index import CellIndex, SavedCell
 from recell.notebook.checkpoints import StoredCheckpoint
@@ -30,42 +35,49 @@ from recell.tracing.locations.paths import is_covered
 
 def invalidate_cell(
     session: Session, cell: SavedCell, kept_tasks: Collection[tuple[Digest, bytes]] = ()
-) -> int:
-    """Remove `cell` and the tasks that it used, except `kept_tasks`, from the index. Return their number.
+) -> set[tuple[Digest, bytes]]:
+    """Remove `cell` and the tasks that it used, except `kept_tasks`, from the index. Return those tasks.
 
     Committed checkpoints keep their values. The tasks go first, so that a concurrent run cannot
     rebuild the cell from them.
     """
     store = session.store
-    tasks = store.run(load_task_results(store.contents, [cell.entry.tasks])).keys() - kept_tasks
+    tables = store.run(load_task_tables(store.contents, [cell.entry.tasks]))
+    tasks = _list_tasks(table for table in tables if table.name != SUMMARY_TABLE_NAME).difference(kept_tasks)
     namespaces = {session.namespace, SHARED_NAMESPACE}
     cells = [
         (item.fingerprint, item.entry.variant) for item in cell.index_entries if item.kind is EntryKind.CELL
     ]
     # The index may hold other results of the same work than the checkpoint, which used other tasks.
     cell_entries = store.run(_find_entries(session, EntryKind.CELL, cells, namespaces))
-    pending, visited, entries = set(tasks), tasks.union(kept_tasks), cell_entries
+    visited, visited_fingerprints, entries = set(kept_tasks), {item for item, _ in kept_tasks}, cell_entries
     while True:
         with contextlib.suppress(ContentMissingError):
-            trees = [entry.tasks for _, entry in entries]
-            pending |= store.run(load_task_results(store.contents, trees)).keys() - visited
-        if not pending:
+            tables += store.run(load_task_tables(store.contents, [entry.tasks for _, entry in entries]))
+        pending = _list_tasks(tables) - visited
+        visited_fingerprints.update(fingerprint for fingerprint, _ in pending)
+        unfinished = {item for table in tables for item in table.unfinished_fingerprints}
+        unfinished -= visited_fingerprints
+        if not pending and not unfinished:
             break
         entries = store.run(_find_entries(session, EntryKind.TASK, pending, namespaces))
+        entries += store.run(_find_late_entries(session, unfinished))
         store.run(store.client.discard(entries))
-        pending, visited = set(), visited | pending
+        tables, visited, visited_fingerprints = [], visited | pending, visited_fingerprints | unfinished
     store.run(store.client.discard(cell_entries))
     CellIndex(session).discard_cell(cell)
-    return len(tasks)
+    return tasks
 
 
-def invalidate_file_writers(session: Session, checkpoint: StoredCheckpoint, index: int) -> int:
+def invalidate_file_writers(
+    session: Session, checkpoint: StoredCheckpoint, index: int
+) -> set[tuple[Digest, bytes]]:
     """Apply `invalidate_cell` to the executions that wrote the guarded files which the cell at `index` kept.
 
     They would otherwise restore the old content once such a file is deleted.
     """
     _, cell = checkpoint.list_cells(index)[-1]
-    task_count = _invalidate_logged_writers(session, checkpoint, cell)
+    tasks = _invalidate_logged_writers(session, checkpoint, cell)
     state = checkpoint.build_state(index - 1) if index > 1 else State()
     cells, code = CellIndex(session), cell.record.code
     # The index also has the executions of pruned runs and of other notebooks.
@@ -76,8 +88,8 @@ def invalidate_file_writers(session: Session, checkpoint: StoredCheckpoint, inde
             paths &= {item.subject for item in cells.load_observations(cell.entry) if item.state != ABSENT}
             if _has_written_file(session, entry, paths):
                 record = load_record(session.store, entry.result, CellRecord)
-                task_count += invalidate_cell(session, SavedCell(record, entry, [candidate.cell]))
-    return task_count
+                tasks |= invalidate_cell(session, SavedCell(record, entry, [candidate.cell]))
+    return tasks
 
 
 def _has_written_file(session: Session, entry: Entry, paths: set[str]) -> bool:
@@ -85,13 +97,15 @@ def _has_written_file(session: Session, entry: Entry, paths: set[str]) -> bool:
     return any(item.kind is EffectKind.WRITE and is_covered(item.path, paths) for item in files)
 
 
-def _invalidate_logged_writers(session: Session, checkpoint: StoredCheckpoint, cell: SavedCell) -> int:
+def _invalidate_logged_writers(
+    session: Session, checkpoint: StoredCheckpoint, cell: SavedCell
+) -> set[tuple[Digest, bytes]]:
     """Search the notebook's log, which has the writers with an earlier source or other upstream values."""
     paths = {item.path for item in checkpoint.notebook.guarded_files if item.code == cell.record.code}
     if not paths:
-        return 0
+        return set()
     other_codes = {item.record.code for item in checkpoint.cells} - {cell.record.code}
-    task_count, visited = 0, {cell.entry}
+    tasks, visited = set[tuple[Digest, bytes]](), {cell.entry}
     for run in session.store.run(session.catalog.get_log(checkpoint.run.name)):
         with contextlib.suppress(ContentMissingError):
             earlier_cells = StoredCheckpoint(session.store, run).cells
@@ -105,8 +119,24 @@ def _invalidate_logged_writers(session: Session, checkpoint: StoredCheckpoint, c
                     # An edit may have moved calls of `earlier` to other cells, which keep their results.
                     trees = [] if earlier.record.code == cell.record.code else new_trees
                     moved_tasks = session.store.run(load_task_results(session.store.contents, trees))
-                    task_count += invalidate_cell(session, earlier, moved_tasks)
-    return task_count
+                    tasks |= invalidate_cell(session, earlier, moved_tasks)
+    return tasks
+
+
+def _list_tasks(tables: Iterable[TaskTable]) -> set[tuple[Digest, bytes]]:
+    return {(fingerprint, variant) for table in tables for fingerprint, variant, _ in table.iterate_rows()}
+
+
+async def _find_late_entries(session: Session, fingerprints: Collection[Digest]) -> list[tuple[Key, Entry]]:
+    """Return the results and orphaned trees of the unfinished calls `fingerprints`, for any inputs."""
+    keys = [make_key(EntryKind.TASK, fingerprint) for fingerprint in fingerprints]
+    keys += list(map(make_orphaned_tree_key, keys))
+    return [
+        (key, entry)
+        for key, entries in zip(keys, await session.store.client.lookup(keys), strict=True)
+        for entry in entries
+        if not entry.flags & (SELECTOR | LINK)
+    ]
 
 
 async def _find_entries(

@@ -3,7 +3,6 @@
 Promise: VERIFY-3, BRIEF-1.
 Trigger: a nested task reads an unobserved input, whose value makes its parent crash, or with `--timeout` exceed its
 timeout. The cell catches the TaskError. The user corrects the input and invalidates the cell.
-With `--grandparent`, the timeout is that of an outer task, and the parent is still running when it expires.
 Cause: only the parent's own process stores its task tree (`record_finished_tasks` in client/session.py), so the
 failure of a killed process (`TaskProcess.describe_death`) has none.
 Control: the parent raises an exception.
@@ -33,12 +32,8 @@ def check_invalidation(root, is_control):
     database = cluster.ignored_directory / "database"
     database.write_text("-999")
     timeout, statement = (15, "time.sleep(-value)") if "--timeout" in sys.argv else (None, "os._exit(1)")
-    call = CALL
-    if "--grandparent" in sys.argv:
-        statement = "time.sleep(-value)"
-        call = CALL.replace("check_value", "recell.task(timeout=15)(lambda: check_value.submit().result())")
     definitions = DEFINITIONS.format(timeout=timeout, statement="raise ValueError" if is_control else statement)
-    arguments = ["run", write_notebook(root / "analysis.ipynb", [definitions, call]), "--name", "analysis"]
+    arguments = ["run", write_notebook(root / "analysis.ipynb", [definitions, CALL]), "--name", "analysis"]
     require_condition(cluster.require_command(*arguments).strip() == "failed", "the value was accepted")
     database.write_text("5")
     print(cluster.require_command("invalidate", "analysis", "--cell", 2))

@@ -1,0 +1,96 @@
+"""`invalidate` reaches the tasks that outlived their callers, and counts each task once."""
+
+import pytest
+
+from tests.support.cluster import wait_until
+from tests.support.notebooks import Project
+
+# `query_database` reads an unobserved input. `hold_value` runs until the file `gate` exists.
+DEFINITIONS = """import os, pathlib, time, recell
+signals = pathlib.Path({!r})
+def wait_for_file(name):
+    while not (signals / name).exists():
+        time.sleep(0.02)
+@recell.task
+def query_database():
+    return (signals / "database").read_text()
+@recell.task
+def hold_value(is_nested):
+    value = query_database.submit().result() if is_nested else query_database()
+    (signals / "started").touch()
+    wait_for_file("gate")
+    return value
+@recell.task
+def compute_unrelated():
+    COUNT("unrelated")
+@recell.task
+def abandon_call():
+    ref = hold_value.submit({})
+    if not (signals / "gate").exists():
+        wait_for_file("started")
+        {}
+    return ref.result()"""
+CALL = "try:\n    print({})\nexcept BaseException:\n    print('failed')"
+TASK_CALL = "abandon_call.submit().result()"
+# Each attempt after a crash finds `started` at once, so it first waits until its call has a fingerprint.
+CRASH = "recell.task(lambda: 0).submit().result(); os._exit(1)"
+
+
+@pytest.fixture
+def own_cluster(create_cluster):
+    return create_cluster(stores=1, workers=3)
+
+
+@pytest.fixture
+def project(own_cluster, tmp_path):
+    project = Project(tmp_path)
+    project.environment["RECELL_CLUSTER"] = str(own_cluster.cluster_file)
+    return project
+
+
+def run_failing_notebook(project, is_nested, statement, call):
+    (project.log_directory / "database").write_text("old")
+    definitions = DEFINITIONS.format(str(project.log_directory), is_nested, statement)
+    cells = [definitions, CALL.format(call)]
+    assert project.run([*cells, "compute_unrelated.submit().result()"]).texts[1] == "failed\n"
+    (project.log_directory / "database").write_text("new")
+    return cells
+
+
+@pytest.mark.parametrize(
+    ("is_nested", "statement", "call"),
+    [
+        (True, "raise ValueError", TASK_CALL),
+        (False, CRASH, TASK_CALL),
+        (True, CRASH, TASK_CALL),
+        (True, "ref.cancel()", "abandon_call()"),
+    ],
+)
+def test_invalidate_discards_the_results_of_unfinished_calls(
+    own_cluster, project, is_nested, statement, call
+):
+    cells = run_failing_notebook(project, is_nested, statement, call)
+    (project.log_directory / "gate").touch()
+    wait_until(lambda: not own_cluster.get_statuses()["store-0"]["metrics"].get("queue_claimed_tasks"))
+    project.run_command("invalidate", project.name, "--cell", "2")
+    result = project.run([*cells, "print(compute_unrelated.submit().result())"])
+    assert (result.texts[1], result.counts) == ("new\n", {})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a running task has no entry to discard")
+def test_invalidate_discards_the_result_of_a_task_that_is_still_running(project):
+    run_failing_notebook(project, True, CRASH, TASK_CALL)
+    project.run_command("invalidate", project.name, "--cell", "2")
+    (project.log_directory / "gate").touch()
+    assert project.run().texts[1] == "new\n"
+
+
+def test_invalidate_counts_a_task_of_several_executions_once(project):
+    source = """import os, recell
+values = recell.task(lambda index: COUNT("task")).map(range(3)).result()
+if not os.path.exists("output.txt"):
+    with open("output.txt", "w") as file:
+        file.write("text")"""
+    project.run([source])
+    assert project.run().executed == [1]
+    assert " 3 task results" in project.run_command("invalidate", project.name, "--cell", "1").stdout

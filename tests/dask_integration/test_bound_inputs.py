@@ -52,7 +52,8 @@ def test_editable_bundle_has_saved_blocks_and_only_the_inputs_of_later_cells(
     expected = project.run(cells).texts[3].strip()
     partner = import_for_partner(project, create_cluster, "--thin", "--editable-from", "4")
     assert {path.name for path in partner.directory.iterdir()} == {"analysis.ipynb", "threshold.txt"}
-    assert evaluate_in_checkpoint(partner, "int((state['smoothed'] > 0.5).sum())") == expected
+    expression = "*(int((state['smoothed'] > 0.5).sum()) for _ in range(2))"
+    assert evaluate_in_checkpoint(partner, expression).split() == [expected] * 2
     error_output = evaluate_in_checkpoint(partner, "state['dataset'].load()", exit_code=1)
     # The finalizer of xarray's partly loaded file manager also prints an error, whenever it is collected.
     error_output = re.sub(r"Exception ignored in.*?\nAttributeError: [^\n]*", "", error_output, flags=re.S)

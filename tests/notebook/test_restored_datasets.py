@@ -5,6 +5,7 @@ import pytest
 import xarray as xr
 
 from recell.tracing.outputs.previous_entries import MAX_CONTENT_SIZE
+from tests.notebook.test_jupyter_kernel import open_kernel, run_cells
 from tests.support.notebooks import Project
 
 IMPORTS = "import ctypes, os, recell, shutil, subprocess, sys, xarray as xr"
@@ -101,20 +102,42 @@ def test_restored_chunked_dataset_closes_only_its_own_files(project, order):
     assert project.run([*cells, "\n".join([OPEN, *statements, PRINT])]).texts[-1] == "3\n"
 
 
-@pytest.mark.parametrize(
-    "chunks",
-    [
-        None,
-        pytest.param(
-            {"x": 1}, marks=pytest.mark.xfail(strict=True, reason="a packed layer has no open file")
-        ),
-    ],
-)
+@pytest.mark.parametrize("chunks", [None, {"x": 1}])
 def test_dataset_that_loading_opened_keeps_its_replaced_file(project, chunks):
     cells = [IMPORTS, f"data = xr.open_dataset('data/a.nc', chunks={chunks})"]
     replacement = "(data * 2).to_netcdf('new.nc')\nos.replace('new.nc', 'data/a.nc')"
     project.run(cells)
     assert project.run([*cells, replacement, PRINT]).texts[-1] == "3\n"
+
+
+CHUNKED_CELLS = [IMPORTS, "data = xr.open_mfdataset(['data/a.nc'])", "doubled = data * 2"]
+
+
+@pytest.mark.parametrize(
+    ("source", "expected"),
+    [
+        *((REPLACEMENTS[name], "6") for name in ("remove", "replace", "rename directory", "remove tree")),
+        (f"data.close()\n{REPLACEMENTS['replace']}", "60"),
+        (f"{REPLACEMENTS['replace']}\n{CHUNKED_CELLS[1]}\n{CHUNKED_CELLS[2]}", "60"),
+        pytest.param(
+            REPLACEMENTS["shell"], "6", marks=pytest.mark.xfail(strict=True, reason="no path is known")
+        ),
+    ],
+)
+def test_array_derived_from_restored_chunked_dataset_reads_the_file_of_a_plain_run(project, source, expected):
+    project.run(CHUNKED_CELLS)
+    result = project.run([*CHUNKED_CELLS, source, "print(int(doubled.t.sum()))"])
+    assert not {2, 3} & set(result.executed)
+    assert result.texts[-1] == f"{expected}\n"
+
+
+def test_kernel_reads_the_new_file_after_a_rerun_of_the_opening_cell(project):
+    cells = [*CHUNKED_CELLS, "print(int(doubled.t.sum()))"]
+    project.run(CHUNKED_CELLS)
+    with open_kernel(project) as kernel:
+        source = f"{REPLACEMENTS['replace']}\nprint(int(doubled.t.sum()))"
+        results = run_cells(kernel, project, [*CHUNKED_CELLS, source]) + run_cells(kernel, project, cells)
+    assert [results[index].stdout for index in (3, 7)] == ["6\n", "60\n"]
 
 
 REWRITE = "xr.load_dataset('b.nc').to_netcdf('data/a.nc')"

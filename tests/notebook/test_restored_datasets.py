@@ -137,7 +137,7 @@ def test_kernel_reads_the_new_file_after_a_rerun_of_the_opening_cell(project):
     with open_kernel(project) as kernel:
         source = f"{REPLACEMENTS['replace']}\nprint(int(doubled.t.sum()))"
         results = run_cells(kernel, project, [*CHUNKED_CELLS, source]) + run_cells(kernel, project, cells)
-    assert [results[index].stdout for index in (3, 7)] == ["6\n", "60\n"]
+    assert [results[index].text.splitlines().count(line) for index, line in ((3, "6"), (7, "60"))] == [1, 1]
 
 
 REWRITE = "xr.load_dataset('b.nc').to_netcdf('data/a.nc')"

@@ -80,6 +80,9 @@ VARYING_NOTEBOOKS = {
 STALE_CELLS = {
     "variable y": f"import time\nprint(time.time())\ny = {READ_FACTOR}",
     "variable z": f"import random\nnoise = random.random()\nz = {READ_FACTOR}",
+    "variable array": f"import numpy as np, random\narray = np.array([random.random(), {READ_FACTOR}])",
+    "variable table": "import pandas as pd, random\n"
+    f"table = pd.DataFrame(dict(name=['a'], noise=random.random(), factor={READ_FACTOR}))",
     "output stdout": f"import time\nprint(time.time())\nprint({READ_FACTOR})",
     "output text/plain": f"import time\n{{'seconds': time.time(), 'model': 'ab'[{READ_FACTOR} - 2]}}",
     "figure image/png": f"import matplotlib.pyplot as plt\nplt.plot([0, {READ_FACTOR}]);",
@@ -132,6 +135,18 @@ def test_varying_items_are_explained_and_later_cells_stay_comparable(tmp_path, n
     project = Project(tmp_path)
     project.run(VARYING_NOTEBOOKS[name])
     assert list_differing_cells(verify_project(project)) == [1, 2]
+
+
+def test_elements_that_repeat_by_chance_are_explained(tmp_path):
+    source = """
+import numpy as np, xarray as xr
+draws = np.random.default_rng().random(20_000)
+flags, gaps = (draws < 0.1).astype(int), xr.DataArray(np.where(draws < 0.1, np.nan, 1.5))
+floors, padded = np.maximum(draws, 0.9), np.append(draws, [np.nan, 2])
+"""
+    project = Project(tmp_path)
+    project.run([source])
+    assert list_differing_cells(verify_project(project)) == [1]
 
 
 @pytest.mark.parametrize("item", STALE_CELLS)

@@ -27,6 +27,22 @@ class Difference(msgspec.Struct):
         return f"cell {self.cell}: {f'{self.kind} {self.name}'.strip()} differs{previews}"
 
 
+class ArrayElements(msgspec.Struct):
+    """The float64 `values` of a fresh array. The masks have one byte per element.
+
+    `difference_mask` marks those that differ from the saved array, and `stale_mask` those of them that every
+    repetition has given again.
+    """
+
+    values: bytes
+    difference_mask: bytes
+    stale_mask: bytes
+
+
+# By cell index and variable name.
+ArrayTable = dict[int, dict[str, ArrayElements]]
+
+
 class CellVerification(msgspec.Struct):
     """`uncompared` describes the items of which the checkpoint has no content."""
 

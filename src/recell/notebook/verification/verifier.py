@@ -19,7 +19,8 @@ import msgspec
 from recell.formats.errors import RecellError
 from recell.notebook.checkpoints import StoredCheckpoint
 from recell.notebook.verification.alignment import find_source_difference, list_saved_cells
-from recell.notebook.verification.report import CellVerification, Request, Verification
+from recell.notebook.verification.array_elements import update_stale_mask
+from recell.notebook.verification.report import ArrayTable, CellVerification, Request, Verification
 
 # A random item with few possible values can repeat by chance, so its cell gets this many repetitions.
 MAX_REPETITION_COUNT = 8
@@ -53,32 +54,38 @@ def verify_checkpoint(
 
 
 def _verify_cells(request: Request, on_notice: Callable[[str], None]) -> list[CellVerification]:
-    cells = _execute_notebook(request)
+    cells, arrays = _execute_notebook(request)
     pending = [cell for cell in cells if cell.differences and not cell.has_failed]
     if pending:
         time.sleep(MIN_REPETITION_DELAY)
     for _ in range(MAX_REPETITION_COUNT):
         if pending:
             on_notice(f"Executing up to cell {pending[-1].index} again, to see which differences vary")
-            _explain_differences(pending, request)
+            _explain_differences(pending, arrays, request)
             pending = [cell for cell in pending if cell.has_unseeded_draws and cell.list_unexplained()]
     return cells
 
 
-def _explain_differences(cells: list[CellVerification], request: Request) -> None:
+def _explain_differences(cells: list[CellVerification], arrays: ArrayTable, request: Request) -> None:
     tasks = {item.task for cell in cells for item in cell.list_unexplained()}
     request = msgspec.structs.replace(
         request, sources=request.sources[: cells[-1].index], repeated_tasks=tasks
     )
-    repetitions = {cell.index: cell for cell in _execute_notebook(request) if not cell.has_failed}
+    repeated_cells, repeated_arrays = _execute_notebook(request)
+    repetitions = {cell.index: cell for cell in repeated_cells if not cell.has_failed}
     for cell in cells:
         if repetition := repetitions.get(cell.index):
             identities = {item.get_identity() for item in repetition.differences}
+            first, repeated = arrays.get(cell.index, {}), repeated_arrays.get(cell.index, {})
+            stale_names = {
+                name for name in first.keys() & repeated if update_stale_mask(first[name], repeated[name])
+            }
             for item in cell.list_unexplained():
-                item.is_explained = item.get_identity() not in identities
+                has_stale_elements = item.kind == "variable" and item.name in stale_names
+                item.is_explained = item.get_identity() not in identities and not has_stale_elements
 
 
-def _execute_notebook(request: Request) -> list[CellVerification]:
+def _execute_notebook(request: Request) -> tuple[list[CellVerification], ArrayTable]:
     with tempfile.TemporaryFile() as result_file:
         descriptor = result_file.fileno()
         process = subprocess.run(
@@ -91,4 +98,4 @@ def _execute_notebook(request: Request) -> list[CellVerification]:
         result_file.seek(0)
         if not (data := result_file.read()):
             raise RecellError(f"The process that executed the cells exited with status {process.returncode}")
-    return msgspec.msgpack.decode(data, type=list[CellVerification])
+    return msgspec.msgpack.decode(data, type=tuple[list[CellVerification], ArrayTable])

@@ -13,6 +13,4 @@ the true clock.
 
 **Test.** The case `output text/plain` of `test_stale_item_is_named_and_stays_saved`.
 
-**Cost.** A rounded timing that a library prints can be reported as a difference. Arrays are still judged whole.
-
-**Open case.** A stale element of a varying array, for which no attempt is recorded: `known/known_verify_accepts_stale_array_element.py`, which is expected to fail.
+**Cost.** A rounded timing that a library prints can be reported as a difference. Arrays have [their own rule](verify-excused-whole-array.md).

@@ -149,6 +149,15 @@ floors, padded = np.maximum(draws, 0.9), np.append(draws, [np.nan, 2])
     assert list_differing_cells(verify_project(project)) == [1]
 
 
+@pytest.mark.xfail(strict=True, reason="a list is judged whole")
+def test_stale_element_of_a_varying_list_is_found(tmp_path):
+    project = Project(tmp_path)
+    (project.log_directory / "factor").write_text("2")
+    project.run([f"import random\nvalues = [random.random(), {READ_FACTOR}]"])
+    (project.log_directory / "factor").write_text("3")
+    verify_project(project, exit_code=1)
+
+
 @pytest.mark.parametrize("item", STALE_CELLS)
 def test_stale_item_is_named_and_stays_saved(tmp_path, item):
     project = Project(tmp_path)

@@ -6,6 +6,10 @@
 
 **Cause.** Only the chunk's [change time](../bound-lazy-values.md) is compared with the commit's.
 
+**Failed attempt.** The newest change time among the store's recorded files comes from the same clock. Using it as the limit made the test pass, but
+refused an unchanged store whose chunks Dask had written 2 s after its metadata, which is the usual order. That was undone. The run cannot
+read the server's clock without writing there, and [listing every chunk](../bound-lazy-values.md#options) grows with the store.
+
 **Test.** `test_checkpoint_refuses_a_changed_unread_chunk_under_a_slow_server_clock`, which is expected to fail.
 
 **Cost.** There is no fix yet.

@@ -232,6 +232,26 @@ def test_retry_of_a_parent_starts_although_its_endless_nested_task_holds_every_s
     assert "exceeded its timeout" in client.start_script(source).communicate(timeout=120)[1]
 
 
+@pytest.mark.parametrize(
+    "statement",
+    ["while not ref.done(): time.sleep(0.02)", "ref.add_done_callback(finished.put); finished.get()"],
+)
+def test_parent_that_polls_frees_its_slot(create_client, statement):
+    _, client = create_client(stores=1, workers=1)
+    source = f"""
+        import queue
+
+        @recell.task
+        def poll_call(index):
+            ref, finished = recell.task(lambda: index).submit(), queue.Queue()
+            {statement}
+            return ref.result()
+
+        print(poll_call.map(range(4)).result())
+    """
+    assert read_output(client.start_script(source)) == "[0, 1, 2, 3]"
+
+
 def test_interrupt_waits_for_no_failover_while_every_store_is_down(create_client):
     cluster, client = create_client(stores=1, workers=1)
     source = """

@@ -76,7 +76,7 @@ class Batch(ResultColumn):
         self.changed_observations: list[Observation] = []
         self.subtrees: set[Content] = set()
         self.effects: dict[int, Effects] = {}
-        # The hash of `Entry.effects` of the tasks that changed files.
+        # The hash of `Entry.effects` of the tasks that changed files or printed.
         self.file_effects: dict[int, Digest] = {}
         self.volatile_reasons: dict[int, list[str]] = {}
         self.updated_files: list[UpdatedFile] = []

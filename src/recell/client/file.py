@@ -21,7 +21,7 @@ from recell.tracing.files.states import get_signature
 from recell.tracing.locations.path_origins import find_origin
 from recell.tracing.outputs.handoff import remove_entries
 from recell.tracing.outputs.locations import locate_output
-from recell.tracing.scope import record_read, state, suspend_tracing
+from recell.tracing.scope import mark_volatile, record_read, state, suspend_tracing
 
 _get_cache = functools.cache(FileCache)
 
@@ -65,7 +65,11 @@ class File(os.PathLike[str]):
             return self._source_path
         with suspend_tracing():
             if self._copy_path is None or not os.path.exists(self._copy_path):
-                self._copy_path = _materialize_members(self._members)
+                try:
+                    self._copy_path = _materialize_members(self._members)
+                except Exception:
+                    mark_volatile("could not create the local copy of a recell.File")
+                    raise
         return self._copy_path
 
     __str__ = __fspath__

@@ -307,8 +307,7 @@ class Resolver:
                     self._session.add_random_task(batch, index)
                 if candidate.effects:
                     batch.effects[index] = candidate.effects
-                    if candidate.effects.files:
-                        batch.file_effects[index] = hash_parts(match.effects)
+                    batch.file_effects[index] = hash_parts(match.effects)
                     self._session.add_task_output(batch, index)
                 hits.setdefault(batch, {})[index] = match.result
             elif candidate.is_executed and await self._repeat_unreadable(candidate):

@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterable, Sequence
 from typing import TYPE_CHECKING, TypeAlias
 
 from recell.client.live_references import add_holder
-from recell.execution.task_context import get_task_context
+from recell.execution.task_context import TaskContext, get_task_context
 from recell.fingerprint.input_binding import InputBinding
 from recell.formats.content import NO_CONTENT, Content
 from recell.formats.context_variables import use_value
@@ -52,6 +52,7 @@ class ResultColumn:
         self.next_read_index: int | None = None
         self._changed = threading.Condition(threading.Lock()) if self.pending_count else None
         self._process_id = os.getpid()
+        self._polling_task: TaskContext | None = None
         add_holder(self)
 
     def list_references(self) -> Iterable[Content]:
@@ -77,6 +78,10 @@ class ResultColumn:
             self.listeners = []
         with self._changed:
             self._changed.notify_all()
+            if self._polling_task and not self.pending_count:
+                context, self._polling_task = self._polling_task, None
+                with contextlib.suppress(ConnectionError):  # The task may have failed meanwhile.
+                    context.count_waits(-1)
 
     def set_error(self, indices: Sequence[int], error: BaseException) -> None:
         pending = [index for index in indices if self.results[index] is None]
@@ -103,6 +108,7 @@ class ResultColumn:
             return True
         if timeout == 0:
             self.poll_count += 1
+            self._release_slot_until_done()
             return False
         if _is_waiting_forbidden.get():
             raise SerializationError(f"Tasks of {self.name} are still running")
@@ -115,7 +121,16 @@ class ResultColumn:
             run_idle_work(is_finished)
         context = get_task_context()
         with context.release_slot() if context else contextlib.nullcontext(), self._changed:
-            return self._changed.wait_for(is_finished, timeout) or self.wait(indices, 0)
+            is_done = self._changed.wait_for(is_finished, timeout)
+        return is_done or self.wait(indices, 0)
+
+    def _release_slot_until_done(self) -> None:
+        """A task that has polled may wait by any means, so its slot is free until all results are set."""
+        if self._changed and (context := get_task_context()) and os.getpid() == self._process_id:
+            with self._changed:
+                if self.pending_count and not self._polling_task:
+                    self._polling_task = context
+                    context.count_waits(1)
 
 
 Segment: TypeAlias = tuple[ResultColumn, range]

@@ -48,7 +48,7 @@ from recell.tracing.options.configuration import latest_configuration
 from recell.tracing.options.error_modes import capture_error_modes
 from recell.tracing.options.tasks import capture_options
 from recell.tracing.outputs.accounts import capture_account
-from recell.tracing.scope import share_staged_writes, state, suspend_tracing
+from recell.tracing.scope import mark_volatile, share_staged_writes, state, suspend_tracing
 from recell.tracing.view import capture_view
 
 if TYPE_CHECKING:
@@ -71,7 +71,7 @@ class Session:
         self.on_notice: Callable[[str], None] = lambda text: print(f"recell: {text}", file=sys.stderr)
         # One attribute, because any thread may replace the view and what it was computed from.
         self._cached_view: tuple[View, tuple[object, ...]] = (capture_view(self.directory), ())
-        self.store = BlockingStore(config)
+        self.store = BlockingStore(config, waits_for_outage=get_task_context() is not None)
         self.catalog = CatalogClient(self.store.client)
         self.digests = FileDigests(self.store, ClusterFileWorkers(self.store))
         self.files = FileSnapshot(self.digests)
@@ -366,9 +366,13 @@ _session_lock = threading.RLock()
 def get_session() -> Session:
     """Return this process's session, connecting to the default cluster on first use."""
     with _session_lock:
-        if current.session and get_task_context():  # An earlier task of this process may have released it.
-            current.session.resume()
-        return current.session or start_session()
+        try:
+            if current.session and get_task_context():
+                current.session.resume()  # An earlier task of this process may have released it.
+            return current.session or start_session()
+        except Exception:
+            mark_volatile("could not connect to the cluster")
+            raise
 
 
 def start_session(directory: str | None = None, config: ClusterConfig | None = None) -> Session:

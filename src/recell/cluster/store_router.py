@@ -69,7 +69,9 @@ class StoreRouter:
         self._is_closed = False
         self._outage_cause, self._outage_end_time = "", 0.0
 
-    async def discover_routes(self, timeout: float = DISCOVERY_TIMEOUT) -> None:
+    async def discover_routes(
+        self, timeout: float = DISCOVERY_TIMEOUT, refusal_timeout: float = REFUSAL_TIMEOUT
+    ) -> None:
         """Fetch the routing table from the first seed address that answers, then follow its changes."""
         loop = asyncio.get_running_loop()
         start_time = loop.time()
@@ -101,7 +103,7 @@ class StoreRouter:
                         raise failure
                 raise_if_all_foreign([errors.get(seed) for seed in seeds])
                 is_refused = all(isinstance(errors.get(seed), ConnectionLostError) for seed in seeds)
-                limit = min(timeout, REFUSAL_TIMEOUT) if is_refused else timeout
+                limit = min(timeout, refusal_timeout) if is_refused else timeout
                 if not self.routes.version and loop.time() - start_time >= limit:
                     cause = next(iter(errors.values()), f"{seeds[0]}: no response")
                     raise ClusterUnavailableError(

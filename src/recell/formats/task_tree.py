@@ -23,7 +23,7 @@ _SHORT_STRING_MARKER = 0xA0
 class TaskTable(msgspec.Struct, array_like=True, omit_defaults=True):
     """The tasks of one function, as three parallel columns, and the `subtrees` of their nested tasks.
 
-    `effects` is empty, or a fourth column with the hash of `Entry.effects` of each task that changed files.
+    `effects` is empty, or a fourth column with the hash of `Entry.effects` of each task that has any.
     The content itself may be inline, and would put excluded files into bundles.
     `unfinished_fingerprints` are the calls that were cancelled, or pending when their parent failed. Only
     `invalidate` reads them. One that also has a row in the tree has finished.

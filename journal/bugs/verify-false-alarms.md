@@ -8,7 +8,8 @@ repetitions separates them. A fix must record the entropy that the cell drew, an
 
 **A replaced Zarr store** (`known/known_verify_rejects_touched_zarr_store.py`). The digest of a `map_blocks` result has Dask
 names that xarray derives from the store's modification time. Leaving lazy variables uncompared would hide a stale one, so
-the fix belongs in their fingerprint. Not attempted.
+the fix belongs in their fingerprint. The packed tasks of both stores are equal. `_hash_layer` adds the name of a layer with a user function,
+because only that name separates two layers that may draw other samples or hold other functions. No replacement for it was attempted.
 
 **A deferred write** (`scientist/verify_rejects_deferred_zarr_write.py`). `compute()` changes several caches inside the
 Delayed: the store's `_is_open`, a layer's `has_legacy_tasks` and the codec's cached instance. The saved cell changed the

@@ -2,6 +2,8 @@
 
 import os
 
+import pytest
+
 from recell.fingerprint.packed_settings import MAX_DATA_SIZE, join_settings, split_settings
 from tests.support.notebooks import Project
 
@@ -28,14 +30,15 @@ print(select_backend.submit().result(timeout=120))
 """
 
 
-def test_file_that_a_library_reads_at_import_is_an_input(tmp_path, create_cluster, monkeypatch):
+@pytest.mark.parametrize("package", ["stations", "eofs"], ids=["unaudited", "audited"])
+def test_file_that_a_library_reads_at_import_is_an_input(tmp_path, create_cluster, monkeypatch, package):
     monkeypatch.setenv("HOME", str(tmp_path / "user"))
     monkeypatch.setenv("PYTHONPATH", str(tmp_path / "project/site-packages"), prepend=os.pathsep)
     project = Project(tmp_path, "project")
-    project.write_file("site-packages/stations.py", LIBRARY)
+    project.write_file(f"site-packages/{package}.py", LIBRARY)
     monkeypatch.setenv("RECELL_CLUSTER", str(create_cluster(stores=1, workers=1).cluster_file))
     (directory := tmp_path / "user/.config/nbformat").mkdir(parents=True)
-    path = project.write_file("script.py", SCRIPT)
+    path = project.write_file("script.py", SCRIPT.replace("stations", package))
     for unit, task_count in [("default", 1), ("kelvin", 1), ("celsius", 1), ("celsius", 0)]:
         if unit != "default":
             (directory / "unit").write_text(unit)

@@ -13,7 +13,8 @@ from recell.formats.digest import hash_parts
 from recell.formats.module_names import get_package
 from recell.formats.trace import View
 from recell.formats.untraced_files import read_directly, stat_untraced
-from recell.libraries.packages import is_audited
+from recell.libraries.configuration_files import CONFIGURATION_READERS
+from recell.libraries.packages import ENGINE_PACKAGES
 from recell.tracing.hooks.audit_events import set_audit_handler
 from recell.tracing.hooks.callers import get_library_prefixes
 from recell.tracing.hooks.patching import Function, wrap_permanently
@@ -21,6 +22,8 @@ from recell.tracing.recording.access_log import NoteKind
 from recell.tracing.scope import add_path_note
 
 _MAX_HASHED_SIZE = 2**20
+# Tasks adopt the client's configuration of the packages in CONFIGURATION_READERS.
+_EXEMPT_PACKAGES = sys.stdlib_module_names.union(ENGINE_PACKAGES, CONFIGURATION_READERS)
 _HOME = os.environ.get("HOME")
 _USER_PREFIXES = (
     os.path.expanduser("~/."),
@@ -95,7 +98,7 @@ def _record_access(path: Any, kind: NoteKind, is_write: bool = False) -> None:
     key = (package := get_package(str(next(names, "__main__"))), path, kind)
     if is_write:
         _written_paths.add(path)
-    elif not is_audited(package) and key not in _pending_accesses:
+    elif package not in _EXEMPT_PACKAGES and key not in _pending_accesses:
         _pending_accesses.add(key)
         import_files.setdefault(key, _read_version(path, kind))
 

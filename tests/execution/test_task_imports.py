@@ -58,9 +58,7 @@ def test_local_module_gets_the_variable_that_a_library_set_in_the_task(project):
         "  return report.get_threshold()",
         "assert get_threshold.submit().result() == config.THRESHOLD",
         "@recell.task\ndef get_label():\n  loader.set_scale('2')\n  import mixed\n  return mixed.LABEL",
-        "try: message = get_label.submit().result()\n"
-        "except Exception as error: message = str(error)\n"
-        "print('lose changes to config' in message)",
+        "print(get_label.submit().result() == (3, '2'))",
     ]
     assert project.run(cells).texts[-1] == "True\n"
 
@@ -172,9 +170,16 @@ def test_task_reruns_after_its_module_starts_to_read_a_library_variable(project)
         assert project.run([task, "print(compute_value.submit(0).result())"]).texts[-1] == expected
 
 
-@pytest.mark.xfail(reason="a repeated import replaces loaded modules and their classes", strict=True)
 @pytest.mark.parametrize(
-    "statement", ["import config", "    def get_scale(self): return SCALE"], ids=["module", "method"]
+    "statement",
+    [
+        "import config",
+        pytest.param(
+            "    def get_scale(self): return SCALE",
+            marks=pytest.mark.xfail(reason="a repeated import replaces such a class", strict=True),
+        ),
+    ],
+    ids=["module", "method"],
 )
 def test_repeated_import_shares_objects_with_the_client(project, statement):
     project.write_file("site-packages/loader.py", LOADER)
@@ -189,7 +194,6 @@ def test_repeated_import_shares_objects_with_the_client(project, statement):
     assert project.run(cells).texts[-1] == "True\n"
 
 
-@pytest.mark.xfail(strict=True, reason="the client makes the relative imports of a task")
 def test_relative_import_gets_the_variable_that_its_task_set(project):
     project.write_file("model/__init__.py", "")
     project.write_file("model/settings.py", "import os\nSCALE = os.environ.get('SCALE')")
@@ -197,3 +201,82 @@ def test_relative_import_gets_the_variable_that_its_task_set(project):
     project.write_file("model/steps.py", source + "  return SCALE")
     cells = ["import recell, model.steps", "print(recell.task(model.steps.get_scale).submit().result())"]
     assert project.run(cells).texts[-1] == "2\n"
+
+
+@pytest.mark.parametrize("statement", ["pass", "os.environ.pop('SCALE', '')", "os.environ['SCALE'] = '2x'"])
+def test_task_gets_the_variable_that_its_module_sets(project, statement):
+    project.write_file("site-packages/loader.py", "import os\ndef set_scale(): os.environ['SCALE'] = '2'")
+    project.write_file("settings.py", "import loader\nloader.set_scale()")
+    task = f"def get_scale():\n  {statement}\n  import settings\n  return os.getenv('SCALE')"
+    cells = ["import os, recell", task, "print(recell.task(get_scale).submit().result())"]
+    assert project.run(cells).texts[-1] == "2\n"
+
+
+def test_subprocess_of_a_module_gets_the_variable_that_a_library_set(project):
+    project.write_file("site-packages/loader.py", LOADER)
+    project.write_file("helpers.py", "import subprocess\nSCALE = subprocess.getoutput('echo $SCALE')")
+    cells = [define_loading_task("helpers.SCALE"), "print(compute_value.submit(0).result())"]
+    assert project.run(cells).texts[-1] == "2\n"
+
+
+def test_repeated_import_uses_the_loaded_modules_of_its_package(project):
+    project.write_file("site-packages/loader.py", LOADER)
+    project.write_file("model/__init__.py", "")
+    project.write_file("model/config.py", "THRESHOLD = 0")
+    project.write_file("model/settings.py", "import os\nSCALE = int(os.getenv('SCALE', 1))")
+    source = "from . import config, settings\ndef get_limit(): return config.THRESHOLD * settings.SCALE"
+    project.write_file("model/limits.py", source)
+    task = define_loading_task("get_limit()", "from model.limits import get_limit")
+    for threshold in (3, 4):
+        assignment = f"from model import config\nconfig.THRESHOLD = {threshold}"
+        cells = [task, assignment, "print(compute_value.map(range(3)).result())"]
+        assert project.run(cells).texts[-1] == f"{[2 * threshold] * 3}\n"
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "try: from config import LEVELS\nexcept Exception: pass",
+        "from config import *",
+        "import config; config.LEVELS.append(1)",
+        "import config\nif not SCALE: config.LEVELS = None",
+    ],
+    ids=["missing_global", "all_globals", "mutation", "assignment"],
+)
+def test_repeated_import_fails_without_the_state_of_a_loaded_module(project, statement):
+    project.write_file("site-packages/loader.py", LOADER)
+    project.write_file("config.py", "LEVELS = []")
+    project.write_file("helpers.py", f"import os\nSCALE = os.getenv('SCALE')\n{statement}")
+    cells = ["import config", define_loading_task("helpers.SCALE"), "compute_value.submit(0).result()"]
+    assert "before submitting the task" in project.run(cells, exit_code=1).process.stderr
+
+
+@pytest.mark.parametrize("statement", ["units.levels = set({})", "units.levels.update({})"])
+def test_task_gets_the_order_of_a_set_in_a_library(project, statement):
+    project.write_file("site-packages/units.py", "levels = set()\ndef list_levels(): return list(levels)")
+    for items in ([8, 0], [0, 8], list("temperature_of_day")):
+        call = "print(recell.task(lambda: units.list_levels()).submit().result() == list(units.levels))"
+        assert project.run(["import recell, units", statement.format(items), call]).texts[-1] == "True\n"
+
+
+def test_set_in_a_library_reruns_only_the_tasks_of_a_script_that_iterate_it(project, monkeypatch):
+    project.write_file("site-packages/units.py", "names = set()")
+    path = project.write_file(
+        "script.py",
+        "import recell, units\nunits.names = set('temperature')\n"
+        "assert recell.task(lambda: list(units.names)).submit().result() == list(units.names)\n"
+        "assert recell.task(lambda: COUNT('') and 't' in units.names).submit().result()",
+    )
+    for hash_seed, task_count in [("1", 1), ("2", 0)]:
+        monkeypatch.setenv("PYTHONHASHSEED", hash_seed)
+        project.run_python(path)
+        assert project.take_counts()[1].total() == task_count
+
+
+@pytest.mark.xfail(strict=True, reason="the order of a built-in set depends on the hash seed of its process")
+def test_task_gets_the_order_of_strings_that_a_script_added_to_a_library(project, monkeypatch):
+    monkeypatch.setenv("PYTHONHASHSEED", "1")
+    project.write_file("site-packages/units.py", "names = set()")
+    source = "import recell, units\nunits.names.update('temperature')\n"
+    source += "assert recell.task(lambda: list(units.names)).submit().result() == list(units.names)"
+    project.run_python(project.write_file("script.py", source))

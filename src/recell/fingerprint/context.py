@@ -38,6 +38,7 @@ class EncodingContext(msgspec.Struct):
     task_codes: tuple[types.CodeType, ...] = ()
     # The iteration order of sets is left out.
     sorts_sets: bool = False
+    keeps_set_tables: bool = False
     # ids of the sets whose order is left out, because it is random and no code sees it.
     unordered_ids: set[int] = set()
     # File-backed values carry only their paths, because the reads of whoever loads them are observed.

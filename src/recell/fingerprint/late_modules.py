@@ -1,5 +1,6 @@
 """Finds the local modules that a task must import itself, because they may read a variable that it sets."""
 
+import contextlib
 import dis
 import importlib.util
 import os
@@ -53,6 +54,15 @@ def list_imported_modules(statement: Import) -> list[str]:
         for item in analyze_code(code).imports:
             names += set(_list_module_names(item, spec.parent or "")).difference(names)
     return sorted(names)
+
+
+def resolve_statement(statement: Import, package: object) -> Import:
+    """Return `statement` as an absolute import, if it is a valid relative one in `package`."""
+    with contextlib.suppress(ImportError):
+        if statement.level and isinstance(package, str):
+            name = importlib.util.resolve_name("." * statement.level + statement.module_name, package)
+            return Import(name, statement.imported_names, 0)
+    return statement
 
 
 def _compile_module(name: str) -> tuple[ModuleSpec, SourceFileLoader, CodeType] | None:

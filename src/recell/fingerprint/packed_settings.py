@@ -14,14 +14,16 @@ from recell.fingerprint.context import EncodingContext, Findings
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.objects import encode_value, reduce_object
 from recell.fingerprint.registry import make_call
+from recell.fingerprint.set_order import uses_order
 from recell.fingerprint.task_patches import (
+    ALL_ITEMS,
     Absent,
     Setting,
     adopt_setting,
     find_added_methods,
     get_original_value,
 )
-from recell.fingerprint.values import deserialize
+from recell.fingerprint.values import deserialize, hash_value
 from recell.fingerprint.verification import encode_verified
 from recell.formats.digest import Digest
 from recell.formats.errors import SerializationError
@@ -64,6 +66,8 @@ def pack_settings(settings: Sequence[Setting], findings: Findings) -> tuple[byte
         module_name, path, value, _ = settings[index]
         is_callable = callable(value) and value is not Absent
         digest, frames = encoder.compute_digest(), encoder.build_payload().frames
+        if encoder.findings.has_random_order and not is_callable and not uses_order(findings, path):
+            digest = hash_value(settings[index][:3])  # It omits an order that depends on the hash seed.
         keys = (key if isinstance(key, str) and key.isidentifier() else repr(key) for key in path)
         digests[".".join([module_name, *keys])] = digest
         packed.append(PackedSetting(list(map(bytes, frames)), is_callable))
@@ -83,10 +87,11 @@ def _encode_used_settings(settings: Sequence[Setting], findings: Findings) -> di
         for index, setting in list(remaining.items()):
             if index in methods and is_core(get_package(setting[0])) and setting[1][-1] not in names:
                 continue
-            value = remaining.pop(index)[2]
+            del remaining[index]
             create = functools.partial(_SettingEncoder, originals)
             encode = functools.partial(encode_value, create=create, create_again=create)
-            context = EncodingContext(sorts_sets=value is Absent or not callable(value))
+            # A set that is filled in place cannot keep its order as a subclass.
+            context = EncodingContext(keeps_set_tables=setting[1][-1] is ALL_ITEMS)
             with contextlib.suppress(SerializationError):
                 encoders[index] = encode_verified(setting[:3], context, encode)
                 pending.append(encoders[index].findings)

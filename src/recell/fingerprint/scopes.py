@@ -26,7 +26,7 @@ from recell.fingerprint.code_analysis import (
 from recell.fingerprint.context import EncodingContext
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.files import reduce_path
-from recell.fingerprint.late_modules import find_late_modules
+from recell.fingerprint.late_modules import find_late_modules, resolve_statement
 from recell.fingerprint.late_references import find_used_names
 from recell.fingerprint.library_references import (
     capture_accessors,
@@ -46,6 +46,7 @@ from recell.fingerprint.modules import (
     ModuleSnapshot,
     is_local_module,
     is_user_module,
+    record_client_modules,
     record_preimport,
 )
 from recell.fingerprint.preimport_variables import record_variables
@@ -115,7 +116,10 @@ def capture_references(function: types.FunctionType, encoder: Encoder) -> None:
     for statement in references.imports:
         known_variables = encoder.context.assigned_variables
         variables = {""} if known_variables is None else references.assigned_variables | known_variables
-        directories, names, codes = find_late_modules(statement, variables) if variables else ([], [], [])
+        resolved = resolve_statement(statement, dict.get(scope, "__package__"))
+        directories, names, codes = find_late_modules(resolved, variables) if variables else ([], [], [])
+        if directories and statement.level:
+            _capture_global(scope, "__package__", [()], encoder)
         if directories and known_variables is not None:
             task_codes = encoder.context.task_codes
             used_names = (
@@ -331,7 +335,11 @@ def _preimport_module(name: str, imported_names: tuple[str, ...]) -> None:
     names = {get_package(name), name, *(f"{name}.{item}" for item in imported_names)}
     new_names = [item for item in sorted(names) if item not in sys.modules]
     earlier_names = set(sys.modules) if new_names else sys.modules.keys()
-    with record_variables(Import(name, imported_names, 0)) if new_names else contextlib.nullcontext():
+    with contextlib.ExitStack() as stack:
+        if new_names:
+            stack.enter_context(record_variables(Import(name, imported_names, 0)))
+        if name not in sys.modules or set(imported_names).difference(dir(sys.modules[name])):
+            stack.enter_context(record_client_modules())
         __import__(name, fromlist=imported_names)
     for item in new_names:
         if path := getattr(sys.modules.get(item), "__file__", None):

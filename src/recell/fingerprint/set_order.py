@@ -74,7 +74,7 @@ def reduce_ordered_set(items: set[Any] | frozenset[Any], encoder: "Encoder") -> 
     is_mutable, is_variable = isinstance(items, set), context.namespace is not None
     sharing = Sharing.ALIASED if is_mutable else Sharing.IGNORED
     can_grow = is_mutable and id(items) not in context.unordered_ids
-    if (is_variable or (can_grow and _has_value_hashes(items, set()))) and (
+    if (is_variable or context.keeps_set_tables or (can_grow and _has_value_hashes(items, set()))) and (
         reduction := _reduce_with_table(items, encoder)
     ):
         encoder.findings.has_random_order |= not is_variable
@@ -135,6 +135,11 @@ def find_unordered_globals(findings: Findings) -> set[int]:
     sets = {name: value for name, value in findings.global_values.items() if type(value) in (set, frozenset)}
     used_ids = {id(value) for name, value in sets.items() if name.rpartition(".")[2] in names}
     return set(map(id, sets.values())) - used_ids
+
+
+def uses_order(findings: Findings, names: Collection[object]) -> bool:
+    """Return whether the code in `findings` uses one of `names` other than in a membership test."""
+    return any(not _list_used_names(code).isdisjoint(names) for code in findings.code_objects)
 
 
 @functools.lru_cache(maxsize=1024)

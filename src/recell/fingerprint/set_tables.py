@@ -47,7 +47,16 @@ def read_table(items: set[Any] | frozenset[Any]) -> SetTable:
 
 def build_with_table(exact_type: type, items: Sequence[Any], table: SetTable) -> Any:
     """Return an `exact_type` that has `items` in the slots of `table`, or None if their hashes do not fit."""
-    result = exact_type(items)
+    return _install_table(exact_type(items), items, table)
+
+
+def copy_set_into(target: set[Any], source: set[Any]) -> None:
+    """Give `target` the items and the order of `source`."""
+    set.__init__(target, source)
+    _install_table(target, tuple(source), read_table(source))
+
+
+def _install_table(result: Any, items: Sequence[Any], table: SetTable) -> Any:
     if not len(result) == len(items) == table.slots.count(_ACTIVE) or _UNUSED not in table.slots:
         return None
     entries = zip(map(id, items), map(hash, items), strict=True)

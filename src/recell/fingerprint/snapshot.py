@@ -25,6 +25,7 @@ from recell.fingerprint.locators import Locator
 from recell.fingerprint.mapped_copies import reset_mapped_copies
 from recell.fingerprint.modules import (
     checked_module_names,
+    client_modules,
     is_user_module,
     list_unchanged_modules,
     preimported_names,
@@ -92,6 +93,7 @@ class _Trailer(msgspec.Struct, array_like=True):
     encrypted_settings: bytes = b""
     preimported_names: dict[str, list[str]] = {}
     preimport_variables: dict[str, dict[bytes, bytes]] = {}
+    client_modules: dict[str, bool] = {}
 
 
 def snapshot_function(
@@ -128,6 +130,7 @@ def snapshot_function(
     }
     if trailer.preimported_paths:  # Those modules may import one that was preimported for another function.
         trailer.preimported_names = {name: list_unchanged_modules(name) for name in list(preimported_paths)}
+        trailer.client_modules = dict(sorted(client_modules.items()))
     trailer.preimport_variables = {
         name: preimport_variables.get(name, {}) for name in trailer.preimported_paths
     }
@@ -219,6 +222,8 @@ class LoadedFunction:
             preimported_names.update(self._trailer.preimported_names)
             preimport_variables.clear()
             preimport_variables.update(self._trailer.preimport_variables)
+            client_modules.clear()
+            client_modules.update(self._trailer.client_modules)
             preimported_paths.clear()
             for name, path in self._trailer.preimported_paths.items():
                 preimported_paths[name] = os.fsdecode(path)

@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterable
 from typing import Any
 
 from recell.fingerprint.code_analysis import iterate_code
+from recell.fingerprint.set_tables import copy_set_into
 from recell.formats.errors import RecellError
 
 # A module's name, the attribute names or keys that lead on from it, a value and the original one.
@@ -71,7 +72,9 @@ def _get_item(owner: Any, key: Any) -> Any:
 def _set_item(owner: Any, key: Any, value: Any) -> None:
     """Assign `value`, or remove `key` if it is Absent. An OrderedDict has its own list of keys."""
     base: Any = collections.OrderedDict if isinstance(owner, collections.OrderedDict) else dict
-    if key is ALL_ITEMS:
+    if key is ALL_ITEMS and type(owner) is type(value) is set:
+        copy_set_into(owner, value)
+    elif key is ALL_ITEMS:
         owner.__init__(value)
     elif value is not Absent:
         (base.__setitem__ if isinstance(owner, dict) else setattr)(owner, key, value)

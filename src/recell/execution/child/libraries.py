@@ -16,6 +16,7 @@ from recell.tracing.environment.late_variables import (
     check_late_variables,
     late_variables,
     library_assignments,
+    task_assignments,
 )
 from recell.tracing.environment.library_graph import (
     Subject,
@@ -68,6 +69,7 @@ class GroupLibraries:
         read_options.clear()
         late_variables.clear()
         library_assignments.clear()
+        task_assignments.clear()
         if pending_imports:
             self.collect_imports(is_loading=True)
         self.record_import_inputs()

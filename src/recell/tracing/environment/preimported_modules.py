@@ -8,21 +8,30 @@ from collections.abc import Iterable
 from importlib.machinery import PathFinder
 from itertools import takewhile
 
+from recell.fingerprint.code_analysis import Import
 from recell.fingerprint.late_classes import replace_snapshot_classes, reuse_enums
+from recell.fingerprint.late_modules import resolve_statement
 from recell.fingerprint.modules import (
     ModuleSnapshot,
     checked_module_names,
+    client_modules,
     is_local_module,
     preimported_names,
     preimported_paths,
     replace_modules,
 )
-from recell.fingerprint.preimport_variables import has_outdated_variable
+from recell.fingerprint.preimport_variables import (
+    has_named_variable,
+    has_outdated_variable,
+    has_started_program,
+)
 from recell.fingerprint.task_patches import extend_module_path
 from recell.formats.errors import RecellError
 from recell.formats.module_names import get_package
 from recell.formats.untraced_files import read_directly, stat_untraced
-from recell.tracing.environment.late_variables import library_assignments, read_assignments
+from recell.tracing.environment.late_variables import library_assignments, read_assignments, task_assignments
+from recell.tracing.environment.loaded_modules import SnapshotImporter
+from recell.tracing.environment.variables import copy_environ
 from recell.tracing.scope import is_recording, state, suspend_tracing
 
 _INITIAL_SEARCH_PATH = tuple(sys.path)
@@ -48,15 +57,35 @@ def check_preimported_modules(name: str, imported_names: Iterable[str]) -> None:
                         f"already imported {path} for it. Load the file with runpy.run_path instead"
                     )
             new_names.add(item)
-    if any(
-        has_outdated_variable(item, variable)
-        for variable in library_assignments
-        for item in new_names - _list_imported_names()
-    ):
+    if outdated_reads := _list_outdated_reads(new_names):
+        library_assignments.update(variable for _, variable in outdated_reads)
+        read_assignments.clear()
+        read_assignments.update(variable for item, variable in outdated_reads if has_started_program(item))
         path = preimported_paths[item := min(new_names)]
         extend_module_path(path.rsplit(os.sep, item.count(".") + 1 + path.endswith("/__init__.py"))[0])
         _repeat_import(name, imported_names)
     checked_module_names.update(new_names)
+
+
+def check_relative_import(name: str, imported_names: Iterable[str], level: int, package: object) -> None:
+    statement = resolve_statement(Import(name, tuple(imported_names), level), package)
+    if not statement.level:
+        check_preimported_modules(statement.module_name, statement.imported_names)
+
+
+def _list_outdated_reads(module_names: set[str]) -> list[tuple[str, str]]:
+    """Return each of `module_names` with each variable that its import used and the task has changed."""
+    if not (module_names and state.view and (library_assignments or task_assignments)):
+        return []
+    environ = copy_environ()
+    changed_names = {name for name in task_assignments if environ.get(name) != state.view.environ.get(name)}
+    return [
+        (item, variable)
+        for item in module_names - _list_imported_names()
+        for variable in library_assignments | changed_names
+        if has_outdated_variable(item, variable)
+        and (variable in library_assignments or has_named_variable(item, variable))
+    ]
 
 
 def _list_imported_names() -> set[str]:
@@ -64,28 +93,31 @@ def _list_imported_names() -> set[str]:
 
 
 def _repeat_import(name: str, imported_names: Iterable[str]) -> None:
-    """Import `name` from its files, and keep that result if it has read a variable that a library set."""
+    """Import `name` from its files, and keep that result if it has used a changed variable."""
     snapshots = {key: module for key, module in sys.modules.copy().items() if type(module) is ModuleSnapshot}
     replace_modules(dict.fromkeys(snapshots))
     earlier_names = set(sys.modules)
-    read_assignments.clear()
+    importer = SnapshotImporter(snapshots, set().union(*preimported_names.values()) - _list_imported_names())
+    sys.meta_path.insert(0, importer)
     try:
         with reuse_enums(snapshots):
             importlib.__import__(name, fromlist=tuple(imported_names))
     except Exception:  # The worker need not see the files.
-        if read_assignments:
+        if read_assignments or importer.list_damaged_modules():
             raise
     finally:
+        sys.meta_path.remove(importer)
+        repeated_imports.update(sys.modules.keys() & client_modules.keys())
         modules = replace_modules(dict.fromkeys(filter(is_local_module, set(sys.modules) - earlier_names)))
         replace_modules(snapshots)
-    if not read_assignments:
+    if not (read_assignments or importer.list_damaged_modules()):
+        importer.restore_snapshots()
         return
-    fresh_names = set().union(*preimported_names.values()) - _list_imported_names()
-    if loaded_names := modules.keys() - fresh_names:
-        variable = min(read_assignments)
+    if lost_name := importer.find_lost_module(modules):
+        variable = min(read_assignments or library_assignments)
         raise RecellError(
-            f"A library set the environment variable {variable} in the task, and the import of {name} reads "
-            f"it. That import cannot be repeated, because it would lose changes to {min(loaded_names)}. "
+            f"The environment variable {variable} was changed in the task, and the import of {name} uses "
+            f"it. That import cannot be repeated, because it would lose changes to {lost_name}. "
             f"Set {variable} before submitting the task"
         )
     replace_modules(modules)

@@ -15,6 +15,7 @@ from recell.tracing.environment.late_variables import (
     read_assignments,
     record_variable_change,
     record_variable_read,
+    task_assignments,
 )
 from recell.tracing.environment.library_graph import add_library_input
 from recell.tracing.environment.library_inputs import SOURCE_PREFIX
@@ -45,6 +46,7 @@ _library_reads: set[tuple[str, str]] = set()
 def install_environ_hooks() -> None:
     wrap_permanently("os", "_Environ.__getitem__", _get_variable)
     wrap_permanently("os", "_Environ.__setitem__", _set_variable)
+    wrap_permanently("os", "_Environ.__delitem__", _delete_variable)
     wrap_permanently("os", "_Environ.__iter__", _iterate_variables)
     wrap_function("locale", "setlocale", _set_locale)
     for name in ("getlocale", "getdefaultlocale", "getpreferredencoding"):
@@ -110,10 +112,11 @@ def _set_variable(original: Function, environ: Any, key: Any, value: Any) -> Non
     else:
         state.replaced_variables.pop(name, None)
         frame = _find_accessing_frame()
+        read_assignments.update(library_assignments & {name})
         if previous != environ.encodevalue(value):
             record_variable_change(name)
-            if is_recording() and frame and is_library_code(frame.f_code) and not is_session_variable(name):
-                library_assignments.add(name)
+            if is_recording() and frame and not is_session_variable(name):
+                (library_assignments if is_library_code(frame.f_code) else task_assignments).add(name)
         if frame and (is_library_code(frame.f_code) or dict.get(frame.f_globals, "__name__") == "__main__"):
             public_values.update(item for item in frame.f_code.co_consts if type(item) is str)
     # Later reads of the work's own value are not reported. It may also have put the original value back.
@@ -121,6 +124,12 @@ def _set_variable(original: Function, environ: Any, key: Any, value: Any) -> Non
         state.sent_notes.discard(Note(NoteKind.VARIABLE, name))
     else:
         state.sent_notes.add(Note(NoteKind.VARIABLE, name))
+
+
+def _delete_variable(original: Function, environ: Any, key: Any) -> None:
+    original(environ, key)
+    if is_recording() and not is_session_variable(name := os.fsdecode(key)):
+        task_assignments.add(name)
 
 
 def _iterate_variables(original: Function, environ: Any) -> Iterator[Any]:

@@ -28,7 +28,7 @@ from recell.tracing.environment.library_graph import (
 )
 from recell.tracing.environment.library_inputs import LIBRARY_PREFIX, PACKAGE_PREFIX, find_conda_dependencies
 from recell.tracing.environment.package_variables import NATIVE_VARIABLES
-from recell.tracing.environment.preimported_modules import check_preimported_modules
+from recell.tracing.environment.preimported_modules import check_preimported_modules, check_relative_import
 from recell.tracing.hooks.audit_events import set_audit_handler
 from recell.tracing.hooks.callers import find_caller, get_library_prefixes, is_user_call
 from recell.tracing.hooks.imports import check_shadowed_library
@@ -57,7 +57,8 @@ def install_installation_hooks() -> None:
         level: int = 0,
     ) -> ModuleType:
         if level:
-            pass
+            if preimported_paths and isinstance(globals, dict) and "__recell_importable__" in globals:
+                check_relative_import(name, fromlist or (), level, globals.get("__package__"))
         elif not isinstance(globals, dict) or not globals:
             _add_dynamic_import(name)
         else:

@@ -280,3 +280,32 @@ def test_task_gets_the_order_of_strings_that_a_script_added_to_a_library(project
     source = "import recell, units\nunits.names.update('temperature')\n"
     source += "assert recell.task(lambda: list(units.names)).submit().result() == list(units.names)"
     project.run_python(project.write_file("script.py", source))
+
+
+ENUM_CLASS = "@enum.unique\nclass Unit(enum.IntEnum):\n  KELVIN = 1\n"
+
+
+@pytest.mark.parametrize(
+    "definition",
+    [
+        pytest.param("Unit = enum.Enum('Unit', 'KELVIN')", id="call"),
+        pytest.param(ENUM_CLASS + "  def get_label(self): return self.name", id="class"),
+        pytest.param(
+            ENUM_CLASS + "  def is_absolute(self): return self is Unit.KELVIN",
+            id="global",
+            marks=pytest.mark.xfail(strict=True, reason="the methods of a copy have their own globals"),
+        ),
+    ],
+)
+def test_enum_of_a_late_import_is_that_of_the_client(project, definition):
+    source = f"import enum, os\nos.getenv('SCALE')\n{definition}\nOFFSETS = {{Unit.KELVIN: 273}}"
+    project.write_file("units.py", source)
+    cells = [
+        "import os, recell",
+        "def get_unit(index):\n  os.environ['SCALE'] = '2'\n  import units\n  return units.Unit.KELVIN",
+        "unit = recell.task(get_unit).submit(0).result()",
+        "other = recell.task(get_unit).submit(1).result()",
+    ]
+    source = "import units\nprint(unit is other is units.Unit.KELVIN, units.OFFSETS[unit])"
+    for prefix in ("", "pass\n", "unit.name\n"):
+        assert project.run([*cells, prefix + source]).texts[-1] == "True 273\n"

@@ -88,6 +88,9 @@ def create_class(
     header: dict[str, Any],
 ) -> Any:
     context = get_decoding_context()
+    if live_enum := context.live_enums.get((header["__module__"], header["__qualname__"])):
+        context.reused_ids.add(id(live_enum))
+        return live_enum
     if structure_key and not context.is_isolated:
         live = _snapshot_classes.get(structure_key)
         if live is None:

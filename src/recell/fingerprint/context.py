@@ -134,6 +134,8 @@ class DecodingContext(msgspec.Struct):
     functions: list[Any] = []
     # The copies of named classes of modules, unless they are known to differ from the live ones.
     module_classes: list[type] = []
+    # By module and name, the enums that stand for the payload's.
+    live_enums: dict[tuple[str, str], type] = {}
     reused_classes: set[tuple[str, str]] = set()
     # The existing modules by name, and functions by index in `functions`, that stand for the payload's.
     shared_modules: dict[str, types.ModuleType] = {}

@@ -7,7 +7,7 @@ import functools
 import gc
 import sys
 import weakref
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from types import ModuleType
 from typing import Any
 
@@ -15,7 +15,7 @@ from recell.fingerprint.context import DecodingContext, EncodingContext
 from recell.fingerprint.modules import find_attribute, is_local_module
 from recell.fingerprint.objects import encode_value
 from recell.formats.errors import SerializationError
-from recell.libraries.import_hooks import call_after_import
+from recell.libraries.import_hooks import call_after_import, execution_wrappers
 
 _pending_classes: "weakref.WeakSet[type]" = weakref.WeakSet()
 
@@ -28,6 +28,48 @@ def adopt_module_classes(context: DecodingContext) -> None:
         elif cls not in _pending_classes:
             _pending_classes.add(cls)
             call_after_import(cls.__module__, functools.partial(_replace_class, weakref.ref(cls)))
+            if isinstance(cls, enum.EnumType):
+                execution_wrappers[cls.__module__] = _execute_with_pending_enums
+
+
+def find_live_enums(context: DecodingContext) -> dict[tuple[str, str], type]:
+    """Return, by module and name, the enums of imported modules that equal a new copy in `context`."""
+    names = [(cls.__module__, cls.__qualname__) for cls in context.module_classes]
+    return {
+        (cls.__module__, cls.__qualname__): live_class
+        for cls in context.module_classes
+        if isinstance(cls, enum.EnumType)
+        and names.count((cls.__module__, cls.__qualname__)) == 1
+        and id(cls) not in context.reused_ids
+        and is_local_module(cls.__module__)
+        and _is_equal_enum(cls, live_class := find_attribute(cls.__module__, cls.__qualname__))
+    }
+
+
+def _execute_with_pending_enums(execute_module: Callable[[ModuleType], None], module: ModuleType) -> None:
+    """Make `module` define the loaded copies of its enums, because their members cannot be replaced."""
+    original, descriptor = enum.EnumType.__new__, vars(enum.EnumType)["__new__"]
+
+    def create_enum(*arguments: Any, **keywords: Any) -> Any:
+        cls = original(*arguments, **keywords)
+        if cls.__module__ != module.__name__:
+            return cls
+        copies = (item for item in list(_pending_classes) if item.__qualname__ == cls.__qualname__)
+        return next((item for item in copies if _is_equal_enum(item, cls)), cls)
+
+    type.__setattr__(enum.EnumType, "__new__", staticmethod(create_enum))
+    try:
+        execute_module(module)
+    finally:
+        type.__setattr__(enum.EnumType, "__new__", descriptor)
+
+
+def _is_equal_enum(copy: object, cls: object) -> bool:
+    """Return whether `copy` can stand for `cls`. It cannot if its methods read variables."""
+    with contextlib.suppress(SerializationError):
+        saved, live = (encode_value(item, EncodingContext(is_digest_only=True)) for item in (copy, cls))
+        return not saved.findings.global_values and saved.compute_digest() == live.compute_digest()
+    return False
 
 
 def replace_snapshot_classes(snapshots: Iterable[ModuleType]) -> None:
@@ -51,11 +93,7 @@ def reuse_enums(snapshots: Mapping[str, ModuleType]) -> Iterator[None]:
         if not (isinstance(cls, enum.EnumType) and cls.__module__ in snapshots):
             return cls
         copy = vars(snapshots[cls.__module__]).get(cls.__qualname__)
-        with contextlib.suppress(SerializationError):
-            saved, live = (encode_value(item, EncodingContext(is_digest_only=True)) for item in (copy, cls))
-            if not saved.findings.global_values and saved.compute_digest() == live.compute_digest():
-                return copy
-        return cls
+        return copy if _is_equal_enum(copy, cls) else cls
 
     builtins.__build_class__ = build_class
     try:
@@ -73,7 +111,8 @@ def _replace_class(reference: "weakref.ref[type]", _: object = None) -> None:
         return
     with contextlib.suppress(SerializationError, TypeError):
         saved, live = (encode_value(item, EncodingContext(is_digest_only=True)) for item in (cls, live_class))
-        has_enum = any(isinstance(item, enum.EnumType) for item in saved.findings.classes)
+        copies = set(saved.findings.classes).difference(live.findings.classes)
+        has_enum = any(isinstance(item, enum.EnumType) for item in copies)
         if not has_enum and saved.compute_digest() == live.compute_digest():
             for instance in gc.get_referrers(cls):
                 if type(instance) is cls:

@@ -8,8 +8,9 @@ import msgspec
 
 from recell.fingerprint.code import encode_sidecar, load_sidecar
 from recell.fingerprint.context import DecodingContext, EncodingContext, Findings, decode_frames
+from recell.fingerprint.definitions import discard_definitions
 from recell.fingerprint.definitions import set_variable_resolver as set_variable_resolver
-from recell.fingerprint.late_classes import adopt_module_classes
+from recell.fingerprint.late_classes import adopt_module_classes, find_live_enums
 from recell.fingerprint.library_objects import encode_with_addresses
 from recell.fingerprint.local_references import hash_definition
 from recell.fingerprint.modules import is_local_module
@@ -90,6 +91,10 @@ def deserialize_variables(
     """Invert `serialize_variables`. Functions get `namespace` as their globals; it is not modified."""
     context = DecodingContext(namespace, code_objects=load_sidecar(sidecar))
     values = dict(decode_frames(frames, context))
+    if live_enums := find_live_enums(context):  # A member cannot be replaced once it is loaded.
+        discard_definitions(context)
+        context = DecodingContext(namespace, code_objects=context.code_objects, live_enums=live_enums)
+        values = dict(decode_frames(frames, context))
     adopt_module_classes(context)
     return values
 

@@ -14,6 +14,9 @@ if TYPE_CHECKING:
     from typing import Any
 
 _callbacks: dict[str, list[Callable[[ModuleType], object]]] = {}
+# By module, a function that is called with the loader's `exec_module` and the module, in its place.
+# It applies to the next import, if that has a callback.
+execution_wrappers: dict[str, Callable[[Callable[[ModuleType], None], ModuleType], None]] = {}
 
 
 def call_after_import(module_name: str, callback: Callable[[ModuleType], object]) -> None:
@@ -52,7 +55,10 @@ class _NotifyingLoader:
 
     def exec_module(self, module: ModuleType) -> None:
         module.__loader__ = self._spec.loader = self._loader
-        self._loader.exec_module(module)
+        if execute_module := execution_wrappers.pop(self._spec.name, None):
+            execute_module(self._loader.exec_module, module)
+        else:
+            self._loader.exec_module(module)
         for callback in _callbacks.pop(self._spec.name, ()):
             callback(module)
 

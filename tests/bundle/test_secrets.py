@@ -376,11 +376,15 @@ def test_replaced_source_of_an_excluded_variable_is_not_exported(author, tmp_pat
     assert [marker in read_bundle(tmp_path / name) for name in ("full", "bundle")] == [True, False]
 
 
-@pytest.mark.xfail(strict=True, reason="a program's name counts as a prefix of the variables that it reads")
 def test_program_needs_no_withheld_variable_that_only_starts_with_its_name(author, partner, bundle_path):
     author.write_file(".env", "correct-horse")
-    cells = ["import os, subprocess", "os.environ['SORT_LOGIN'] = open('.env').read()"]
+    cells = [
+        "import os, subprocess",
+        "os.environ['SORT_LOGIN'] = os.environ['TAR_OPTIONS'] = open('.env').read()",
+    ]
     author.run([*cells, "print(1)"])
     author.run_command("export", author.name, bundle_path)
     partner.run_command("import", bundle_path, "--name", partner.name, "-o", partner.directory)
     assert partner.run([*cells, "print(subprocess.call(['sort', os.devnull]))"]).texts[-1] == "0\n"
+    result = partner.run([*cells, "subprocess.call(['tar', '--version'])"], exit_code=1)
+    assert "TAR_OPTIONS" in result.process.stderr

@@ -72,6 +72,17 @@ def select_variables(path: str, names: Iterable[str]) -> set[str]:
     return set(filter(matches.get, names))
 
 
+def may_contain_constant(path: str, text: str, environ: Mapping[str, str]) -> bool:
+    """Return False if `path` is an ELF file, and no constant of it or of its libraries contains `text`."""
+    for item in [path, *list_shared_libraries([path], environ)]:
+        if not any(bounds := _read_binary(item).constants_range):
+            return True
+        with open(item, "rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as data:
+            if data.find(os.fsencode(text), *bounds) >= 0:
+                return True
+    return False
+
+
 def _read_binary(path: str) -> _Binary:
     """A file that is not a readable 64-bit ELF file has no libraries and no constants."""
     try:

@@ -5,6 +5,7 @@ from collections.abc import Iterable
 import msgspec
 
 from recell.formats.trace import Observation, ObservationKind, View
+from recell.tracing.environment.binaries import may_contain_constant
 from recell.tracing.environment.library_inputs import (
     VARIABLE_DIGEST_SIZE,
     VARIABLE_KINDS,
@@ -12,7 +13,7 @@ from recell.tracing.environment.library_inputs import (
     pack_observations,
     unpack_observations,
 )
-from recell.tracing.environment.programs import find_variable_subjects
+from recell.tracing.environment.programs import find_program, find_variable_subjects
 from recell.tracing.environment.variables import is_session_variable, withheld_variables
 from recell.tracing.files.states import ABSENT
 from recell.tracing.recording.access_log import AccessLog, NoteKind
@@ -55,7 +56,9 @@ def find_withheld_variable(observation: Observation, view: View) -> str | None:
     if kind is ObservationKind.LIBRARY_VARIABLES:
         return min(_select_read_names(observation, view) - _decode_digests(observation).keys(), default=None)
     if subject.endswith("*"):
-        return min((name for name in names if name.startswith(subject[:-1])), default=None)
+        name = min((name for name in names if name.startswith(subject[:-1])), default=None)
+        program = name and subject.endswith("_*") and find_program(subject[:-2].lower(), view.environ)
+        return None if program and not may_contain_constant(program, subject[:-1], view.environ) else name
     return subject if subject in names and observation.state == ABSENT else None
 
 

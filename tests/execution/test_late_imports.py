@@ -44,7 +44,7 @@ def test_local_module_reads_the_variable_that_a_helper_set(cluster, tmp_path, pr
         ("sys.path.insert(0, '.')", False),
     ],
 )
-def test_import_of_a_module_that_the_task_replaced_fails(cluster, tmp_path, statement, is_replaced):
+def test_task_imports_the_module_that_it_replaced(cluster, tmp_path, statement, is_replaced):
     project = Project(tmp_path)
     project.write_file("parameters.py", "THRESHOLD = 30")
     project.write_file("variant/parameters.py", "THRESHOLD = 32")
@@ -55,6 +55,8 @@ def get_threshold():
     from parameters import THRESHOLD
     return THRESHOLD
 print(recell.task(get_threshold).submit().result())"""
-    process = project.run_python(project.write_file("script.py", source), exit_code=int(is_replaced))
-    assert process.stdout == ("" if is_replaced else "30\n")
-    assert ("runpy.run_path" in process.stderr) == is_replaced
+    path = project.write_file("script.py", source)
+    assert project.run_python(path).stdout == ("32\n" if is_replaced else "30\n")
+    if is_replaced and "variant" in statement:
+        project.write_file("variant/parameters.py", "THRESHOLD = 33")
+        assert project.run_python(path).stdout == "33\n"

@@ -41,8 +41,8 @@ repeated_imports: set[str] = set()
 
 
 def check_preimported_modules(name: str, imported_names: Iterable[str]) -> None:
-    """Raise RecellError if the running task has changed what an import statement would load."""
-    new_names = set()
+    """Repeat the import if the running task has changed what it would load, or else raise RecellError."""
+    new_names, new_paths = set(), []
     for item in {
         get_package(name),
         name,
@@ -52,18 +52,16 @@ def check_preimported_modules(name: str, imported_names: Iterable[str]) -> None:
         if path and type(sys.modules.get(item)) is ModuleSnapshot and is_recording():
             with suspend_tracing(), contextlib.suppress(OSError):  # The worker need not see the file.
                 if new_path := _find_replacement(item, path):
-                    raise RecellError(
-                        f"The task wrote or selected {new_path} and then imported {item}, but the client had "
-                        f"already imported {path} for it. Load the file with runpy.run_path instead"
-                    )
+                    new_paths.append(new_path)
             new_names.add(item)
-    if outdated_reads := _list_outdated_reads(new_names):
+    if (outdated_reads := _list_outdated_reads(new_names)) or new_paths:
         library_assignments.update(variable for _, variable in outdated_reads)
         read_assignments.clear()
         read_assignments.update(variable for item, variable in outdated_reads if has_started_program(item))
         path = preimported_paths[item := min(new_names)]
-        extend_module_path(path.rsplit(os.sep, item.count(".") + 1 + path.endswith("/__init__.py"))[0])
-        _repeat_import(name, imported_names)
+        directory = path.rsplit(os.sep, item.count(".") + 1 + path.endswith("/__init__.py"))[0]
+        (sys.path.append if new_paths else extend_module_path)(directory)
+        _repeat_import(name, imported_names, min(new_paths, default=None))
     checked_module_names.update(new_names)
 
 
@@ -92,8 +90,8 @@ def _list_imported_names() -> set[str]:
     return checked_module_names.union(*(preimported_names.get(name, ()) for name in checked_module_names))
 
 
-def _repeat_import(name: str, imported_names: Iterable[str]) -> None:
-    """Import `name` from its files, and keep that result if it has used a changed variable."""
+def _repeat_import(name: str, imported_names: Iterable[str], new_path: str | None) -> None:
+    """Import `name` from its files. Keep the result if it used a changed variable, or for a `new_path`."""
     snapshots = {key: module for key, module in sys.modules.copy().items() if type(module) is ModuleSnapshot}
     replace_modules(dict.fromkeys(snapshots))
     earlier_names = set(sys.modules)
@@ -103,17 +101,22 @@ def _repeat_import(name: str, imported_names: Iterable[str]) -> None:
         with reuse_enums(snapshots):
             importlib.__import__(name, fromlist=tuple(imported_names))
     except Exception:  # The worker need not see the files.
-        if read_assignments or importer.list_damaged_modules():
+        if new_path or read_assignments or importer.list_damaged_modules():
             raise
     finally:
         sys.meta_path.remove(importer)
-        repeated_imports.update(sys.modules.keys() & client_modules.keys())
+        repeated_imports.update([name] if new_path else sys.modules.keys() & client_modules.keys())
         modules = replace_modules(dict.fromkeys(filter(is_local_module, set(sys.modules) - earlier_names)))
         replace_modules(snapshots)
-    if not (read_assignments or importer.list_damaged_modules()):
+    if not (new_path or read_assignments or importer.list_damaged_modules()):
         importer.restore_snapshots()
         return
     if lost_name := importer.find_lost_module(modules):
+        if new_path:
+            raise RecellError(
+                f"The task wrote or selected {new_path} and then imported {name}. That import would lose "
+                f"changes to {lost_name}. Load the file with runpy.run_path instead"
+            )
         variable = min(read_assignments or library_assignments)
         raise RecellError(
             f"The environment variable {variable} was changed in the task, and the import of {name} uses "

@@ -309,3 +309,15 @@ def test_enum_of_a_late_import_is_that_of_the_client(project, definition):
     source = "import units\nprint(unit is other is units.Unit.KELVIN, units.OFFSETS[unit])"
     for prefix in ("", "pass\n", "unit.name\n"):
         assert project.run([*cells, prefix + source]).texts[-1] == "True 273\n"
+
+
+def test_import_is_repeated_for_a_module_that_another_task_imported_indirectly(project):
+    project.write_file("site-packages/loader.py", LOADER)
+    project.write_file("helpers.py", "import os\nSCALE = os.getenv('SCALE')")
+    project.write_file("model.py", "import helpers\nSIZE = 1")
+    cells = [
+        "import recell\ndef get_size():\n  from model import SIZE\nrecell.task(get_size).submit().result()",
+        define_loading_task("helpers.SCALE"),
+        "print(compute_value.submit(0).result())",
+    ]
+    assert project.run(cells).texts[-1] == "2\n"

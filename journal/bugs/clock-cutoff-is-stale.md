@@ -15,6 +15,10 @@ execute every cell that times itself or stamps a history attribute, in every run
 could not run such a notebook at all. That contradicts the rule that the first saved result stands for clocks and
 unseeded random numbers. Making the date an input has the same cost once a day, and leaves this case wrong.
 
+**Failed attempt.** The clock hooks of `recell verify` were installed in every process, and made user code that reads the clock volatile.
+A cell that calls `datetime.now()` then executed in each run. But in a five-cell xarray notebook that times one step and stamps a history attribute,
+a threshold edit executed four cells instead of one. It was undone.
+
 **What works.** Read the cutoff from a parameter, a file or an environment variable, or use `recell invalidate`.
 
 **Test.** `known/known_clock_cutoff_is_stale.py`, which is expected to fail.

@@ -6,10 +6,10 @@
 
 **Cause.** The fork server imports libraries once, outside any observation.
 
-**Fix.** It records the files below `~/.*` and the XDG directories that an unaudited package opens or probes at import. They are inputs of the tasks that use the package, if the client has the worker's HOME. A change replaces the fork server. Reads by compiled code are not seen.
+**Fix.** It records the files below `~/.*` and the XDG directories that a package opens or probes at import. They are inputs of the tasks that use the package, if the client has the worker's HOME. A change replaces the fork server. Dask, fsspec and matplotlib are exempt, because tasks adopt the client's configuration. Reads by compiled code are not seen.
 
 **Test.** `test_file_that_a_library_reads_at_import_is_an_input` in `tests/execution/test_preloaded_libraries.py`.
 
 **Cost.** Those files are hashed before each batch and after each task.
 
-**Open case.** An audited package, for which no attempt is recorded: `known/known_unobserved_environment_is_stale.py --audited-file`, which is expected to fail.
+**Open case.** A new file in a directory that the import lists: `known/known_unobserved_environment_is_stale.py --listed-file`, which is expected to fail.

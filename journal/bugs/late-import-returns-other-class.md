@@ -8,7 +8,11 @@
 
 **Fix.** When the module is imported, or a saved variable is loaded after that, the copy's instances get the module's class, if both classes and all that they reach are equal. Importing the module while loading was rejected, because later tasks would get it without their variables.
 
-**Still open.** A member of a copied enum cannot be replaced, so such classes stay copies: `known/known_task_state_differs_from_plain_call.py --late-enum`.
+**Enums.** A member cannot be replaced, so the module's import gets the equal copy in place of the enum that it defines.
+A saved variable that is loaded after the import is decoded again with the module's enum (`test_enum_of_a_late_import_is_that_of_the_client`).
+
+**Still open.** That fix fails for an enum whose methods read globals, its own name included. When the module defines the enum, those have no final values to compare,
+and the copy's methods would keep the task's. That case of the test is expected to fail.
 
 **Test.** `test_result_of_a_late_import_has_the_class_of_the_client` in `tests/execution/test_task_imports.py`.
 

@@ -15,10 +15,7 @@ A repeated import keeps equal enums, and gives instances of other equal classes 
 **Cost.** A snapshot's trailer has a new optional field. It is no part of the task's identity, because it depends on the order of imports, which differs when cells are restored.
 
 **Still open.** These are expected failures in the same file.
-- A task is reused after its module starts to read the variable, if the default equals the earlier constant.
-- A class whose methods read variables can differ from that of an argument after a repeated import.
-- A repeated import is refused if it uses a module that the client has loaded, even if it only copies `os.environ`. Using the snapshot would omit the variable silently.
-
-**Open case.** The refused import: `known/known_task_state_differs_from_plain_call.py --repeated-import`, which is expected to fail.
-
-**Open, without a test.** A module that reads the variable through a subprocess is not imported again, and misses it. No attempt is recorded.
+- A task is reused after its module starts to read the variable, if the default equals the earlier constant. Adding the names that the import read
+  to the identity fixed that. It was undone, because a threshold edit then reran a task whose module an earlier cell's task had imported indirectly.
+- A class whose methods read variables can differ from that of an argument after a repeated import. The argument's class has the globals from before
+  the variable changed, and the module's class those from after. A method has one set of globals, so merging them changes the results of one side.

@@ -8,8 +8,6 @@
 
 **Fix.** After a library has changed a variable, the task imports the module from its file, and keeps that version if it read the variable. If that would lose the client's changes to a local module, the task fails with an error that names both.
 
-**Still open.** A task misses a variable that the module's own import sets: `known/known_task_state_differs_from_plain_call.py --module-variable`.
-
 **Test.** `test_local_module_gets_the_variable_that_a_library_set_in_the_task` in `tests/execution/test_task_imports.py`.
 
 **Cost.** If the module [reads the variable](library-variable-repeated-every-import.md), each such task executes its body and depends on its whole file.

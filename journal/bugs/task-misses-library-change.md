@@ -15,7 +15,7 @@ globals. In a script, `import recell` starts the watch.
 
 **Still open.** Data under a private name is not sent unless it replaces a literal. `register(name, value)` and a memoizing
 call leave the same entry, and sending both was tried: it fixed the case, but a map ran again after any call of the library in the
-client (`patched_task_is_reused_after_a_cache_grows`), so it was undone. Also not sent are the order of sets,
+client (`patched_task_is_reused_after_a_cache_grows`), so it was undone. Also not sent are
 other instances, changes to the standard library, and changes before a script's `import recell`.
 `known/known_task_misses_library_change.py --private-entry` is expected to fail.
 
@@ -26,4 +26,5 @@ other instances, changes to the standard library, and changes before a script's 
 Each of its submissions compares the state of the task's libraries. A cache under a public name is part of a task's identity.
 Loading a user's patch for each call is a change of the library, so such a task's process is replaced often.
 
-**Open case.** The order of an assigned set, for which no attempt is recorded: `known/known_task_state_differs_from_plain_call.py --set-order`, which is expected to fail.
+**Failed attempt at `--library-variable`.** A fresh process for every task with an import statement fixed it. Twenty tasks that import xarray then took 15.3 s
+instead of 0.6 s (one run each, on a loaded machine), so it was undone. The task fails with an error that names the variable.

@@ -12,5 +12,6 @@
 
 **Cost.** [Compiled code can find a withheld variable unset](library-missed-withheld-variable.md) again.
 
-**Open case.** A program's name still counts as a prefix, so a withheld `SORT_LOGIN` fails a new cell that runs `sort`:
-`test_program_needs_no_withheld_variable_that_only_starts_with_its_name`, which is expected to fail.
+**A program's name.** A withheld `SORT_LOGIN` failed a new cell that ran `sort`. A compiled program now fails work only if it or one of its libraries
+contains the prefix (`test_program_needs_no_withheld_variable_that_only_starts_with_its_name`). The rest of the rule stays, because `getenv` cannot be observed:
+without it, `tar` would silently run without a withheld `TAR_OPTIONS`.

@@ -20,5 +20,7 @@ A cell also prefers the occurrence that it has in the last checkpoint, so a past
 **Open.** With `--new-ids`, the file has ids and the front end sends others without saving. That cannot be told from a pasted copy of the cell, which must
 get its own sample, so the cell executes. A file without ids is not affected. `update_after_import_edit_saves_no_cell.py` is open too: a module that
 changed a library cannot be imported twice, so an edited cell that imports it has no observed inputs, and the kernel saves no cell until it restarts.
+Accepting any cell that imports the module would be unsound: its record lacks the files and variables that the import read, and its change to the library.
+The edit may also set a variable that the import reads, so the discarded record cannot be copied. No code was written for it.
 
 **Cost.** A restored figure has the format of the kernel that saved it.

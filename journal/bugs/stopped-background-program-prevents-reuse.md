@@ -11,6 +11,8 @@
 **Failed attempt.** Intercepting `kill` revealed the sender, and the script passed. But when `sh` stopped five programs in a row, 8 of 200
 calls failed with `EINTR` and left their programs running. None failed without the tracer.
 
+Exempting SIGTERM, or background programs, was not tried: it would save the truncated output of `model & wait` after an operator or a memory watchdog ended `model`.
+
 **Test.** `tasks/stopped_background_program_prevents_reuse.py`, which is expected to fail.
 
 **Cost.** There is no fix yet, so such work runs every time.

@@ -9,6 +9,8 @@
 | `Class.*` | All attributes of those instances |
 | `name+`, `Class.name+` | The items of that registry, unless they are unaudited code |
 | `.module` | The module or subpackage, with its classes and their instances. `.` is the whole package. |
+
+For a `param.Parameter`, `Class.name+` exempts the instance's lazy copy of the descriptor, but not its value.
 """
 
 # ruff: noqa: SIM905
@@ -171,6 +173,7 @@ KNOWN_CACHES = dict.fromkeys(_EXEMPT_PACKAGES, ".") | {
         Reactive._widget_type ReactiveMetaBase._loaded_extensions ReactiveMetaBase._name_counter
         Renderable._documents Syncable._comms Syncable._models Viewable._documents
         Viewable._preprocessing_hooks _BOKEH_DEFAULTS _ESM_SOURCES _SIZING_DEFAULTS _batch _tasks
+        _config._embed+
         """,
     "param": """
         _InstancePrivate.async_refs _InstancePrivate.ref_generations _InstancePrivate.ref_watchers

@@ -20,7 +20,7 @@ from recell.libraries.packages import ENGINE_PACKAGES, is_audited
 from recell.tracing.library_state import containers
 from recell.tracing.library_state.containers import ATTRIBUTES_KEY, FIELDS, NAMESPACE, Accessor
 from recell.tracing.library_state.exemptions import is_cache, is_exempt_class, is_exempt_module
-from recell.tracing.library_state.nodes import Node
+from recell.tracing.library_state.nodes import Node, find_parameter_owner
 from recell.tracing.library_state.owners import get_class_bases, get_class_module, get_class_package
 from recell.tracing.library_state.selection import find_accessor, find_container_accessor
 
@@ -99,6 +99,7 @@ def _is_watched(value: Any, parent: Node, key: Any) -> bool:
         or (cls is tuple and not any(map(_get_accessor, map(type, value))))
         or (cls is dict and "__builtins__" in value)
         or (has_attributes and is_cache(parent.value, key))
+        or ((owner := find_parameter_owner(parent, "values")) and is_cache(owner.value, key))
     )
 
 

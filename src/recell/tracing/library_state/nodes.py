@@ -77,6 +77,13 @@ def list_path(node: Node) -> list[Node]:
     return path[::-1]
 
 
+def find_parameter_owner(node: Node, table_name: str) -> Node | None:
+    """Return the node of the `param.Parameterized` whose `_param__private.<table_name>` is `node`."""
+    private = node.parent
+    is_table = private and _is_same(private.key, "_param__private") and _is_same(node.key, table_name)
+    return private.parent if private and is_table else None
+
+
 def is_literal(key: object) -> bool:
     """Return whether another process can recognize `key`."""
     return all(map(is_literal, key)) if type(key) is tuple else type(key) in ATOM_TYPES
@@ -132,6 +139,8 @@ def _is_lazy_attribute(namespace: Node, name: str) -> bool:
 
 def _is_lazy_registration(node: Node, assigned_items: Items) -> bool:
     """Return whether `node` is a registry to which only audited packages added `assigned_items`."""
+    if assigned_items and (owner := find_parameter_owner(node, "params")):
+        return all(is_lazy_registry(owner.value, name) for name in assigned_items)
     return (
         node.parent is not None
         and is_lazy_registry(node.parent.value, node.key)

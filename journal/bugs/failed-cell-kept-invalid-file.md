@@ -14,4 +14,5 @@ run that goes back to an earlier cell. The invalid files move to the backups. A 
 **Cost.** Under an import, a kernel also reads the files that a cell replaces, up to 64 MB. The files of the cell's valid tasks are
 rolled back too, and its unfinished tasks are cancelled.
 
-**Left.** A replaced file whose content was not captured stays (`test_failed_cell_restores_a_large_file_that_it_replaced`).
+**Left.** A replaced file whose content was not captured does not return (`test_failed_cell_restores_a_large_file_that_it_replaced`).
+Its invalid version moves to the backups (`test_failed_cell_keeps_no_invalid_version_of_a_large_file`), unless a task wrote it or the cell had read the file.

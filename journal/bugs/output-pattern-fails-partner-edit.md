@@ -17,5 +17,3 @@ departs from the names that the bundle has. A pattern fails if both its start an
 **Cost.** A bundle shows the suffixes of unused files, and an export lists the parents of inputs. More new listings fail.
 
 **Left.** Libraries list the notebook's directory, and earlier runs leave outputs, so neither counts (`test_unchecked_listing_needs_the_unused_files`).
-
-**Open case.** Widening `1990/input.txt` to `[0-9]*/input.txt` beside the notebook silently selects only 1990. It has no test, and no attempt is recorded.

@@ -19,5 +19,6 @@ decodes from a visible file is saved (`known_secret_is_exported.py --encoded-pin
 
 **Left.** Any PIN can be guessed from its hash (`test_pin_cannot_be_guessed_from_the_bundle`). A partner reuses a result by testing its own
 value against the record. Whoever holds the record can repeat that test for each PIN, with any salt.
+So recognizing a decoded PIN would not protect it either: its hash falls to at most 10^10 guesses.
 
 **Open case.** A seed that a cell copies from a file: `known/known_edit_reruns_unaffected_cell.py --seed`, which is expected to fail.

@@ -10,4 +10,4 @@
 
 **Test.** `test_unused_documents_do_not_fail_a_pattern_of_outputs`.
 
-**Cost.** `years/*.*` misses the author's unused files of another suffix again (`test_unchecked_listing_needs_the_unused_files`).
+**Cost.** `years/*.*` missed the author's unused files of another suffix, until [a later fix](wider-pattern-missed-unused-directories.md).

@@ -16,8 +16,6 @@ for a catalogue of URLs.
 
 **Cost.** The partner repeats such work, also for a public URL. An export now reads the observations of every task.
 
-**Left.** The store needs the URL to check its version (`known_secret_in_url_path_is_exported.py --store`).
-
-**Failed attempt.** A cell became volatile, and saved no URL, if the path had words that its source and small variables lack. The script
+**Failed attempt for the store.** A cell became volatile, and saved no URL, if the path had words that its source and small variables lack. The script
 passed. But a cell that reads public URLs from a file then ran again after an edit of the next cell, so it was undone. The two cells make the
-same accesses. Saving a reference to the URL's source in its place was not tried.
+same accesses. The store now has a [reference to the token's source](secret-url-path-was-saved.md).

@@ -87,7 +87,7 @@ def test_absent_zarr_chunks_are_not_fill_values(author, partner, tmp_path):
         ("events", (2, 1, 0, 1)),
         ("../events", (2, 1)),
         pytest.param(
-            "../events", (0,), marks=pytest.mark.xfail(strict=True, reason="an omitted output stays assumed")
+            "../events", (0,), marks=pytest.mark.xfail(strict=True, reason="the output counts as an input")
         ),
     ],
 )
@@ -107,6 +107,36 @@ def test_outputs_follow_the_partners_edits(author, partner, directory, counts):
     assert partner.run().executed == []
     for count in counts:
         assert partner.run(build_cells(count)).texts[-1] == f"{[str(count)] * count}\n"
+
+
+@pytest.mark.parametrize(
+    "reader",
+    [
+        "glob.glob('../events/*.txt')",
+        "os.path.exists('../events/hot.txt')",
+        pytest.param(
+            "recell.task(lambda: os.path.exists('../events/hot.txt')).submit().result()",
+            marks=pytest.mark.xfail(strict=True, reason="an omitted output stays assumed for tasks"),
+        ),
+    ],
+)
+def test_omitted_output_is_not_assumed_after_an_edit_stops_writing_it(author, partner, reader):
+    def build_cells(threshold, factor):
+        return [
+            f"import glob, os, recell\nthreshold, factor = {threshold}, {factor}",
+            "os.makedirs('../events', exist_ok=True)\n"
+            "if threshold < 30: open('../events/hot.txt', 'w').write('1')",
+            f"print({reader})",
+            "print(factor)",
+        ]
+
+    author.run(build_cells(25, 1))
+    share_notebook(author, partner)
+    shutil.rmtree(author.directory / "../events")
+    assert partner.run(build_cells(25, 2)).executed == [1, 4]
+    assert "events/hot.txt" in partner.run(build_cells(35, 2), exit_code=1).process.stderr
+    assert partner.run(build_cells(25, 2)).executed == []
+    assert partner.run(build_cells(26, 2)).executed == [1, 2]
 
 
 def test_only_the_last_version_of_an_input_is_assumed(author, partner):

@@ -5,7 +5,6 @@ import pytest
 from tests.bundle.test_assumed_inputs import share_notebook
 
 
-@pytest.mark.xfail(strict=True, reason="the inodes of linked outputs are not compared under an import")
 def test_imported_hard_link_shares_its_inode(author, partner):
     cells = ["import os, pathlib\npathlib.Path('out').write_text('1')\nos.link('out', 'link')"]
     author.run(cells)
@@ -14,7 +13,6 @@ def test_imported_hard_link_shares_its_inode(author, partner):
     assert (partner.directory / "link").samefile(partner.directory / "out")
 
 
-@pytest.mark.xfail(strict=True, reason="the modes of inputs are not compared under an import")
 def test_imported_copy_gets_the_present_mode_of_its_source(author, partner):
     cells = ["import shutil\nshutil.copy('source', 'out');"]
     author.write_file("source", "1").chmod(0o644)
@@ -24,3 +22,21 @@ def test_imported_copy_gets_the_present_mode_of_its_source(author, partner):
     (partner.directory / "out").unlink(missing_ok=True)
     partner.run(cells)
     assert (partner.directory / "out").stat().st_mode & 0o777 == 0o600
+    assert partner.run(cells).executed == []
+
+
+@pytest.mark.parametrize("mode", [0o444, 0o600, 0o664, 0o755], ids=oct)
+def test_mode_that_the_extraction_changes_reruns_no_copy(author, partner, mode):
+    author.write_file("source", "1").chmod(mode)
+    author.run(["import shutil\nshutil.copy('source', 'out');"])
+    share_notebook(author, partner, "--with-inputs")
+    assert partner.run().executed == []
+
+
+def test_hard_link_is_restored_without_the_inputs(author, partner, request):
+    author.write_file("source", "1")
+    author.run(["import os, shutil\nshutil.copy('source', 'out')\nos.link('out', 'link')"])
+    share_notebook(author, partner)
+    assert (partner.run().executed, (partner.directory / "link").read_text()) == ([], "1")
+    request.applymarker(pytest.mark.xfail(strict=True, reason="publishing creates no hard link"))
+    assert (partner.directory / "link").samefile(partner.directory / "out")

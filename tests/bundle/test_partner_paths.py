@@ -262,10 +262,27 @@ def test_new_pattern_fails_only_if_it_may_select_an_unused_entry(author, partner
         assert "did not use" in partner.run(build_cells(pattern), exit_code=1).process.stderr
 
 
-@pytest.mark.xfail(strict=True, reason="these listings are not checked for unused files")
+def test_wider_pattern_needs_the_unused_directories_beside_the_notebook(author, partner):
+    def build_cells(pattern):
+        return ["import glob, helpers", f"print(len([open(path).read() for path in glob.glob({pattern!r})]))"]
+
+    for name in ("1990/input.txt", "2000/input.txt", "docs/index.md", "helpers.py"):
+        author.write_file(name, "1")
+    author.run(build_cells("1990/input.txt"))
+    share_notebook(author, partner, "--with-inputs")
+    (partner.directory / "__pycache__").mkdir(exist_ok=True)
+    assert partner.run(build_cells("*_old*")).texts[-1] == "0\n"
+    assert "did not use" in partner.run(build_cells("[0-9]*/input.txt"), exit_code=1).process.stderr
+    partner.write_file("2000/input.txt", "1")
+    assert partner.run().texts[-1] == "2\n"
+
+
+UNCHECKED_LISTING = pytest.mark.xfail(strict=True, reason="these listings are not checked for unused files")
+
+
 @pytest.mark.parametrize(
     "pattern",
-    ["*", "years/*.csv", "years/*.*"],
+    [*(pytest.param(item, marks=UNCHECKED_LISTING) for item in ("*", "years/*.csv")), "years/*.*"],
     ids=["notebook_directory", "suffix_of_an_output", "any_suffix"],
 )
 def test_unchecked_listing_needs_the_unused_files(author, partner, pattern):
@@ -275,6 +292,16 @@ def test_unchecked_listing_needs_the_unused_files(author, partner, pattern):
     author.run(cells)
     share_notebook(author, partner, "--with-inputs")
     partner.run([*cells, f"import glob\nprint(glob.glob({pattern!r}))"], exit_code=1)
+
+
+def test_failed_cell_keeps_no_invalid_version_of_a_large_file(author, partner):
+    cells = ["import glob\nopen('count.txt', 'w').write(str(len(glob.glob('data/*.bin'))))"]
+    author.run(cells)
+    share_notebook(author, partner)
+    path, updated_path = (partner.write_file(name, bytes(2**24 + 1)) for name in ("count.txt", "rows.txt"))
+    result = partner.run([cells[0] + " + open('rows.txt', 'a').write('a')"], exit_code=1)
+    assert "Moved the files" in result.process.stderr
+    assert (path.exists(), updated_path.stat().st_size) == (False, 2**24 + 2)
 
 
 @pytest.mark.xfail(strict=True, reason="the previous content of a large file is not captured")

@@ -28,6 +28,12 @@ SOURCES = {
         "recell.task(lambda: COUNT('') and shutil.copyfile('.env', path)).submit().result()"
     ),
     "url_path": "len(fsspec.filesystem('http').cat_file(URL + '/' + os.environ['API_TOKEN']))",
+    "url_path_from_file": "len(fsspec.filesystem('http').cat_file(URL + '/' + open('.env').read()))",
+    "url_path_in_a_task": (
+        "def read(): return fsspec.filesystem('http').cat_file(URL + '/' + os.environ['API_TOKEN'])\n"
+        "recell.task(read).submit().result()"
+    ),
+    "url_path_without_etag": "fsspec.filesystem('http').cat_file(URL + '/unversioned/' + os.environ['PIN'])",
     "url_query": "len(fsspec.filesystem('http').cat_file(URL + '/t?token=' + os.environ['API_TOKEN']))",
     "url_query_with_any_name": "len(fsspec.filesystem('http').cat_file(URL + '/t?k=' + os.environ['PIN']))",
     "variable_with_any_name": "os.environ['DB'] = 'user=lab;' + open('.env').read()",
@@ -61,7 +67,7 @@ SOURCES = {
 }
 
 
-UNSAFE_STORE_ROUTES = {"hidden_home_file_of_a_task", "url_path"}
+UNSAFE_STORE_ROUTES = {"hidden_home_file_of_a_task"}
 
 
 def read_bundle(directory):
@@ -99,9 +105,8 @@ def test_secret_is_neither_saved_nor_exported(cluster, tmp_path, request, name):
         configuration["https"] = {"headers": {"Authorization": secret}}
     project.write_file("../config/fsspec/keys.json", json.dumps(configuration))
     project.write_file(".env", file_secret := f"f{os.urandom(16).hex()}")
-    with run_http_server(
-        {f"/t?token={secret}": b"data", f"/t?k={secret}": b"data", "/public": b"data", f"/{secret}": b"data"}
-    ) as url:
+    paths = [f"t?token={secret}", f"t?k={secret}", "public", secret, file_secret, f"unversioned/{secret}"]
+    with run_http_server({f"/{path}": b"data" for path in paths}) as url:
         project.run([f"import fsspec, os, recell\nURL = {url!r}\nmarker = {marker!r} * 5000", SOURCES[name]])
     project.run_command("export", project.name, tmp_path / "bundle", "--with-inputs")
     for data in (read_bundle(tmp_path / "bundle"), read_stores(cluster)):
@@ -239,6 +244,33 @@ def test_url_is_exported_only_if_the_bundle_shows_it(author, partner, bundle_pat
         assert (result.texts, result.executed) == (expected, [] if is_public else [2])
         bodies[f"/{secret}/mean.txt"] = b"15.0"
         assert partner.run().texts[-1] == "b'15.0'\n"
+
+
+@pytest.mark.parametrize("call", [READ_URL, f"recell.task(lambda: {READ_URL}).submit().result()"])
+def test_url_with_a_copied_token_is_checked_through_its_source(author, call):
+    cells = ["import fsspec, recell", f"print({call}.decode())"]
+    with run_http_server(bodies := {"/first-token": b"1", "/second-token": b"2"}) as url:
+        for token, body, expected_indexes in (
+            ("first-token", "1", [1, 2]),
+            ("first-token", "1", []),
+            ("second-token", "2", [2]),
+            ("first-token", "1", []),
+            ("first-token", "3", [2]),
+        ):
+            bodies[f"/{token}"] = body.encode()
+            author.write_file("url.txt", f"{url}/{token}")
+            result = author.run(cells)
+            assert (result.texts[-1], result.executed) == (f"{body}\n", expected_indexes)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no input shows a decoded token")
+def test_decoded_token_in_a_url_is_not_saved(cluster, tmp_path):
+    project, secret = Project(tmp_path), f"s{os.urandom(16).hex()}"
+    project.write_file("token.txt", secret[::-1])
+    with run_http_server({f"/{secret}": b"data"}) as url:
+        source = f"fsspec.filesystem('http').cat_file('{url}/' + open('token.txt').read()[::-1])"
+        project.run(["import fsspec", source])
+    assert read_stores(cluster).count(secret.encode()) == 0
 
 
 def test_partner_restores_a_cell_that_loaded_secrets(author, partner, bundle_path):

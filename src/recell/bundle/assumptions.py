@@ -58,6 +58,7 @@ class AssumptionSelector:
         self._absent_paths: set[str] = set()
         self._empty_listings: set[str] = set()
         self.updated_paths: set[str] = set()
+        self.omitted_paths_by_cell: list[set[str]] = []
         # By kind, subject, and the outputs that a listing included.
         self._latest: dict[tuple[ObservationKind, str, tuple[str, ...]], list[Observation]] = {}
         positions = records.source.cell_positions
@@ -81,6 +82,7 @@ class AssumptionSelector:
             self._add_observations(
                 [item for item in observations if item not in unwritten] + relocated, outputs
             )
+            self.omitted_paths_by_cell.append({item.subject for item in unwritten.intersection(observations)})
             unwritten.difference_update(observations)
             if position in current_positions:
                 reasons = set(records.cells[position].volatile_reasons)

@@ -49,6 +49,7 @@ class Exclusions:
     `contents` collects the contents that rewriting removed, and `unconfined_paths` those files.
     `omitted_outputs` has the digests of the latter, and `task_trees` the trees of the cells that assigned an
     excluded variable. `file_aliases` has the subjects that name an excluded file through a link.
+    `omitted_task_paths` are the omitted outputs of tasks.
     """
 
     def __init__(
@@ -58,6 +59,7 @@ class Exclusions:
         self.variables: list[tuple[str, Variable]] = []
         self.unconfined_paths: set[str] = set()
         self.omitted_outputs: set[Observation] = set()
+        self.omitted_task_paths: set[str] = set()
         self.task_trees: list[Content] = []
         self.file_aliases: Container[str] = ()
         self.private_urls = PrivateUrls(staging.store)
@@ -127,6 +129,7 @@ class Exclusions:
             if files != effects.files:
                 payloads[content] = encode_effects(replace(effects, files=files))
                 conditions[content] = self._observe_omitted_files(effects.files, set(files))
+                self.omitted_task_paths.update(item.subject for item in conditions[content] if not are_cells)
         rewritten = dict(zip(payloads, await self._client.put(list(payloads.values())), strict=True))
         stored = await load_records(
             self._client,

@@ -40,6 +40,7 @@ from recell.formats.errors import ContentMissingError, InvalidInputError
 from recell.formats.trace import EffectKind, FileEffect, Observation, ObservationKind, View
 from recell.notebook.dependencies import join_phrases
 from recell.notebook.process.settings import UNSAVED_VALUE
+from recell.notebook.records import compute_rebase_fingerprint
 from recell.tracing.environment.library_inputs import LIBRARY_KINDS
 from recell.tracing.locations.paths import PathMapper, format_subject, is_inside_root
 
@@ -242,6 +243,14 @@ class Selection:
             omitted_outputs=sorted(self._exclusions.omitted_outputs),
             in_place_outputs=sorted(self._in_place_outputs),
             updated_inputs=sorted(self._updated_inputs),
+            omitted_output_writers=[
+                (compute_rebase_fingerprint(cell.code, cell.dependencies), sorted(own_paths))
+                for cell, paths in zip(
+                    self.records.cells, self._assumptions.omitted_paths_by_cell, strict=True
+                )
+                # An edited cell may reuse its tasks, which then write nothing.
+                if (own_paths := paths - self._exclusions.omitted_task_paths)
+            ],
         )
 
     def list_site_inputs(self) -> list[Observation]:

@@ -67,6 +67,7 @@ class FileLayout(msgspec.Struct, omit_defaults=True):
     `required_directories` existed before the run, which wrote there or found them empty, and hold no input.
     The run modified `in_place_outputs` in place. They are None if unknown.
     `updated_inputs` are those of them that it also read, and that no saved run of the notebook created.
+    `omitted_output_writers` has, by a cell's rebase fingerprint, the omitted outputs that it wrote itself.
     """
 
     listings: list[ListingNames] = []
@@ -83,6 +84,7 @@ class FileLayout(msgspec.Struct, omit_defaults=True):
     in_place_outputs: list[str] | None = None
     unused_entries: list[UnusedEntries] = []
     updated_inputs: list[str] = []
+    omitted_output_writers: list[tuple[bytes, list[str]]] = []
 
 
 def get_entry_type(name: str, is_directory: bool) -> str:

@@ -33,6 +33,7 @@ from recell.formats.records import encode_record, load_available_records, load_r
 from recell.formats.trace import Observation, ObservationKind
 from recell.notebook.cell_source import CELL_VERSION
 from recell.notebook.dependencies import resolve_reads
+from recell.notebook.omitted_outputs import list_unwritten_paths, select_dependent_observations
 from recell.notebook.records import (
     CellRecord,
     Dependency,
@@ -319,6 +320,10 @@ class CellIndex:
                     miss.changed_inputs = min(changes, miss.changed_inputs or changes, key=len)
                     continue
                 cell = self.load_cell(candidate)
+                if changes := self._find_unwritten_inputs(cell, lookup.state):
+                    lookup.rejected_entries.add(candidate.cell.entry)
+                    miss.changed_inputs = changes
+                    continue
                 # Only an import indexes a volatile cell, for the sites that cannot execute it.
                 if cell.record.volatile_reasons and not self.has_absent_file(cell.entry):
                     continue
@@ -330,6 +335,16 @@ class CellIndex:
                 continue
             return cell if _is_exact(candidate, lookup.read_sets) else miss
         return miss
+
+    def _find_unwritten_inputs(self, cell: SavedCell, state: State) -> list[Observation]:
+        """Return the assumed observations of `cell` for omitted outputs that no cell of `state` wrote."""
+        writers = self._session.assumptions.omitted_output_writers
+        if not (paths := list_unwritten_paths(writers, cell.record, state)):
+            return []
+        validator = self._session.create_validator()
+        validator.find_changes(select_dependent_observations(self.load_observations(cell.entry), paths))
+        self.used_assumptions -= validator.used_assumptions
+        return [item for item in sorted(validator.used_assumptions) if item.subject not in self.pending_paths]
 
     def _fetch_examples(self, codes: Sequence[Digest]) -> list[list[Example]]:
         return self._load_examples(

@@ -6,6 +6,7 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
+from recell.formats.trace import EffectKind, ObservationKind
 from recell.notebook.replay.completed_work import CompletedWork
 from recell.notebook.replay.file_journal import FileJournal
 from recell.notebook.replay.file_rollback import FileRollback
@@ -40,5 +41,13 @@ class CellFileChanges(contextlib.ExitStack):
             }
         )
         backup_directory = rollback.restore_entries()
+        backup_directory = rollback.remove_unrestored_files(_list_rewritten_files(log)) or backup_directory
         rollback.remove_directories()
         return backup_directory
+
+
+def _list_rewritten_files(log: AccessLog) -> set[str]:
+    """Return the physical paths of the files that `log` wrote whole, and neither read nor updated."""
+    written = (item.path for item in log.writes if item.kind is EffectKind.WRITE)
+    read = (item.subject for item in log.inputs if item.kind is ObservationKind.FILE)
+    return set(map(os.path.realpath, written)) - set(map(os.path.realpath, [*read, *log.opened_for_update]))

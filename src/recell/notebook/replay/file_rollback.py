@@ -84,6 +84,14 @@ class FileRollback:
                 self._remove_file(path)
         return self._backup_directory if os.path.isdir(self._backup_directory) else None
 
+    def remove_unrestored_files(self, paths: set[str]) -> str | None:
+        """Move those `paths` that `restore_entries` had to leave to the backup directory, and return that."""
+        for path in sorted(paths.intersection(self._changes) - self.paths):
+            change = self._changes[path]
+            if stat.S_ISREG(change.previous.mode) and read_entry_version(path) == change.version:
+                self._remove_file(path)
+        return self._backup_directory if os.path.isdir(self._backup_directory) else None
+
     def remove_directories(self) -> None:
         """Remove the directories that were created, unless they still have entries."""
         for path in sorted(self.paths, reverse=True):

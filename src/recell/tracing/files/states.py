@@ -36,7 +36,7 @@ LIBRARY_TIME_FIELDS = ("st_ctime_ns", "st_mtime_ns")
 COPIED_MODE_FIELD = "copied_mode"
 # Identifies an output that a cell left with several names, which publishing would turn into separate files.
 LINKED_INODE_FIELD = "linked_inode"
-# These differ at every site, so an import does not check them.
+# These differ at every site, so an import checks them only where it has all its input files.
 SITE_FIELDS = (COPIED_MODE_FIELD, LINKED_INODE_FIELD)
 
 

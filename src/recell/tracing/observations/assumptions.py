@@ -6,6 +6,7 @@ have at the author's site, so it must fail.
 
 import fnmatch
 import functools
+import glob
 import heapq
 import itertools
 import os
@@ -93,6 +94,7 @@ class Assumptions:
         for listing in layout.listings:
             self._listings.setdefault(listing.observation.subject, []).append(listing)
         self._omitted_outputs = {(item.kind, item.subject, item.state) for item in layout.omitted_outputs}
+        self.omitted_output_writers = layout.omitted_output_writers
         self._paths_by_roots: dict[tuple[tuple[str, str], ...], list[_InputPaths]] = {}
 
     def __bool__(self) -> bool:
@@ -151,6 +153,11 @@ class Assumptions:
                 if names and (count := count + len(names)) <= MAX_ASSUMED_ENTRY_COUNT:
                     absent_entries[directory] = {name: entries[directory][name] for name in sorted(names)}
         return absent_entries
+
+    def has_absent_file(self, mapper: PathMapper) -> bool:
+        subjects = (subject for kind, subject in self._states if kind is ObservationKind.FILE)
+        with suspend_tracing():
+            return not all(os.path.exists(mapper.to_path(subject) or "") for subject in subjects)
 
     def is_absent_output(self, observation: Observation, present_state: bytes) -> bool:
         identity = (observation.kind, observation.subject, observation.state)
@@ -340,12 +347,20 @@ class _InputPaths:
             return None
         if any(_is_subpattern(pattern, item) for item in self._author_patterns.get(directory, ())):
             return None
-        types = {item.entry_type for item in self._unused_entries[directory] if item.may_match(pattern)}
+        selected_names = select_listed_names(self._names.get(directory, ()), pattern, ())
+        selected_types = {
+            get_entry_type(name, f"{directory}/{name}" in self._names) for name in selected_names
+        }
+        types = {
+            item.entry_type
+            for item in self._unused_entries[directory]
+            if _may_select_entries(pattern, item, selected_types)
+        }
         entries = list_directory(directory) if types else {}
         types -= {
             get_entry_type(name, entries[name])
             for name in entries.keys() - self._names.get(directory, ())
-            if name[0] != "."
+            if name[0] != "." and name != "__pycache__"
         }
         return os.path.join(directory, f"*{min(types)}") + _UNUSED_FILES_SUFFIX if types else None
 
@@ -406,6 +421,15 @@ def _has_listed_entries(directory: str, listing: Observation, view: View) -> boo
         if hash_listing(entries, pattern, excluded_names) == listing.state:
             return True
     return False
+
+
+def _may_select_entries(pattern: str, entries: UnusedEntries, selected_types: set[str]) -> bool:
+    """`selected_types` are the entry types of the inputs that `pattern` selects."""
+    own_pattern = f"{glob.escape(entries.prefix)}*{glob.escape(entries.entry_type.removesuffix('/'))}"
+    is_input_directory = entries.entry_type.endswith("/") and entries.entry_type in selected_types
+    if is_input_directory or _is_subpattern(own_pattern, pattern):
+        entries = replace(entries, has_input_type=True)
+    return entries.may_match(pattern)
 
 
 def _is_subpattern(pattern: str, other_pattern: str) -> bool:

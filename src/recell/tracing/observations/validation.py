@@ -1,6 +1,7 @@
 """Checks recorded observations against the present state of one view."""
 
 import errno
+import functools
 import os
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -54,6 +55,8 @@ from recell.tracing.locations.paths import (
 )
 from recell.tracing.observations.assumptions import Assumptions
 from recell.tracing.observations.identity import hash_location, observe_identity
+from recell.tracing.observations.site_fields import is_equivalent_mode
+from recell.tracing.observations.url_references import replace_references, resolve_references
 from recell.tracing.observations.urls import (
     UnverifiableResponseError,
     VersionUnavailableError,
@@ -155,7 +158,8 @@ class Validator:
             case ObservationKind.ENVIRONMENT_VARIABLE:
                 return f"environment variable {subject}"
             case ObservationKind.URL | ObservationKind.URL_LISTING:
-                return f"{get_url(subject)} {'version' if kind == ObservationKind.URL else 'listing'}"
+                url = get_url(replace_references(subject, {}))
+                return f"{url} {'version' if kind == ObservationKind.URL else 'listing'}"
             case ObservationKind.LOCATION:
                 return "absolute path of the " + (
                     "notebook directory" if subject == NOTEBOOK_ROOT else f"data root {subject}"
@@ -318,7 +322,9 @@ class Validator:
                 case _ if kind in LIBRARY_KINDS:
                     return self._libraries.get_state(kind, subject)
                 case _:
-                    return fetch_version(subject, kind == ObservationKind.URL_LISTING).encode()
+                    if (url := resolve_references(subject, self._view)) is None:
+                        return UNAVAILABLE
+                    return fetch_version(url, kind == ObservationKind.URL_LISTING).encode()
         except UnverifiableResponseError:
             return _UNVERIFIABLE_VERSION
         except (OSError, InvalidInputError, VersionUnavailableError):
@@ -327,7 +333,9 @@ class Validator:
     def _list_assumed_states(self, observation: Observation, state: bytes) -> list[bytes]:
         is_metadata = observation.kind is ObservationKind.METADATA
         if self._view.namespace and is_metadata and _get_field(observation) in SITE_FIELDS:
-            return [observation.state]
+            umask = self._view.account.umask if self._view.account else 0
+            is_assumed = is_equivalent_mode(observation.state, state, umask) or self._lacks_imported_file
+            return [observation.state] if is_assumed else []
         if (
             self._assumptions
             and withheld_variables
@@ -341,6 +349,11 @@ class Validator:
                     ).state
                 ]
         return self._assumptions.list_states(observation, state, self._mapper)
+
+    @functools.cached_property
+    def _lacks_imported_file(self) -> bool:
+        """Whether work that executes again may fail for an absent input."""
+        return self._assumptions.has_absent_file(self._mapper)
 
     def _apply_assumption(self, observation: Observation, state: bytes) -> bool:
         if observation.state in self._list_assumed_states(observation, state):

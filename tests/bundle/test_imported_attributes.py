@@ -40,3 +40,32 @@ def test_hard_link_is_restored_without_the_inputs(author, partner, request):
     assert (partner.run().executed, (partner.directory / "link").read_text()) == ([], "1")
     request.applymarker(pytest.mark.xfail(strict=True, reason="publishing creates no hard link"))
     assert (partner.directory / "link").samefile(partner.directory / "out")
+
+
+@pytest.mark.parametrize(
+    ("target", "suffix"),
+    [
+        ("v2/mean.txt", ""),
+        pytest.param("v2", "/mean.txt", marks=pytest.mark.xfail(strict=True, reason="it becomes a copy")),
+    ],
+    ids=["file", "directory"],
+)
+def test_included_link_to_an_included_input_stays_a_link(author, partner, target, suffix):
+    author.write_file("v2/mean.txt", "1")
+    (author.directory / "latest").symlink_to(target)
+    cells = [f"import os\nprint(open('latest{suffix}').read(), open('v2/mean.txt').read())"]
+    author.run(cells)
+    share_notebook(author, partner, "--with-inputs")
+    partner.run_command("import", author.root / "bundle", "--name", partner.name, "-o", partner.directory)
+    result = partner.run([*cells, "print(os.path.relpath(os.path.realpath('latest')))"])
+    assert (result.executed, result.texts[-1]) == ([2], f"{target}\n")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an import compares no write bit")
+def test_imported_copy_of_a_read_only_source_is_read_only(author, partner):
+    author.write_file("source", "1").chmod(0o644)
+    author.run(["import shutil\nshutil.copy('source', 'out');"])
+    share_notebook(author, partner, "--with-inputs")
+    (partner.directory / "source").chmod(0o444)
+    partner.run()
+    assert (partner.directory / "out").stat().st_mode & 0o777 == 0o444

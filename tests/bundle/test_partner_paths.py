@@ -282,8 +282,11 @@ UNCHECKED_LISTING = pytest.mark.xfail(strict=True, reason="these listings are no
 
 @pytest.mark.parametrize(
     "pattern",
-    [*(pytest.param(item, marks=UNCHECKED_LISTING) for item in ("*", "years/*.csv")), "years/*.*"],
-    ids=["notebook_directory", "suffix_of_an_output", "any_suffix"],
+    [
+        *(pytest.param(item, marks=UNCHECKED_LISTING) for item in ("*", "years/*.csv", "years/*mask*")),
+        "years/*.*",
+    ],
+    ids=["notebook_directory", "suffix_of_an_output", "infix", "any_suffix"],
 )
 def test_unchecked_listing_needs_the_unused_files(author, partner, pattern):
     for name in ("1990.txt", "1991.txt", "years/1990.txt", "years/1991.csv", "years/mask.nc"):

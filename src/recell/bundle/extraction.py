@@ -10,6 +10,7 @@ from pathlib import Path
 
 from recell.bundle.environment import LOCK_FILE_NAME, format_lock_file
 from recell.bundle.errors import BundleAccessError, InvalidBundleError
+from recell.bundle.paths import is_confined
 from recell.bundle.reader import BundleReader
 from recell.bundle.writer import ProgressCallback
 from recell.cluster.imports import ImportDetails
@@ -33,6 +34,7 @@ class Extractor:
         self._reader = reader
         self._details = details
         self._mapper = PathMapper(view)
+        self._link_targets = _select_link_targets(details)
         sources = dict(source.modules)
         if source.notebook:
             sources[source.file_name] = _set_namespace(source.notebook, namespace)
@@ -106,6 +108,10 @@ class Extractor:
         temporary_path = os.path.join(os.path.dirname(path), TEMPORARY_PREFIX + os.urandom(8).hex())
         try:
             os.makedirs(os.path.dirname(path), exist_ok=True)
+            if target := self._link_targets.get(item.path):
+                os.symlink(target, temporary_path)
+                os.replace(temporary_path, path)
+                return path
             os.close(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, item.mode & 0o777 | 0o600))
             if is_stored(item.content):
                 await self._reader.contents.get_file(item.content, temporary_path)
@@ -118,6 +124,17 @@ class Extractor:
             with contextlib.suppress(OSError):
                 os.unlink(temporary_path)
         return path
+
+
+def _select_link_targets(details: ImportDetails) -> dict[str, str]:
+    """Return the confined `input_links` whose target is an included input with the link's content."""
+    contents = {item.path: item.content for item in details.input_files}
+    return {
+        subject: target
+        for subject, target in (details.layout.input_links.items() if details.layout else ())
+        if subject in contents and contents.get(f"{os.path.dirname(subject)}/{target}") == contents[subject]
+        if is_confined(FileEffect(EffectKind.SYMLINK, subject, INLINE_TAG + os.fsencode(target)))
+    }
 
 
 def _set_namespace(notebook: bytes, namespace: str) -> bytes:

@@ -28,7 +28,7 @@ from recell.notebook.records import CellRecord, ReadKind, Variable, split_part_n
 from recell.notebook.replay.decision import Progress, plan_replay
 from recell.notebook.replay.lineage import is_state_setting
 from recell.notebook.state import State
-from recell.tracing.files.states import hash_file_content
+from recell.tracing.files.states import hash_file_content, read_link
 from recell.tracing.locations.paths import (
     NOTEBOOK_ROOT,
     PathMapper,
@@ -122,6 +122,16 @@ def list_unread_chunks(inputs: Sequence[Observation], mapper: PathMapper) -> lis
         for directory, _, names in os.walk(path):
             found.update(root + os.path.join(directory, name).removeprefix(path) for name in names)
     return [Observation(ObservationKind.FILE, subject, b"") for subject in sorted(found - subjects)]
+
+
+def find_input_links(subjects: Collection[str], mapper: PathMapper) -> dict[str, str]:
+    """Return the target of each of `subjects` that links to another one in or below its own directory."""
+    targets = {subject: os.fsdecode(read_link(mapper.to_path(subject) or "")) for subject in subjects}
+    return {
+        subject: target
+        for subject, target in targets.items()
+        if f"{os.path.dirname(subject)}/{target}" in targets
+    }
 
 
 def find_private_inputs(

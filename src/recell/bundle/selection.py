@@ -13,6 +13,7 @@ from recell.bundle.file_aliases import FileAliases
 from recell.bundle.inputs import (
     find_earlier_outputs,
     find_file_openers,
+    find_input_links,
     find_private_inputs,
     find_replayed_cells,
     find_summarized_tasks,
@@ -243,6 +244,7 @@ class Selection:
             omitted_outputs=sorted(self._exclusions.omitted_outputs),
             in_place_outputs=sorted(self._in_place_outputs),
             updated_inputs=sorted(self._updated_inputs),
+            input_links=find_input_links(included_paths, mapper),
             omitted_output_writers=[
                 (compute_rebase_fingerprint(cell.code, cell.dependencies), sorted(own_paths))
                 for cell, paths in zip(

@@ -68,6 +68,7 @@ class FileLayout(msgspec.Struct, omit_defaults=True):
     The run modified `in_place_outputs` in place. They are None if unknown.
     `updated_inputs` are those of them that it also read, and that no saved run of the notebook created.
     `omitted_output_writers` has, by a cell's rebase fingerprint, the omitted outputs that it wrote itself.
+    `input_links` has the relative target of each included input that is a symbolic link to another one.
     """
 
     listings: list[ListingNames] = []
@@ -85,6 +86,7 @@ class FileLayout(msgspec.Struct, omit_defaults=True):
     unused_entries: list[UnusedEntries] = []
     updated_inputs: list[str] = []
     omitted_output_writers: list[tuple[bytes, list[str]]] = []
+    input_links: dict[str, str] = {}
 
 
 def get_entry_type(name: str, is_directory: bool) -> str:

@@ -321,3 +321,32 @@ def test_import_is_repeated_for_a_module_that_another_task_imported_indirectly(p
         "print(compute_value.submit(0).result())",
     ]
     assert project.run(cells).texts[-1] == "2\n"
+
+
+def test_edited_task_cell_runs_after_a_library_stored_its_process_id(project):
+    source = "import os\nclass Session: pass\nsession = None\ndef connect():\n  global session\n"
+    source += "  if not session:\n    session = Session()\n    session.id = os.getpid()\n  return 2"
+    project.write_file("site-packages/archive.py", source)
+    for threshold, expected in [(1, "True\n"), (2, "False\n")]:
+        call = f"print(recell.task(lambda: archive.connect()).submit().result() > {threshold})"
+        assert project.run(["import archive, recell", "archive.connect()", call]).texts[-1] == expected
+
+
+@pytest.mark.xfail(strict=True, reason="tasks adopt no instance and no change to the standard library")
+@pytest.mark.parametrize(
+    ("statement", "expression"),
+    [("units.unit = units.Unit('2')", "units.unit.size"), ("string.digits = '2'", "string.digits")],
+)
+def test_task_adopts_an_instance_or_a_standard_library_patch(project, statement, expression):
+    source = "class Unit:\n  def __init__(self, size): self.size = size\nunit = Unit('1')"
+    project.write_file("site-packages/units.py", source)
+    call = f"print(recell.task(lambda: {expression}).submit().result())"
+    assert project.run(["import recell, string, units", statement, call]).texts[-1] == "2\n"
+
+
+@pytest.mark.xfail(strict=True, reason="the watch of libraries starts at `import recell`")
+def test_task_adopts_a_change_that_precedes_the_import_of_recell(project):
+    project.write_file("site-packages/units.py", "size = 1")
+    source = "import units\nunits.size = 2\nimport recell\n"
+    source += "assert recell.task(lambda: units.size).submit().result() == 2"
+    project.run_python(project.write_file("script.py", source))

@@ -63,6 +63,9 @@ class ReplayOutcome:
     result: Any = None
 
 
+_DIVERGENCE_REASON = "it changes a library differently each time"
+
+
 class Replay(NamedTuple):
     """A finished replay, for reports. `duration` is in seconds."""
 
@@ -102,6 +105,7 @@ class Replayer:
         self._attempted_records: dict[int, CellRecord] = {}
         # The cells that were replayed for a plan that then failed.
         self._abandoned_origins: set[Origin] = set()
+        self._divergent_origins: set[Origin] = set()
         # Objects that are not in the namespace: those that replays made, and the inputs of pending replays.
         self._spare_values: GroupValues = {}
 
@@ -223,6 +227,9 @@ class Replayer:
         if origins := find_missed_origins(state, progress, record):
             self.failure = self.failure or ReplayError("a later cell has already used its libraries", origins)
         elif libraries := find_foreign_libraries(state, progress, record):
+            # The failure of an optional replay is suppressed, and a new process would repeat it.
+            if origins := [item for item in state.library_origins if item in self._divergent_origins]:
+                self.failure = self.failure or ReplayError(_DIVERGENCE_REASON, origins)
             self.failure = self.failure or ReplayError(
                 f"a discarded cell may have changed {join_phrases(libraries)}"
             )
@@ -325,7 +332,8 @@ class Replayer:
             raise ReplayError(f"it changed {_describe_libraries(settings)} a second time", [origin])
         if not has_same_library_changes(record.library_changes, outcome.library_changes):
             self._add_foreign_changes(outcome.library_changes.keys() & list_seen_changes(record))
-            raise ReplayError("it changes a library differently each time", [origin])
+            self._divergent_origins.update(() if self.is_interactive else [origin])
+            raise ReplayError(_DIVERGENCE_REASON, [origin])
         if (
             is_compared
             and not outcome.has_new_temporary_names

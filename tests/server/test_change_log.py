@@ -6,17 +6,21 @@ import itertools
 import json
 import shutil
 
+import msgspec
 import pytest
 from msgspec.msgpack import encode
 
 from recell.cluster import catalog_messages as messages
-from recell.cluster.catalog_messages import NotebookRef, Run
+from recell.cluster.blocking_store import BlockingStore
+from recell.cluster.catalog_client import CatalogClient
+from recell.cluster.catalog_messages import NotebookRef, PinKind, Run
 from recell.cluster.catalog_tables import NOTEBOOKS, RUNS
 from recell.cluster.coordinator_sqlite import SqliteCoordinator
 from recell.cluster.store_messages import GET_PLACEMENT
 from recell.formats.content import NO_CONTENT
 from recell.formats.errors import ClusterError
 from recell.rpc.pool import ConnectionPool
+from recell.server import coordinator_backup
 from recell.server.administration import call_all_stores
 from recell.server.catalog_merge import merge_records
 from tests.server.test_lost_state import commit_notebook, get_start_error, list_names, move_files
@@ -54,6 +58,82 @@ def test_restore_of_an_old_backup_keeps_later_commits(create_cluster, tmp_path, 
     cluster.run_recell("fsck")
     assert list_names(cluster) == ["edited", "first", "last"]
     assert read_history(cluster, "first") == expected
+
+
+@pytest.mark.parametrize("is_backup_newer", [False, True])
+def test_restore_does_not_hide_a_rollback(create_cluster, tmp_path, is_backup_newer):
+    cluster = create_cluster(stores=1, workers=0)
+    commit_notebook(cluster, tmp_path, "first")
+    cluster.run_recell("cluster", "backup", tmp_path / "backup.json")
+    copy_coordinator(cluster, tmp_path / "old")
+    commit_notebook(cluster, tmp_path, "edited")
+    cluster.run_recell("run", tmp_path / "edited.ipynb", "--name", "first")
+    expected = read_history(cluster, "first")
+    if is_backup_newer:
+        cluster.run_recell("cluster", "backup", tmp_path / "backup.json")
+    cluster.stop()
+    move_files(cluster.path / "data", "coordinator.sqlite*", tmp_path / "lost")
+    move_files(tmp_path / "old", "coordinator.sqlite*", cluster.path / "data")
+    cluster.run_recell("cluster", "restore", tmp_path / "backup.json")
+    if not is_backup_newer:
+        assert "has lost changes" in get_start_error(cluster)
+        cluster.run_recell("cluster", "restore", tmp_path / "backup.json")
+    cluster.start()
+    assert read_history(cluster, "first") == expected
+
+
+def replace_coordinator(cluster, backup_path):
+    cluster.stop()
+    move_files(cluster.path / "data", "coordinator.sqlite*", backup_path.parent / "lost")
+    cluster.run_recell("cluster", "restore", backup_path)
+
+
+def test_restore_keeps_a_pin_that_was_replaced_after_the_backup(create_cluster, tmp_path):
+    cluster = create_cluster(stores=1, workers=0)
+    commit_notebook(cluster, tmp_path, "first")
+    commit_notebook(cluster, tmp_path, "loaded")
+    with contextlib.closing(BlockingStore(cluster.config)) as store:
+        catalog = CatalogClient(store.client)
+        checkpoint = store.run(catalog.get_head("loaded")).checkpoint
+        store.run(catalog.pin("kernel", PinKind.KERNEL, "first"))
+        cluster.run_recell("delete", "loaded")
+        cluster.run_recell("cluster", "backup", tmp_path / "backup.json")
+        store.run(catalog.pin("kernel", PinKind.KERNEL, "first", other_checkpoints=[checkpoint]))
+        store.run(catalog.pin("export", PinKind.EXPORT, "first"))
+    cluster.kill_nodes()
+    replace_coordinator(cluster, tmp_path / "backup.json")
+    cluster.start()
+    cluster.run_recell("gc", "--keep-unused", "0s")
+    with contextlib.closing(BlockingStore(cluster.config)) as store:
+        assert store.find_missing([checkpoint]) == []
+        assert [pin.pin_id for pin in store.run(CatalogClient(store.client).list_pins())] == ["kernel"]
+
+
+def test_backup_of_an_unfinished_recovery_does_not_hide_later_runs(create_cluster, tmp_path):
+    cluster = create_cluster(stores=1, workers=0)
+    cluster.run_recell("cluster", "backup", tmp_path / "older.json")
+    commit_notebook(cluster, tmp_path, "first")
+    replace_coordinator(cluster, tmp_path / "older.json")
+    cluster.run_recell("cluster", "backup", tmp_path / "newer.json")
+    replace_coordinator(cluster, tmp_path / "newer.json")
+    cluster.start()
+    assert list_names(cluster) == ["first"]
+
+
+def test_backup_without_a_version_vector_does_not_hide_later_runs(create_cluster, tmp_path):
+    cluster = create_cluster(stores=1, workers=0)
+    cluster.run_recell("cluster", "backup", tmp_path / "older.json")
+    commit_notebook(cluster, tmp_path, "first")
+    cluster.stop()
+    node_path = cluster.get_data_directory("store-0") / coordinator_backup.BACKUP_FILE_NAME
+    for path in (tmp_path / "older.json", node_path):  # Release 0.2.0 wrote no version vector.
+        backup = msgspec.json.decode(path.read_bytes(), type=coordinator_backup.Backup)
+        del backup.records["backup/version_vector"]
+        backup.checksum = coordinator_backup._compute_checksum(backup.records)
+        path.write_bytes(msgspec.json.encode(backup))
+    replace_coordinator(cluster, tmp_path / "older.json")
+    cluster.start()
+    assert list_names(cluster) == ["first"]
 
 
 def test_outdated_backup_of_a_node_does_not_undo_a_deletion(create_cluster, tmp_path):

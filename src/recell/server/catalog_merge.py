@@ -12,8 +12,8 @@ from recell.cluster.catalog_tables import AUDIT_EVENTS, IMPORTS, NOTEBOOKS, PINS
 from recell.cluster.coordinator import MAX_OPERATIONS, Coordinator
 from recell.server.coordinator_guard import REVOCATION_PREFIX
 
-_INDEPENDENT_PREFIXES = (REVOCATION_PREFIX, AUDIT_EVENTS.prefix, IMPORTS.prefix, PINS.prefix)
-CATALOG_PREFIXES = (*_INDEPENDENT_PREFIXES, NOTEBOOKS.prefix, RUNS.prefix)
+_INDEPENDENT_PREFIXES = (REVOCATION_PREFIX, AUDIT_EVENTS.prefix, IMPORTS.prefix)
+CATALOG_PREFIXES = (*_INDEPENDENT_PREFIXES, PINS.prefix, NOTEBOOKS.prefix, RUNS.prefix)
 # Each write of a run also writes this key, so that no concurrent merge acts on an outdated order.
 _MERGE_KEY = "cluster/merge"
 
@@ -25,7 +25,8 @@ async def merge_records(
 ) -> int:
     """Add the missing `records`, and return the number of notebooks added.
 
-    Existing notebooks receive their missing or later runs only if `extends_histories` is set.
+    Existing notebooks receive their missing or later runs, and existing pins their missing checkpoints,
+    only if `extends_histories` is set.
     """
     snapshot = await coordinator.read(*(records if len(records) < MAX_OPERATIONS // 2 else CATALOG_PREFIXES))
     runs_by_ref: dict[str, list[Run]] = {}
@@ -33,10 +34,10 @@ async def merge_records(
         if key.startswith(RUNS.prefix):
             run = replace(decode(value, type=Run), is_restored=True)
             runs_by_ref.setdefault(NOTEBOOKS.make_key(run.name), []).append(run)
+        elif key.startswith(PINS.prefix):
+            if extends_histories or key not in snapshot.records:
+                await _merge_pin(coordinator, key, decode(value, type=Pin))
         elif key.startswith(_INDEPENDENT_PREFIXES) and key not in snapshot.records:
-            if key.startswith(PINS.prefix):
-                pin = decode(value, type=Pin)
-                value = encode(replace(pin, run=replace(pin.run, is_restored=True)))
             await coordinator.transact({key: 0}, {key: value})
     for key, runs in runs_by_ref.items():
         if extends_histories or key not in snapshot.records:
@@ -44,6 +45,22 @@ async def merge_records(
             # Releases 0.1.0 and 0.2.0 did not adjust the times.
             await _merge_history(coordinator, owner, list(itertools.accumulate(runs, order_run_after)))
     return len(runs_by_ref.keys() - snapshot.records.keys())
+
+
+async def _merge_pin(coordinator: Coordinator, key: str, pin: Pin) -> None:
+    """Keep the checkpoints of every version of a pin, because `created_at` comes from several clocks."""
+    while True:
+        snapshot = await coordinator.read(key)
+        current = PINS.get_record(snapshot, key) or pin
+        older, newer = sorted([pin, current], key=operator.attrgetter("created_at"))
+        checkpoints = dict.fromkeys(
+            [*newer.other_checkpoints, older.run.checkpoint, *older.other_checkpoints]
+        )
+        merged = replace(
+            newer, run=replace(newer.run, is_restored=True), other_checkpoints=tuple(checkpoints)
+        )
+        if await coordinator.transact({key: snapshot.get_revision(key)}, {key: encode(merged)}):
+            return
 
 
 async def _merge_history(coordinator: Coordinator, owner: str, runs: list[Run]) -> None:

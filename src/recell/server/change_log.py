@@ -1,4 +1,4 @@
-"""Copies each change of runs and revocations to store nodes' disks before it is confirmed.
+"""Copies each change of runs, pins and revocations to store nodes' disks before it is confirmed.
 
 The serving node keeps a copy, and so do the replicas of the partition whose primary runs GC. Each of them
 detects a coordinator that has lost the change, and adds it again after `recell cluster restore`.

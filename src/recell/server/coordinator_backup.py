@@ -15,10 +15,10 @@ from pathlib import Path
 
 import msgspec
 
-from recell.cluster.catalog_messages import PinKind
+from recell.cluster.catalog_messages import Pin, PinKind
 from recell.cluster.catalog_tables import NOTEBOOKS, PINS
 from recell.cluster.config import ClusterConfig
-from recell.cluster.coordinator import Coordinator
+from recell.cluster.coordinator import Coordinator, Snapshot
 from recell.cluster.gc.guard import GC_STATE_KEY, GcState, decode_gc_state
 from recell.cluster.placement import Placement, create_placement
 from recell.cluster.private_files import write_private_file
@@ -47,6 +47,10 @@ _CHECK_INTERVAL = 2.0
 _MAX_BACKUP_TIME_FRACTION = 0.01
 # The key of a backup's _VersionVector. The coordinator has no such record.
 _VECTOR_KEY = "backup/version_vector"
+# In a backup of an unfinished recovery, the key of the _VersionVector up to which it has every change.
+_COMPLETE_VECTOR_KEY = "backup/complete_vector"
+# Advances the version vector when a restore adds records to an intact coordinator. No node has an empty id.
+_RESTORE_MARKER_KEY = f"{MARKER_PREFIX}/"
 # The coordinator's _Recovery record.
 _RECOVERY_KEY = "cluster/recovery"
 
@@ -78,7 +82,7 @@ class _VersionVector(msgspec.Struct, frozen=True):
 
 
 class _Recovery(msgspec.Struct, frozen=True):
-    """The last restore into a coordinator that had lost records, and the vector of its backup."""
+    """The last restore into a coordinator that had lost records, and the complete vector of its backup."""
 
     restore_number: int
     vector: _VersionVector
@@ -86,28 +90,46 @@ class _Recovery(msgspec.Struct, frozen=True):
 
 async def save_backup(coordinator: Coordinator, cluster_id: str, path: Path) -> int:
     """Write one snapshot to `path` and return its number of notebooks. Refuses an empty coordinator."""
-    snapshot = await coordinator.read(INSTANCE_KEY, PLACEMENT_KEY, MARKER_PREFIX, *CATALOG_PREFIXES)
+    snapshot = await coordinator.read(
+        INSTANCE_KEY, PLACEMENT_KEY, _RECOVERY_KEY, MARKER_PREFIX, *CATALOG_PREFIXES
+    )
     if INSTANCE_KEY not in snapshot.records:
         raise ClusterError("the coordinator is empty, so there is nothing to back up")
     # A ref follows the run of the same transaction, so that an interrupted restore can be repeated.
     keys = sorted(
         snapshot.records, key=lambda key: (snapshot.get_revision(key), key.startswith(NOTEBOOKS.prefix))
     )
-    export_keys = {key for key, pin in PINS.get_records(snapshot).items() if pin.kind is PinKind.EXPORT}
-    revisions = {key: snapshot.get_revision(key) for key in keys if key.startswith(MARKER_PREFIX)}
-    omitted_keys = export_keys | revisions.keys()
-    records = {key: snapshot.records[key].value for key in keys if key not in omitted_keys}
-    vector = _VersionVector(get_restore_number(records.get(RESTORE_NUMBER_KEY)), revisions)
-    await _write_backup(path, cluster_id, records, vector)
+    records = {key: snapshot.records[key].value for key in keys if not key.startswith(MARKER_PREFIX)}
+    recovery, placement = records.pop(_RECOVERY_KEY, None), records.get(PLACEMENT_KEY)
+    if recovery and placement and msgspec.msgpack.decode(placement, type=Placement).is_restored:
+        vector = msgspec.msgpack.decode(recovery, type=_Recovery).vector
+        records[_COMPLETE_VECTOR_KEY] = msgspec.msgpack.encode(vector)
+    await _write_backup(path, cluster_id, records, _compute_vector(snapshot))
     return len(snapshot.select_prefix(NOTEBOOKS.prefix))
 
 
 async def _write_backup(
     path: Path, cluster_id: str, records: dict[str, bytes], vector: _VersionVector
 ) -> None:
-    records = {**records, _VECTOR_KEY: msgspec.msgpack.encode(vector)}
+    records = {key: value for key, value in records.items() if not _is_export_pin(key, value)}
+    records[_VECTOR_KEY] = msgspec.msgpack.encode(vector)
     backup = Backup(BACKUP_VERSION, cluster_id, records, _compute_checksum(records))
     await asyncio.to_thread(write_private_file, path, msgspec.json.encode(backup).decode())
+
+
+def _is_export_pin(key: str, value: bytes) -> bool:
+    return key.startswith(PINS.prefix) and msgspec.msgpack.decode(value, type=Pin).kind is PinKind.EXPORT
+
+
+def _compute_vector(snapshot: Snapshot) -> _VersionVector:
+    revisions = {key: snapshot.get_revision(key) for key in snapshot.records if key.startswith(MARKER_PREFIX)}
+    return _VersionVector(get_restore_number(snapshot.get_value(RESTORE_NUMBER_KEY)), revisions)
+
+
+def _get_complete_vector(records: dict[str, bytes]) -> _VersionVector:
+    """Return the vector up to which `records` have every change. A file before 0.3.0 includes no vector."""
+    encoded = records.get(_COMPLETE_VECTOR_KEY) or records.get(_VECTOR_KEY)
+    return msgspec.msgpack.decode(encoded, type=_VersionVector) if encoded else _VersionVector(-1)
 
 
 def _get_vector(records: dict[str, bytes]) -> _VersionVector:
@@ -146,33 +168,39 @@ def load_node_backup(path: Path, cluster_id: str) -> dict[str, bytes]:
 
 async def restore_records(coordinator: Coordinator, config: ClusterConfig, records: dict[str, bytes]) -> int:
     """Add the missing `records`, and have store nodes accept the result. Returns the notebooks added."""
-    snapshot = await coordinator.read(INSTANCE_KEY, PLACEMENT_KEY, GC_STATE_KEY)
+    snapshot = await coordinator.read(INSTANCE_KEY, PLACEMENT_KEY, GC_STATE_KEY, MARKER_PREFIX)
     instance = snapshot.get_value(INSTANCE_KEY)
     if instance not in (None, records[INSTANCE_KEY]):
         raise InvalidInputError(
             "the backup is of another coordinator than the present one; to replace that, stop the cluster "
             "and move the coordinator's data away"
         )
-    has_lost_records = instance is None or ROLLBACK_KEY in snapshot.records
+    has_lost_records = (
+        instance is None
+        or ROLLBACK_KEY in snapshot.records
+        or not _compute_vector(snapshot).includes_vector(_get_vector(records))
+    )
     notebook_count = await merge_records(coordinator, records, extends_histories=has_lost_records)
+    if not has_lost_records:
+        # A higher restore number would keep store nodes from detecting a rollback to after the backup.
+        await coordinator.transact({}, {_RESTORE_MARKER_KEY: b""})
+        return notebook_count
     previous_number = max(
         map(get_restore_number, (snapshot.get_value(RESTORE_NUMBER_KEY), records.get(RESTORE_NUMBER_KEY)))
     )
+    # The clock orders two restores of one backup into empty coordinators.
+    restore_number = max(previous_number + 1, time.time_ns())
+    copies = [snapshot.get_value(PLACEMENT_KEY), records.get(PLACEMENT_KEY)]
+    state = decode_gc_state(snapshot.get_value(GC_STATE_KEY))
     writes = {
         INSTANCE_KEY: records[INSTANCE_KEY],
-        # The clock orders two restores of one backup into empty coordinators.
-        RESTORE_NUMBER_KEY: b"%d" % max(previous_number + 1, time.time_ns()),
+        RESTORE_NUMBER_KEY: b"%d" % restore_number,
         ROLLBACK_KEY: None,
-    }
-    if has_lost_records:
-        recovery = _Recovery(get_restore_number(writes[RESTORE_NUMBER_KEY]), _get_vector(records))
-        writes[_RECOVERY_KEY] = msgspec.msgpack.encode(recovery)
-        copies = [snapshot.get_value(PLACEMENT_KEY), records.get(PLACEMENT_KEY)]
-        writes[PLACEMENT_KEY] = _encode_restored_placement(config, copies)
+        _RECOVERY_KEY: msgspec.msgpack.encode(_Recovery(restore_number, _get_complete_vector(records))),
+        PLACEMENT_KEY: _encode_restored_placement(config, copies),
         # Workers that kept running know the lost GC epoch. Epochs count cycles, so the clock exceeds it.
-        state = decode_gc_state(snapshot.get_value(GC_STATE_KEY))
-        epoch = max(state.epoch, int(time.time()))
-        writes[GC_STATE_KEY] = msgspec.msgpack.encode(GcState(epoch, state.horizon))
+        GC_STATE_KEY: msgspec.msgpack.encode(GcState(max(state.epoch, int(time.time())), state.horizon)),
+    }
     if not await coordinator.transact({INSTANCE_KEY: snapshot.get_revision(INSTANCE_KEY)}, writes):
         raise ClusterError("the coordinator was initialized during the restore; repeat the command")
     return notebook_count

@@ -55,7 +55,7 @@ def get_restore_number(value: bytes | None) -> int:
 class GuardedCoordinator(Coordinator):
     """Compares every read with what the node's disk records about the coordinator.
 
-    Each change of runs or revocations also writes a marker key that only this node writes, so the marker's
+    Each change of runs, pins or revocations also writes a marker key that only this node writes, so its
     revision reveals a lost change however far the other nodes have advanced the coordinator since.
     The markers of the changes passed to `expect_change` are checked too.
     After a mismatch, the coordinator is unavailable and `verify_coordinator` raises ClusterError.
@@ -147,7 +147,7 @@ class GuardedCoordinator(Coordinator):
             raise ClusterUnavailableError(self._failure)
         position = self._position  # A concurrent transaction may advance it past this one's snapshot.
         peer_positions = self._peer_positions
-        is_marked = any(key.startswith((RUNS.prefix, REVOCATION_PREFIX)) for key in writes)
+        is_marked = any(key.startswith((RUNS.prefix, PINS.prefix, REVOCATION_PREFIX)) for key in writes)
         if is_marked:
             writes = {**writes, self._marker_key: b""}
         guard_prefixes = (
@@ -156,7 +156,7 @@ class GuardedCoordinator(Coordinator):
         snapshot = await self._coordinator.transact(conditions, writes, [*read_prefixes, *guard_prefixes])
         if snapshot is None:
             return None
-        self.has_new_changes |= is_marked or any(key.startswith(PINS.prefix) for key in writes)
+        self.has_new_changes |= is_marked
         if is_marked:
             written = {key: value for key, value in writes.items() if value is not None}
             await self._record_change(position, snapshot.revision, written)

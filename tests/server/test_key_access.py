@@ -1,5 +1,6 @@
 """A worker that can read the cluster's keys runs only the tasks of clients that can read them too."""
 
+import datetime
 import shutil
 
 import pytest
@@ -68,6 +69,28 @@ def test_proof_needs_a_privileged_key_of_the_cluster_and_names_its_user(cluster)
         signature = sign_message(credential, b"recell key access of prover")
         assert not is_valid_proof(KeyProof(credential.certificate, signature), "prover", authorities)
         assert not is_valid_proof(KeyProof(proof.certificate, signature), "prover", authorities)
+
+
+def test_revoked_admin_file_does_not_admit_tasks(create_cluster, tmp_path):
+    cluster = create_cluster(stores=1, workers=1)
+    directory = tmp_path / "former"
+    directory.mkdir()
+    shutil.copy(cluster.issue_credential("former", "--role", "admin"), directory / "cluster.toml")
+    user_path = hide_cluster_directory(cluster.issue_credential("alice"), tmp_path / "remote.toml")
+    save_config(replace(load_config(user_path), directory=str(directory)), user_path)
+    project = Project(tmp_path)
+    project.environment["RECELL_CLUSTER"] = str(user_path)
+    assert project.run_python("-c", SOURCE).stdout == "False\n"
+    cluster.run_recell("credential", "revoke", "former")
+    assert project.run_python("-c", SOURCE).stdout == "True\n"
+
+
+@pytest.mark.parametrize("lifetime_minutes", [-1, 60])
+def test_proof_needs_an_unexpired_certificate(lifetime_minutes):
+    lifetime = datetime.timedelta(minutes=lifetime_minutes)
+    credential = create_authority("cluster").issue_credential("former", "admin", lifetime=lifetime)
+    proof = KeyProof(credential.certificate, sign_message(credential, b"recell key access of alice"))
+    assert is_valid_proof(proof, "alice", (credential.authority,)) == (lifetime_minutes > 0)
 
 
 def test_keys_are_found_with_custom_data_directories(tmp_path):

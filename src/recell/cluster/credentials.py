@@ -19,6 +19,14 @@ CREDENTIAL_LIFETIME = datetime.timedelta(days=2 * 365)
 _CLOCK_SKEW_ALLOWANCE = datetime.timedelta(days=2)
 
 
+class Signer(msgspec.Struct, frozen=True):
+    """`serial` has the form of `Identity.serial`, and `expiry_time` is in Unix seconds."""
+
+    role: str
+    serial: str
+    expiry_time: float
+
+
 class Authority(msgspec.Struct, frozen=True):
     """A CA certificate and its private key, as PEM text."""
 
@@ -81,8 +89,8 @@ def sign_message(credential: Credential, message: bytes) -> bytes:
     return key.sign(message, ec.ECDSA(hashes.SHA256()))
 
 
-def find_signing_role(authority: str, certificate: str, message: bytes, signature: bytes) -> str | None:
-    """Return the role of `certificate`, if it is from `authority` and `signature` of `message` is its own."""
+def find_signer(authority: str, certificate: str, message: bytes, signature: bytes) -> Signer | None:
+    """Describe `certificate`, if it is from `authority` and `signature` of `message` is its own."""
     try:
         signer = x509.load_pem_x509_certificate(certificate.encode())
         signer.verify_directly_issued_by(x509.load_pem_x509_certificate(authority.encode()))
@@ -91,7 +99,8 @@ def find_signing_role(authority: str, certificate: str, message: bytes, signatur
         key.verify(signature, message, ec.ECDSA(hashes.SHA256()))
     except (InvalidSignature, TypeError, ValueError):
         return None
-    return str(signer.subject.get_attributes_for_oid(NameOID.ORGANIZATIONAL_UNIT_NAME)[0].value)
+    role = str(signer.subject.get_attributes_for_oid(NameOID.ORGANIZATIONAL_UNIT_NAME)[0].value)
+    return Signer(role, format(signer.serial_number, "x"), signer.not_valid_after_utc.timestamp())
 
 
 def _start_certificate(

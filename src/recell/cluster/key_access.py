@@ -7,8 +7,10 @@ tasks of administrators, and of clients that prove to have read one themselves.
 import contextlib
 import functools
 import os
-from collections.abc import Iterator, Sequence
+import time
+from collections.abc import Container, Iterator, Sequence
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import msgspec
 
@@ -16,6 +18,9 @@ from recell.cluster.config import ClusterConfig, load_config
 from recell.cluster.deployment.directory import ClusterDirectory
 from recell.formats.errors import RecellError
 from recell.rpc.credential import Credential
+
+if TYPE_CHECKING:
+    from recell.cluster.credentials import Signer
 
 _PRIVILEGED_ROLES = ("admin", "store")
 _PROOF_PREFIX = b"recell key access of "
@@ -52,14 +57,25 @@ def create_key_proof(config: ClusterConfig) -> KeyProof | None:
     return KeyProof(credential.certificate, sign_message(credential, message))
 
 
-@functools.lru_cache(maxsize=1024)
-def is_valid_proof(proof: KeyProof, user: str, authorities: tuple[str, ...]) -> bool:
-    """Return whether `proof` is for `user`, and by a privileged credential from one of `authorities`."""
-    from recell.cluster.credentials import find_signing_role
+def is_valid_proof(
+    proof: KeyProof, user: str, authorities: tuple[str, ...], revoked_serials: Container[str] = ()
+) -> bool:
+    """Return whether `proof` is for `user`, and by a valid privileged credential from `authorities`."""
+    signers = (_find_proof_signer(proof, user, authority) for authority in authorities)
+    return any(
+        signer.role in _PRIVILEGED_ROLES
+        and signer.serial not in revoked_serials
+        and time.time() <= signer.expiry_time
+        for signer in signers
+        if signer
+    )
 
-    message = _PROOF_PREFIX + user.encode()
-    roles = (find_signing_role(item, proof.certificate, message, proof.signature) for item in authorities)
-    return any(role in _PRIVILEGED_ROLES for role in roles)
+
+@functools.lru_cache(maxsize=1024)
+def _find_proof_signer(proof: KeyProof, user: str, authority: str) -> "Signer | None":
+    from recell.cluster.credentials import find_signer
+
+    return find_signer(authority, proof.certificate, _PROOF_PREFIX + user.encode(), proof.signature)
 
 
 def _list_directories(config: ClusterConfig) -> list[ClusterDirectory]:

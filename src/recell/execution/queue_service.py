@@ -5,7 +5,7 @@ import contextlib
 import itertools
 import random
 from collections import Counter
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Callable
 from typing import cast
 
 from recell.cluster.key_access import is_valid_proof
@@ -48,9 +48,11 @@ class QueueService:
         generator: random.Random | None = None,
         max_call_count: int = MAX_CALL_COUNT,
         authorities: tuple[str, ...] = (),
+        get_revoked_serials: Callable[[], frozenset[str]] = frozenset,
     ) -> None:
         """`authorities` are the CA certificates against which a KeyProof is checked."""
         self._authorities = authorities
+        self._get_revoked_serials = get_revoked_serials
         self._index = index
         self._queue = TaskQueue(generator or random.Random(), self._is_home, max_call_count)
         self._proxy = Proxy(index)
@@ -141,7 +143,7 @@ class QueueService:
             peer.add_close_callback(lambda: self._edit_queue().remove_client(peer))
         user, proof = peer.identity.user, request.key_proof
         can_read_keys = peer.identity.is_admin or bool(
-            proof and is_valid_proof(proof, user, self._authorities)
+            proof and is_valid_proof(proof, user, self._authorities, self._get_revoked_serials())
         )
         for batch in request.batches:
             if batch.group_id not in groups:

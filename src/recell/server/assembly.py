@@ -71,7 +71,10 @@ async def add_store_services(
     if config.replicas > 1:
         services.add(FailoverReserve(store, storage, Path(node.data_dir)))
     credentials = filter(None, (config.credential, config.coordinator.credential))
-    services.add(QueueService(store, authorities=tuple(item.authority for item in credentials)))
+    authorities = tuple(item.authority for item in credentials)
+    services.add(
+        QueueService(store, authorities=authorities, get_revoked_serials=revocations.get_revoked_serials)
+    )
     services.add(ChangeLogService(store, coordinator, backups))
     services.add(CatalogService(coordinator, confirm_records=coordinator.confirm_records))
     for service in create_maintenance_services(store, coordinator):

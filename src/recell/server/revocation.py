@@ -46,6 +46,9 @@ class RevocationService:
         server.register(REVOKE_SERIALS, self._revoke_serials, roles=["admin"])
         server.register(LIST_REVOKED_SERIALS, lambda request, peer: self.load_serials(), roles=["admin"])
 
+    def get_revoked_serials(self) -> frozenset[str]:
+        return self._server.revoked_serials
+
     def get_metrics(self) -> dict[str, float]:
         return {"ready": self._is_complete}
 

@@ -148,9 +148,14 @@ No seed was stopped: each ran to its end or its first failure. The machine was u
 
 - Seeds 102001 and 102011 restored a cell with [an indirect expansion](bugs/indirect-expansion-was-no-input.md). After the fix, both pass their 8 edits.
 - Seed 101009 ended at its second edit with [a refused replay](bugs/kernel-refuses-replay-of-tasks-after-write.md), which is open.
-- Seeds 105003, 105006, 105012 and 105014 differed when the server sent a partner an error status. An import takes an absent input at its recorded
-  digest, and a URL that answers 503 counts as absent. A reduction of the first seed showed the run's note that says so, and that the author's run executes the
-  cell. The reference does not model that, so partners now get a changed body in place of an error. With that generator, the four pass their 6 edits.
+- Seeds 105003, 105006, 105012 and 105014 differed when the server sent a partner an error status. That was
+  [a bug](bugs/import-took-server-error-for-absent-url.md). After the fix, the four pass their 6 edits with the same generator.
 - In 25 of the passed edits, a partner without inputs got an error that names one. Only the outputs before that cell were compared. Such a
   partner uses no kernel, and its xarray variables are not compared. The author always reads every input, so unused ones are not covered.
 - The reference does not model volatile reads or widgets, so the counts of needless executions under `--external` mean little.
+
+At 7d8ccff6, 12 seeds from each of 110000 (`--external --partner-cluster`), 111000 (no option), 112000 (`--opaque --indirect`), 113000 (`--external`) and
+114000 (`--opaque --indirect --partner-cluster`) passed all 360 edits, with 48 bundles.
+
+At 38ff71e7, 15 seeds from 115000 on were selected because a partner gets a 404 for a URL that a cell reads, and 14 passed their 6 edits. In seed 115167, `ls data`
+failed at a partner without inputs. That is the documented behaviour, but the reference did not recognize the error of `%%bash`. It now does, and the seed passes.

@@ -13,7 +13,9 @@ from tests.support.notebooks import Project
 # An input that the author never used is unknown to a bundle, so the partner's result could rightly differ.
 PREAMBLE = ["print([len(pathlib.Path(path).read_bytes()) for path in sorted(glob.glob('data/*'))])"]
 # The error of recell, or that of a statement that opened an absent input.
-ABSENT_INPUT_MESSAGE = re.compile(r"The result is not valid|\bdata/i\d\.|\blatest\.link\b|directory: 'data'")
+ABSENT_INPUT_MESSAGE = re.compile(
+    r"The result is not valid|\bdata/i\d\.|\blatest\.link\b|directory: 'data'|ls data\b.*exit status 2"
+)
 
 
 def choose_options(generator):

@@ -13,13 +13,16 @@ from recell.libraries.configuration_files import PUBLIC_STORAGE_OPTIONS, select_
 from recell.libraries.option_stores import is_equal
 
 
-def omit_configured_options(function: Callable[..., Any], arguments: tuple[Any, ...]) -> tuple[Any, ...]:
+def omit_configured_options(
+    value: Any, function: Callable[..., Any], arguments: tuple[Any, ...]
+) -> tuple[Any, ...]:
     """Return the call that rebuilds a file system or an open file, without the configured options.
 
-    `function` is one of `fsspec.spec`, from the object's `__reduce__`.
+    `function` is one of `fsspec.spec`, from `value.__reduce__`.
     """
     if function.__name__ == "reopen":
         file_system, *remaining, options = arguments
+        function = create_closed_file if value.closed else function
         return function, (file_system, *remaining, _split_options(type(file_system), options or {})[0])
     if function.__name__ != "make_instance":
         return function, arguments
@@ -35,6 +38,13 @@ def omit_configured_options(function: Callable[..., Any], arguments: tuple[Any, 
 def create_file_system(cls: type, arguments: tuple[Any, ...], options: dict[str, Any], digest: bytes) -> Any:
     """`digest` only distinguishes the pickles of instances whose omitted options can give other results."""
     return cls(*arguments, **options)
+
+
+def create_closed_file(*arguments: Any) -> Any:
+    """`arguments` are those of `fsspec.spec.reopen`, which ignores that the pickled file was closed."""
+    file = sys.modules["fsspec.spec"].reopen(*arguments)
+    file.close()
+    return file
 
 
 def _split_options(cls: type, options: dict[str, Any]) -> tuple[dict[str, Any], dict[str, Any]]:

@@ -107,7 +107,7 @@ def convert_reduction(value: Any, reduced: Any, sharing: Sharing) -> Reduction |
     if isinstance(reduced, str):
         return Reference(getattr(value, "__module__", None) or _find_module_name(value, reduced), reduced)
     if type(function := reduced[0]) is types.FunctionType and function.__module__ == "fsspec.spec":
-        reduced = (*omit_configured_options(*reduced[:2]), *reduced[2:])
+        reduced = (*omit_configured_options(value, *reduced[:2]), *reduced[2:])
     return Reduction(*reduced, sharing=sharing)  # type: ignore[misc]
 
 

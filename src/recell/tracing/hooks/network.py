@@ -9,6 +9,7 @@ import functools
 import json
 import os
 import sys
+import weakref
 from collections.abc import Callable, Iterator
 from http import HTTPStatus
 from types import ModuleType
@@ -50,7 +51,8 @@ _LISTING_METHODS = ("_ls", "_find")
 _FIND_PARAMETERS = ("path", "maxdepth", "withdirs", "detail", "prefix")
 _EXTENT_PARAMETERS = ("maxdepth", "withdirs", "prefix")
 
-# The HTTPFileSystem whose read is in progress.
+# A weak proxy of the HTTPFileSystem whose read is in progress. A pooled connection keeps a copy of the
+# context, so with a strong reference fsspec's idle thread would hold the notebook's variables.
 _http_file_system = contextvars.ContextVar[Any]("http_file_system", default=None)
 
 
@@ -176,8 +178,9 @@ def _get_host(url: str) -> str:
 @contextlib.contextmanager
 def _account_read(file_system: Any) -> Iterator[None]:
     """Exempt the requests of a read whose version is recorded, unless it fails: the work may catch that."""
+    proxy = None if _is_s3(file_system) else weakref.proxy(file_system)
     try:
-        with account_network(), use_value(_http_file_system, None if _is_s3(file_system) else file_system):
+        with account_network(), use_value(_http_file_system, proxy):
             yield
     except (FileNotFoundError, IsADirectoryError, NotADirectoryError):
         raise

@@ -5,6 +5,7 @@ Trigger: the server keeps connections alive, as HTTP/1.1 servers do, and a varia
 Cause: the idle thread fsspecIO reaches objects that the variable's file system holds too, so
 `BackgroundWork.capture_jobs` counts it as active, and all later cells "overlapped with the thread fsspecIO".
 Control: the read is inside a function, so no variable holds the file or the file system.
+That case is fixed; see tests/notebook/test_fsspec_variables.py.
 
 `--simplecache`: a task that opens "simplecache::" + url executes in every run, and so does its cell.
 Cause: its inputs include the absence of a file in fsspec's temporary directory, which the task then publishes.

@@ -1,4 +1,4 @@
-"""Stops the embedded cluster when no client has been connected for a while."""
+"""Stops the embedded cluster when no client has been connected for a while and no task is running."""
 
 import asyncio
 import contextlib
@@ -49,4 +49,5 @@ class EmbeddedLifetime:
             peer.identity.role in ("admin", "user") for peer in self._server.peers
         ):
             self._lock_mtime, self._last_active_time = lock_mtime, time.monotonic()
-        return time.monotonic() - self._last_active_time > self._idle_timeout
+        is_expired = time.monotonic() - self._last_active_time > self._idle_timeout
+        return is_expired and not self._process.services.get_metrics().get("queue_claimed_tasks")

@@ -35,6 +35,7 @@ class ForkClient:
 
     def __init__(self, supervisor_count: int, scratch_directory: str, environ: dict[str, str]) -> None:
         self.modules: set[str] = set()
+        self.import_order: list[str] = []
         self.is_running = True
         self.use_count = self.min_module_count = 0
         self._loop = asyncio.get_running_loop()
@@ -56,6 +57,7 @@ class ForkClient:
     def preload_modules(self, names: Iterable[str]) -> None:
         if new_names := [name for name in names if name not in self.modules]:
             self.modules = self.modules.union(new_names)
+            self.import_order += new_names
             self._send_request(channel.Preload(new_names))
 
     def fork_process(self, descriptors: channel.Descriptors) -> tuple[int, asyncio.Future[channel.Exited]]:

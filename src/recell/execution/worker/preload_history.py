@@ -10,7 +10,7 @@ from pathlib import Path
 from recell.formats.module_names import get_package
 from recell.libraries.packages import SELF_CONTAINED_PACKAGES
 
-_FILE_NAME = "preloaded-modules.txt"
+_FILE_NAME = "import-order.txt"
 
 
 def select_self_contained(names: Iterable[str]) -> list[str]:
@@ -30,5 +30,6 @@ def take_modules(data_directory: str) -> list[str]:
 
 
 def save_modules(data_directory: str, names: Iterable[str]) -> None:
+    """Keep the order of `names`: the result of a circular import depends on the module that starts it."""
     with contextlib.suppress(OSError):
-        Path(data_directory, _FILE_NAME).write_text("\n".join(sorted(names)))
+        Path(data_directory, _FILE_NAME).write_text("\n".join(names))

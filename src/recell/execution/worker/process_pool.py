@@ -62,8 +62,8 @@ class ProcessPool:
         self._add_idle(self._fork_process(self._use_server(_ServerKey())))
 
     @property
-    def preloaded_modules(self) -> set[str]:
-        return {name for server in self._servers.values() for name in server.modules}
+    def preloaded_modules(self) -> list[str]:
+        return list(dict.fromkeys(name for server in self._servers.values() for name in server.import_order))
 
     def preload_modules(self, modules: list[str]) -> None:
         self._use_server(_ServerKey()).preload_modules(modules)

@@ -16,6 +16,9 @@ keeps the last committed run of a name.
 survive the loss of their only copy. Two bundles that differ only in an unread blob leave the cluster in the same state,
 so no later read can be right for both. Hiding the pending run from `list` would save nothing. A plain import returns only after the commit, and is the default.
 
+**Checked on real processes.** Without the bundle, a read failed and named it. After `gc --keep-unused 0s`, a restart and the bundle's return,
+`import --wait` finished, and all 335,544,320 bytes loaded without the bundle (one run).
+
 **Test.** `tests/bundle/test_pending_imports.py`. `known/known_attach_commits_before_results_are_saved.py` is still expected to fail:
 the pending checkpoint is listed, and cannot be read.
 

@@ -20,6 +20,14 @@ so their data must be replaced, which only an operator may decide.
 **What remains.** A commit waits 1 s for these copies. If all are stalled, full or lost, as well as the coordinator's disk, the name is lost:
 that exceeds one lost disk. While every node with a copy is down, the others list the older names. A restore undoes deletions after its file.
 
+**Why no node can go on.** The two members without the commit elect a leader and reuse its log positions, so the members hold two
+committed histories, and Raft cannot merge them. A store node that served from the shorter one would deny a commit, and `gc` would delete its results.
+A node cannot repair that history alone either: it has only the changes that it served or replicated, and cannot tell whether a node
+that is down has others. Erasing the members automatically could erase the only copy of such a change.
+
+**Checked on real processes.** In the original scenario, all three store nodes refused and named the restore, and `list` and `gc` failed.
+After that restore and `gc --keep-unused 0s`, both notebooks were listed, and the random value was unchanged (one run).
+
 **Test.** `tests/server/test_change_log.py`, and `history/known_old_etcd_disk_loses_commits.py`, which now runs the restore that the nodes ask for,
 from a backup that precedes the commit.
 

@@ -11,6 +11,10 @@ checked later read sets afterwards.
 decides, and a loser with precedence withdraws its entry. One claim key per cell was rejected: a claim that precedes its entry cannot be told from one
 whose entry was invalidated.
 
+**Attempt for the third run, undone.** A lookup that matched several read sets published a verdict too, and followed the first. That passed
+`test_lookup_during_a_race_restores_only_the_winner`. In another order it still gave two results: the lookup saw only the later entry, before its verdict,
+and the earlier one then won. Closing that needs a write on every hit of a cell with several read sets.
+
 **Test.** `tests/notebook/test_cell_races.py`, and `tests/known_bugs/scripts/history/known_racing_cells_keep_two_results.py`.
 
 **Cost.** One more index lookup per saved cell, and one more publish if its read set is not the first. A third run can restore the loser's entry

@@ -11,9 +11,15 @@ the sum of all rows' CRCs, which the walk compares too, so it finds a stale page
 recomputed for an index that an earlier release wrote last. A difference is handled like
 any other damage of the index: it is rebuilt from the log.
 
-**Still open.** A page that turns stale while the node runs is found only at the next start. An earlier check would not prevent the
-loss, because none can restore the row: after compaction the
-page was its only copy, and a miss is then what the promises prescribe. With two copies, the backup reports a missed key.
+**Still open.** A page that turns stale while the node runs is found only at the next start. After compaction no check can
+restore the row, because the page was its only copy, and a miss is then what the promises prescribe. With two copies, the backup reports a missed key.
+
+**Checked on real processes.** 19 pages of a running node were reverted, which hid 20 of 2,020 random results. With one copy those 20 changed,
+although the log still had them. With two copies none did (one run each).
+
+**Attempt, undone.** Each miss repeated the walk. The node then stopped at the first hidden row, and no result changed after its restart.
+But a miss among 500,000 rows blocked the node for 0.27 to 0.30 s instead of under 0.2 ms, which makes a first run quadratic,
+and a hit on an outdated row still passed.
 
 **Test.** `test_stale_index_page_is_rebuilt_from_the_log`. `test_index_page_that_reverts_while_the_node_runs_is_detected` is expected to fail.
 

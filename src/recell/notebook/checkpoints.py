@@ -110,8 +110,12 @@ def check_plain_name(name: str) -> None:
 def resolve_namespace(session: Session, namespace: str) -> str:
     """Return the whole namespace of the import that a notebook's `namespace` names, if there is one."""
     imports = session.store.run(session.catalog.list_imports()) if namespace else []
-    matches = (item.namespace for item in imports if namespace in (strip_nonce(item.namespace), item.digest))
-    return min(matches, default=namespace)
+    matches = [item for item in imports if namespace in (strip_nonce(item.namespace), item.digest)]
+    if len(matches) > 1:  # `cluster restore` also adds deleted imports, whose results may be collected.
+        heads = [session.store.run(session.catalog.get_head(item.name)) for item in matches]
+        used_namespaces = {head.namespace for head in heads if head}
+        matches = [item for item in matches if item.namespace in used_namespaces] or matches
+    return min((item.namespace for item in matches), default=namespace)
 
 
 def find_previous_run(session: Session, name: str, namespace: str) -> Run | None:

@@ -87,7 +87,7 @@ def command(
         on_listening()
         etcd_member.exec_member(etcd_command)
 
-    from recell.server.batch.worker_lifetime import WorkerLifetime
+    from recell.server.batch.worker_lifetime import CredentialLifetime, WorkerLifetime
     from recell.server.embedded_lifetime import EmbeddedLifetime
     from recell.server.node import Node
     from recell.server.store_startup import StoreStartup
@@ -104,6 +104,12 @@ def command(
     if "worker" in node.roles and (lifetime or idle_timeout):
         process.services.add(
             WorkerLifetime(lifetime, idle_timeout, process.services.get_metrics, process.start_drain)
+        )
+    if not config.node_id:
+        from recell.cluster.credentials import get_expiry
+
+        process.services.add(
+            CredentialLifetime(get_expiry(config.credential).timestamp(), process.start_drain)
         )
     uvloop.run(process.serve(listen_host, on_listening))
 

@@ -1,11 +1,15 @@
-"""Drains a batch worker before its time limit, or when it has no tasks."""
+"""Drains a worker before its time limit, when it has no tasks, or when its credential expires."""
 
 import asyncio
+import logging
 import math
 import time
 from collections.abc import Callable
 
 _CHECK_INTERVAL = 0.5
+_CLOCK_CHECK_INTERVAL = 60.0
+
+_logger = logging.getLogger(__name__)
 
 
 class WorkerLifetime:
@@ -28,4 +32,18 @@ class WorkerLifetime:
             metrics = self._get_metrics()
             if metrics["worker_claimed_tasks"] or metrics["worker_tasks_total"] != task_count:
                 last_active_time, task_count = time.monotonic(), metrics["worker_tasks_total"]
+        self._start_drain()
+
+
+class CredentialLifetime:
+    """After `expiry_time`, the worker keeps its connections, but its tasks can open none."""
+
+    def __init__(self, expiry_time: float, start_drain: Callable[[], None]) -> None:
+        self._expiry_time = expiry_time
+        self._start_drain = start_drain
+
+    async def run(self) -> None:
+        while (remaining_time := self._expiry_time - time.time()) > 0:
+            await asyncio.sleep(min(remaining_time, _CLOCK_CHECK_INTERVAL))
+        _logger.error("the worker's credential has expired; start it again with a new one")
         self._start_drain()

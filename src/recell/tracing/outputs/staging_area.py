@@ -64,6 +64,7 @@ class StagingArea:
                 return
         self._monitor = monitor
         monitor.add_user(self)
+        self._check_parent()
 
     def allocate_file(self, path: str) -> str:
         """Return the location for a file at `path` whose parent is not staged. It needs no directory."""
@@ -83,6 +84,7 @@ class StagingArea:
         """Record a failure if the area has been full, before files of `file_sizes` are freed or saved."""
         if self._open_time is None or self.failure:
             return
+        self._check_parent()
         if self._monitor:
             is_full = not self._monitor.take_sample() or self._monitor.last_full_time >= self._open_time
         else:
@@ -104,7 +106,13 @@ class StagingArea:
             self._monitor.remove_user(self)
         return list(reversed(self._paths))
 
+    def _check_parent(self) -> None:
+        if not os.path.isdir(self._parent):
+            self.record_failure("was removed")
+
     def _choose_parent(self, path: str, monitor: SpaceMonitor) -> str:
+        if not os.path.isdir(self._parent):  # A cleanup of TMPDIR has removed it.
+            return find_existing_parent(path)
         free_size = monitor.take_sample()
         was_full = time.monotonic() - monitor.last_full_time < AVOIDANCE_DURATION
         if free_size >= MIN_LOCAL_FREE_SIZE and not was_full:

@@ -1,4 +1,4 @@
-"""The references of a cell record outside its variables: those of its settings and library objects."""
+"""The references of a cell record in its settings, its library objects and pickles in its variables."""
 
 import re
 from collections.abc import Sequence
@@ -22,10 +22,12 @@ class _Group(msgspec.Struct):
 
 
 class _CellRecord(msgspec.Struct):
-    """The fields of notebook.records.CellRecord that releases 0.1.0 and 0.2.0 did not link."""
+    """The fields of notebook.records.CellRecord with references that releases before 0.3.0 did not link."""
 
     settings: dict[str, bytes] = {}
     library_objects: dict[str, dict[str, _Group]] = {}
+    groups: list[_Group] = []
+    cell_version: int = 0
 
 
 def attach_links(data: bytes, links: bytes) -> bytes:
@@ -46,12 +48,27 @@ def find_unlinked_contents(frames: Sequence[Buffer]) -> list[Content]:
     A record is immutable, so those of releases 0.1.0 and 0.2.0 cannot be given their links. The absence of
     a returned content is not damage.
     """
-    try:
-        record = decode_record(frames, _CellRecord)
-    except (CorruptDataError, FormatVersionError):  # No reader can load anything through it.
-        return []
+    record = _decode_cell_record(frames)
     contents = [group.content for groups in record.library_objects.values() for group in groups.values()]
     for setting in record.settings.values():
         contents += _BINARY_CONTENT.findall(setting)
         contents += [bytes.fromhex(text.decode()) for text in _HEXADECIMAL_CONTENT.findall(setting)]
     return list(filter(is_stored, contents))
+
+
+def list_legacy_variables(frames: Sequence[Buffer]) -> list[Content]:
+    """Return the contents of the variables of the cell record in `frames`, if it precedes release 0.3.0."""
+    record = _decode_cell_record(frames)
+    return [] if record.cell_version else [group.content for group in record.groups if group.content]
+
+
+def find_pickled_contents(frame: Buffer) -> list[Content]:
+    """Return a superset of the stored contents of the Refs in `frame`, for pickle protocols from 3."""
+    return _BINARY_CONTENT.findall(bytes(frame))
+
+
+def _decode_cell_record(frames: Sequence[Buffer]) -> _CellRecord:
+    try:
+        return decode_record(frames, _CellRecord)
+    except (CorruptDataError, FormatVersionError):  # No reader can load anything through it.
+        return _CellRecord()

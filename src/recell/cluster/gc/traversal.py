@@ -27,7 +27,7 @@ from recell.cluster.replication.records import decode_records
 from recell.cluster.store_client import PIPELINE_DEPTH, StoreClient
 from recell.cluster.store_service import StoreService
 from recell.formats.batches import split_by_length, split_by_size
-from recell.formats.cell_links import find_unlinked_contents
+from recell.formats.cell_links import find_pickled_contents, find_unlinked_contents, list_legacy_variables
 from recell.formats.checkpoint import Checkpoint
 from recell.formats.content import get_digest, get_size, is_stored
 from recell.formats.digest import DIGEST_SIZE, Buffer, Digest, split_digests
@@ -232,6 +232,12 @@ class Traversal:
             return
         if mark[:1] == marks.CELL_RECORD:
             yield from make_blob_marks(marks.OPTIONAL_BLOB, find_unlinked_contents(frames))
+            for variables in list_legacy_variables(frames):
+                if get_size(variables) <= BATCH_BYTES:  # Every cycle reads them.
+                    yield marks.make_content_mark(marks.LEGACY_VARIABLES, variables)
+            return
+        if mark[:1] == marks.LEGACY_VARIABLES:
+            yield from make_blob_marks(marks.OPTIONAL_BLOB, find_pickled_contents(frames[0]))
             return
         checkpoint = decode_record(frames, Checkpoint)
         for cell in checkpoint.cells:

@@ -1,0 +1,74 @@
+"""Release 0.2.0 did not link the value of a Ref that a variable holds as the bytes of a pickle.
+
+That release wrote the fixture: `python -m tests.compatibility.test_pickled_refs`.
+"""
+
+from pathlib import Path
+
+import pytest
+
+from tests.compatibility.test_unlinked_contents import (
+    NOTEBOOK_NAME,
+    create_fixture,
+    create_fixture_project,
+    extract_cluster,
+)
+
+STORE_PATH = Path(__file__).with_name("pickled-refs-0.2.0.tar.xz")
+CELLS = [
+    "import pickle, recell",
+    "single = pickle.dumps(recell.put('a' * 2000))",
+    "several = pickle.dumps(recell.RefList([recell.put(f'{index:02}' * 1000) for index in range(20)]))",
+    "large = [pickle.dumps(recell.put('b' * 2000)), bytes(3_000_000)]",
+    "returned = recell.task(lambda: pickle.dumps(recell.put('c' * 2000))).submit()",
+    "stored = recell.task(lambda: pickle.dumps([recell.put('d' * 2000), bytes(1000)])).submit()",
+]
+IS_NOT_SCANNED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="this content is not scanned")
+
+
+@pytest.fixture(scope="module")
+def collected_project(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("pickled-refs")
+    cluster = extract_cluster(STORE_PATH, directory / "cluster")
+    try:
+        cluster.start()
+        project = create_fixture_project(directory / "author", cluster)
+        project.run_command("gc", "--keep-unused", "0s")
+        project.run_command("fsck")
+        yield project
+    finally:
+        cluster.destroy()
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "loads(state['single'])",
+        "loads(state['several'])[19]",
+        pytest.param("loads(state['large'][0])", marks=IS_NOT_SCANNED),
+        "loads(state['returned'].result())",
+        pytest.param("loads(state['stored'].result())[0]", marks=IS_NOT_SCANNED),
+    ],
+)
+def test_gc_keeps_the_value_of_a_pickled_ref(collected_project, expression):
+    check_ref_value(collected_project, expression)
+
+
+@IS_NOT_SCANNED
+def test_export_includes_the_value_of_a_pickled_ref(collected_project, create_cluster, tmp_path):
+    collected_project.run_command("export", NOTEBOOK_NAME, tmp_path / "bundle")
+    partner = create_fixture_project(tmp_path / "partner", create_cluster(stores=1, workers=0))
+    partner.run_command("import", tmp_path / "bundle")
+    check_ref_value(partner, "loads(state['single'])")
+
+
+def check_ref_value(project, expression):
+    script = (
+        f"import recell\nfrom pickle import loads\nstate = recell.load_checkpoint({NOTEBOOK_NAME!r})\n"
+        f"print(len({expression}.result()))"
+    )
+    assert project.run_python("-c", script).stdout == "2000\n"
+
+
+if __name__ == "__main__":
+    create_fixture(STORE_PATH, CELLS)

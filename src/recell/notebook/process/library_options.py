@@ -38,7 +38,9 @@ NUMPY_ERROR_OPTIONS = "numpy error options"
 _NUMPY_HANDLING_OPTIONS = "numpy error handling options"
 # These take any key, and often have credentials. Only the keys that match have a known, harmless meaning.
 _PUBLIC_KEYS = {
-    "dask": re.compile(r"(array|bag|dataframe|optimization|recell|tokenize)\..*|temporary.directory"),
+    "dask": re.compile(
+        r"(array|bag|dataframe|optimization|recell|tokenize)\..*|temporary.directory|scheduler"
+    ),
     "fsspec": re.compile(r"weakref_instance_cache"),
 }
 

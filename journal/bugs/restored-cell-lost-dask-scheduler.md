@@ -1,0 +1,15 @@
+# A restored cell lost its choice of Dask's scheduler
+
+**Found by.** The independent test of the operator's tools.
+
+**Symptom.** Below a restored `dask.config.set(scheduler="synchronous")`, an edited cell ran its graph on the workers, and lost
+its changes to notebook variables. An edit of the scheduler's name executed no later cell.
+
+**Cause.** `scheduler` was no option at all. That kept it from tasks, but also from the cell's record.
+
+**Fix.** It is an option that cells save and tasks do not adopt, like the shuffle method.
+
+**Test.** `tests/dask_integration/test_scheduler_setting.py`.
+
+**Cost.** An edit of the scheduler executes the cells that read it. A cell that sets one that cannot be saved, such as a
+`ThreadPoolExecutor`, runs every time; later cells are still restored. `pool`, `cache` and `callbacks` are still no options.

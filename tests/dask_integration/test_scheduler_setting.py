@@ -1,0 +1,38 @@
+"""A restored cell keeps its choice of Dask's scheduler."""
+
+import pytest
+
+from tests.support.notebooks import Project
+
+IMPORTS = "import dask, dask.threaded, recell\nfrom dask.distributed import Client\nclient = Client()"
+APPEND = (
+    "years = []\ndef add_year(year):\n    years.append(year)\n"
+    "dask.delayed(add_year)(1990).compute()\nprint(years)"
+)
+
+
+@pytest.mark.parametrize("scheduler", ["'synchronous'", "dask.threaded.get"])
+def test_edited_cell_uses_the_restored_scheduler(cluster, tmp_path, scheduler):
+    project, setup = Project(tmp_path), [IMPORTS, f"dask.config.set(scheduler={scheduler});"]
+    project.run([*setup, APPEND])
+    result = project.run([*setup, f"{APPEND}\nis_edited = True"])
+    assert (result.executed, result.texts[-1]) == ([3], "[1990]\n")
+
+
+def test_scheduler_edit_executes_only_its_readers(cluster, tmp_path):
+    project = Project(tmp_path)
+    task = "print(recell.task(lambda: dask.config.get('scheduler', None) == 'sync').submit().result())"
+    for name in ("sync", "threads"):
+        setting = f"dask.config.set(scheduler={name!r});"
+        result = project.run(["import dask, recell", setting, task, "print(dask.config.get('scheduler'))"])
+    assert (result.executed, result.texts[2:]) == ([2, 4], ["False\n", "threads\n"])
+
+
+def test_temporary_scheduler_is_not_restored(cluster, tmp_path):
+    project = Project(tmp_path)
+    setup = ["import dask", "with dask.config.set(scheduler='sync'):\n    dask.delayed(abs)(1).compute()"]
+    project.run(setup)
+    result = project.run([*setup, "print(dask.config.get('scheduler'))"])
+    assert (result.executed, result.texts[-1]) == ([3], "recell.dask_get\n")
+    result = project.run([setup[0], setup[1].replace("(1)", "(2)"), "print(dask.config.get('scheduler'))"])
+    assert result.executed == [2]

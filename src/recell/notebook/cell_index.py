@@ -30,7 +30,7 @@ from recell.formats.entry import DIGEST_ONLY, SHARED_NAMESPACE, Entry, EntryKind
 from recell.formats.errors import ContentMissingError
 from recell.formats.merkle import ContentTree, build_tree
 from recell.formats.records import encode_record, load_available_records, load_record, load_records
-from recell.formats.trace import Observation, ObservationKind
+from recell.formats.trace import Effects, Observation, ObservationKind
 from recell.notebook.cell_source import CELL_VERSION
 from recell.notebook.dependencies import resolve_reads
 from recell.notebook.omitted_outputs import list_unwritten_paths, select_dependent_observations
@@ -40,7 +40,9 @@ from recell.notebook.records import (
     compute_cell_fingerprint,
     compute_rebase_fingerprint,
 )
+from recell.notebook.restored_outputs import has_only_own_outputs, is_absence_observation
 from recell.notebook.state import State
+from recell.tracing.locations.paths import PathMapper
 from recell.tracing.observations.withheld import READER_KINDS
 
 # A CELL_READS entry, with the dependencies of the execution that published it.
@@ -247,7 +249,7 @@ class CellIndex:
         return load_record(self._session.store, entry.observations, list[Observation])
 
     def find_changed_inputs(self, entry: Entry) -> list[Observation]:
-        return self._find_changes(entry.observations)
+        return self._exclude_own_outputs(entry, self._find_changes(entry.observations))
 
     def has_absent_file(self, entry: Entry, *, includes_variables: bool = False) -> bool:
         """With `includes_variables`, an environment variable that stems from an absent file counts too."""
@@ -264,6 +266,23 @@ class CellIndex:
         if not changes:
             self.used_assumptions |= validator.used_assumptions
         return [item for item in changes if item.subject not in self.pending_paths]
+
+    def _exclude_own_outputs(self, entry: Entry, changes: list[Observation]) -> list[Observation]:
+        """Return no `changes` if restoring `entry` made them all, and this site lacks its input file."""
+        session = self._session
+        if not (session.assumptions and changes and entry.effects):
+            return changes
+        if not (all(map(is_absence_observation, changes)) and self.has_absent_file(entry)):
+            return changes
+        effects, validator = load_record(session.store, entry.effects, Effects), session.create_validator()
+        if not has_only_own_outputs(changes, effects.files, validator, PathMapper(session.get_view())):
+            return changes
+        observations = self.load_observations(entry)
+        if session.assumptions.find_missed_inputs(observations, session.get_view()):
+            return changes
+        validator.find_changes(observations)
+        self.used_assumptions |= validator.used_assumptions
+        return []
 
     def _observe_present(
         self, find_changes: ChangeFinder, examples: list[Content]
@@ -315,7 +334,8 @@ class CellIndex:
     ) -> SavedCell | Miss:
         for candidate in candidates:
             try:
-                if changes := find_changes(candidate.cell.entry.observations):
+                entry = candidate.cell.entry
+                if changes := self._exclude_own_outputs(entry, find_changes(entry.observations)):
                     lookup.rejected_entries.add(candidate.cell.entry)
                     miss.changed_inputs = min(changes, miss.changed_inputs or changes, key=len)
                     continue

@@ -1,5 +1,7 @@
 """An imported cell leaves the modes and links that its calls would."""
 
+import os
+
 import pytest
 
 from tests.bundle.test_assumed_inputs import share_notebook
@@ -69,3 +71,27 @@ def test_imported_copy_of_a_read_only_source_is_read_only(author, partner):
     (partner.directory / "source").chmod(0o444)
     partner.run()
     assert (partner.directory / "out").stat().st_mode & 0o777 == 0o444
+
+
+def share_deliveries(author, partner, expression):
+    for index, name in enumerate(["preliminary", "final", "corrected"]):
+        os.utime(author.write_file(f"deliveries/{name}", name), (index, 1_600_000_000 + index))
+    cell = "import glob, os\nprint([(open(p).read(), {}) for p in sorted(glob.glob('deliveries/*'))])"
+    expected = author.run([cell.format(expression)]).texts
+    share_notebook(author, partner, "--with-inputs")
+    return expected
+
+
+@pytest.mark.parametrize("function_name", ["getmtime", "getctime"])
+def test_included_input_keeps_the_time_that_the_run_read(author, partner, function_name):
+    expected = share_deliveries(author, partner, f"os.path.{function_name}(p)")
+    result = partner.run()
+    assert (result.executed, result.texts) == ([], expected)
+    os.utime(partner.directory / "deliveries/final", (5, 5))
+    assert partner.run().texts != expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a bundle has only the times that its run read")
+def test_included_input_keeps_a_time_that_the_run_did_not_read(author, partner):
+    share_deliveries(author, partner, "None")
+    assert (partner.directory / "deliveries/preliminary").stat().st_mtime == 1_600_000_000

@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import json
 import os
+import time
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -23,6 +24,7 @@ from recell.formats.trace import EffectKind, Effects, FileEffect, ObservationKin
 from recell.notebook.records import NotebookSource
 from recell.tracing.files.states import TEMPORARY_PREFIX
 from recell.tracing.locations.paths import NOTEBOOK_ROOT, PathMapper, format_subject
+from recell.tracing.observations.assumptions import Assumptions
 
 
 class Extractor:
@@ -35,6 +37,7 @@ class Extractor:
         self._details = details
         self._mapper = PathMapper(view)
         self._link_targets = _select_link_targets(details)
+        self._assumptions = Assumptions(details.assumed_inputs)
         sources = dict(source.modules)
         if source.notebook:
             sources[source.file_name] = _set_namespace(source.notebook, namespace)
@@ -117,6 +120,8 @@ class Extractor:
                 await self._reader.contents.get_file(item.content, temporary_path)
             else:
                 Path(temporary_path).write_bytes(item.content[1:])
+            if (time_ns := self._assumptions.get_input_time_ns(item.path)) is not None:
+                os.utime(temporary_path, ns=(time.time_ns(), time_ns))
             os.replace(temporary_path, path)
         except OSError as error:
             raise BundleAccessError(f"Cannot write {path}: {error.strerror}") from error

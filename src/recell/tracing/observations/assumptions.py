@@ -4,6 +4,7 @@ Saved work that used such an input is reusable. Work that found it absent has an
 have at the author's site, so it must fail.
 """
 
+import contextlib
 import fnmatch
 import functools
 import glob
@@ -116,6 +117,8 @@ class Assumptions:
             return (
                 [observation.state] if is_input and not self._has_used_entries(relative_path, mapper) else []
             )
+        if self._has_extracted_time(observation, mapper):
+            return [observation.state]
         if not (is_listing and observation.subject in self._listings):
             return self._states.get((observation.kind, observation.subject), []) if is_absent else []
         directory, pattern, excluded_names = split_listing_subject(observation.subject)
@@ -127,6 +130,14 @@ class Assumptions:
             for item in self._listings[observation.subject]
             if names.difference(item.other_names) == set(item.output_names)
         ]
+
+    def get_input_time_ns(self, subject: str) -> int | None:
+        """Return the modification time of `subject` that the author's run read, or else its change time."""
+        states = self._states.get((ObservationKind.METADATA, subject), ())
+        for field, state in itertools.product((b"st_mtime_ns", b"st_ctime_ns"), states):
+            if match := re.fullmatch(field + rb"=(-?\d{1,19})", state):
+                return int(match[1])
+        return None
 
     def find_assumed_entries(self, mapper: PathMapper) -> dict[str, dict[str, bool]]:
         """Return `View.assumed_entries`: what the author's run only listed, in the directories that exist.
@@ -213,6 +224,19 @@ class Assumptions:
             ):
                 recreated.append(path)
         return recreated
+
+    def _has_extracted_time(self, observation: Observation, mapper: PathMapper) -> bool:
+        """Return whether `observation` is the author's change time of a file that is still as extracted.
+
+        No system call sets a change time, so the modification time that the extraction set stands for it.
+        """
+        is_metadata = observation.kind is ObservationKind.METADATA
+        if not (is_metadata and observation.state.startswith(b"st_ctime") and self._is_assumed(observation)):
+            return False
+        with suspend_tracing(), contextlib.suppress(OSError):
+            status = os.stat(mapper.to_path(observation.subject) or "")
+            return status.st_mtime_ns == self.get_input_time_ns(observation.subject)
+        return False
 
     def _has_used_entries(self, relative_path: str, mapper: PathMapper) -> bool:
         """Return whether this site has anything in `relative_path` that the author's run looked for."""

@@ -1,0 +1,36 @@
+"""An unchanged script executes its task again if the task sorts a library's set that the script extended.
+
+Promise: TASK-1.
+Trigger: two runs have different hash seeds, as they do by default. In the control they have the same.
+Cause: `uses_order` counts every use but a membership test, so the digest of the setting has the order of the set.
+"""
+
+from harness import IS_CONTROL, run_case
+
+
+def run_scenario(workspace):
+    counter_path = workspace.ignored_directory / "executions"
+    workspace.environment["PYTHONPATH"] = str(workspace.directory / "site-packages")
+    workspace.write_file("site-packages/units.py", "names = set()")
+    workspace.write_file(
+        "main.py",
+        f"""
+        import recell, units
+        units.names.update('temperature')
+
+        @recell.task
+        def list_names():
+            with open({str(counter_path)!r}, 'a') as file:
+                file.write('x')
+            return sorted(units.names)
+
+        list_names.submit().result()
+        """,
+    )
+    for hash_seed in ("1", "1" if IS_CONTROL else "2"):
+        workspace.environment["PYTHONHASHSEED"] = hash_seed
+        workspace.run_python("main.py")
+    return 1, len(counter_path.read_text())
+
+
+run_case(run_scenario)

@@ -33,6 +33,7 @@ from recell.notebook.jupyter.idle_imports import import_during_checks
 from recell.notebook.jupyter.kernel_checkpoints import KernelCheckpoints
 from recell.notebook.jupyter.lost_races import LostRaces
 from recell.notebook.jupyter.notebook_order import NotebookOrder, list_equal_cells
+from recell.notebook.jupyter.refused_replays import exclude_refused_replays
 from recell.notebook.jupyter.saved_notebook import SavedNotebook
 from recell.notebook.jupyter.shell import KernelShell
 from recell.notebook.jupyter.stale_modules import StaleModules
@@ -155,6 +156,10 @@ class InteractiveEngine:
         if not step.examples and not step.reason:
             request.early_reads = EarlyReads(engine.state)
         report.reason = engine.explain_miss(request.source, step)
+        executions = [
+            item.origin for item in engine.list_steps(request.source) if item.cell_id == request.cell_id
+        ]
+        exclude_refused_replays(engine, self.executor.runtime.replayer, executions)
         request.running = self.executor.begin_cell(report.index, request.source)
         if self._unrecorded_index:  # It may have changed libraries in ways that the state lacks.
             mark_volatile(f"cell [{self._unrecorded_index}] could not be recorded; restart the kernel")
@@ -193,6 +198,7 @@ class InteractiveEngine:
             raise
         finally:
             self._request = None
+            self.executor.runtime.replayer.resume_replays()
             if request.running not in self.background_cells or request.running in self._stopped_cells:
                 self._show_status(request)
             self.enter_idle_state()

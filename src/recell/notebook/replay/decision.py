@@ -71,6 +71,16 @@ def list_pending_origins(state: State, progress: Progress) -> list[Origin]:
     return _sort_origins(_collect_lineages(list(origins), progress))
 
 
+def find_dependent_origins(state: State, progress: Progress, origins: Iterable[Origin]) -> set[Origin]:
+    """Return `origins`, and the pending cells of `state` whose replay needs one of them."""
+    pending = [item for item in state.library_origins if not progress.has_library_changes(item)]
+    dependents = set(origins)
+    for origin in _sort_origins(_collect_lineages(pending + list_pending_origins(state, progress), progress)):
+        if not dependents.isdisjoint(_list_predecessors(origin, progress)):
+            dependents.add(origin)
+    return dependents
+
+
 def find_changed_libraries(origin: Origin, later_origins: Iterable[Origin]) -> list[str]:
     """Return the libraries outside the core that `origin` used, and `later_origins` were seen to change."""
     libraries = {
@@ -153,10 +163,14 @@ def _collect_lineages(pending: list[Origin], progress: Progress) -> set[Origin]:
     while pending:
         if (origin := pending.pop()) not in origins:
             origins.add(origin)
-            settings = origin.record.list_reads(ReadKind.SETTING)
-            settings += map(get_use_setting, origin.record.used_libraries)
-            pending += _list_requirements(origin.state, progress, origin.list_inputs(), settings)
+            pending += _list_predecessors(origin, progress)
     return origins
+
+
+def _list_predecessors(origin: Origin, progress: Progress) -> set[Origin]:
+    settings = origin.record.list_reads(ReadKind.SETTING)
+    settings += map(get_use_setting, origin.record.used_libraries)
+    return _list_requirements(origin.state, progress, origin.list_inputs(), settings)
 
 
 def _list_requirements(

@@ -46,6 +46,20 @@ def isolate_files(
 
     `has_submitted_tasks` describes the cell that the replay interrupts, if any.
     """
+    step, copies = engine.steps[origin.position], check_replay_files(engine, origin)
+    has_task_outputs = bool(origin.record.task_count and _list_written_paths(engine, step))
+    with _discard_writes(engine, tracer, background_work, origin) as work:
+        if has_task_outputs and (work.has_changed_files or has_submitted_tasks):
+            raise ReplayError("the running cell may have changed the files that its tasks wrote", [origin])
+        for path, location in copies.items():
+            _stage_copy(location, path, origin)
+        yield
+    if has_task_outputs:
+        engine.install_effects([step.cell])
+
+
+def check_replay_files(engine: Engine, origin: Origin) -> dict[str, str]:
+    """Raise ReplayError if files prevent a replay of `origin`. Return the input copies to stage, by path."""
     step, *later_steps = engine.steps[origin.position :]
     if engine.completed_work.has_updated_files(origin.index):
         raise ReplayError("it updates a file in place", [origin])
@@ -71,14 +85,7 @@ def isolate_files(
     may_be_replaced = bool(written_paths) and _may_have_written(engine, later_steps, written_paths)
     if has_task_outputs and may_be_replaced:
         raise ReplayError("a later cell may have changed the files that its tasks wrote", [origin])
-    with _discard_writes(engine, tracer, background_work, origin) as work:
-        if has_task_outputs and (work.has_changed_files or has_submitted_tasks):
-            raise ReplayError("the running cell may have changed the files that its tasks wrote", [origin])
-        for path, location in copies.items():
-            _stage_copy(location, path, origin)
-        yield
-    if has_task_outputs:
-        engine.install_effects([step.cell])
+    return copies
 
 
 @contextlib.contextmanager

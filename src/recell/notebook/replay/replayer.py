@@ -101,6 +101,8 @@ class Replayer:
         self.on_notice: Callable[[str], None] = lambda text: None
         self._variables, self._execute_cell = variables, execute_cell
         self._versions: set[LibraryVersion] = set()
+        # The members of `_versions` that this process lacks, and that the running cell does not need.
+        self._postponed_versions: set[LibraryVersion] = set()
         # The records with `is_replayed_early` whose cells have run in this process, or failed to, by id.
         self._attempted_records: dict[int, CellRecord] = {}
         # The cells that were replayed for a plan that then failed.
@@ -183,6 +185,28 @@ class Replayer:
         return has_unlisted_changes or (
             origin.record.is_setup and not self._get_progress().has_library_changes(origin)
         )
+
+    def get_progress(self) -> Progress:
+        """Return a snapshot of the library changes that this process has, with its objects."""
+        return self._get_progress()._replace(versions=frozenset(self._versions))
+
+    def skip_replay(self, origin: Origin) -> None:
+        """Stop replaying `origin` for its libraries, because its cell is about to execute again."""
+        self._add_attempt(origin.record)
+        self.on_notice(
+            f"This execution replaces [{origin.index}], which cannot be replayed"
+            " and was not seen to change a library."
+        )
+
+    def postpone_replays(self, origins: Iterable[Origin]) -> None:
+        """Replay none of `origins` for its libraries until `resume_replays`."""
+        for origin in origins:
+            self._postponed_versions |= list_versions(origin.record) - self._versions
+        self._versions |= self._postponed_versions
+
+    def resume_replays(self) -> None:
+        self._versions -= self._postponed_versions
+        self._postponed_versions.clear()
 
     def take_values(self, binding: Binding) -> dict[str, Any] | None:
         """Hand over the objects of `binding`, if a replay made them."""

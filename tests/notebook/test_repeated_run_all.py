@@ -1,0 +1,64 @@
+"""A second Run All follows restored executions that may no longer be replayable."""
+
+import contextlib
+
+import pytest
+
+from tests.fuzzing.campaign import create_project
+from tests.notebook.test_jupyter_kernel import open_kernel
+from tests.support.serialization import install_library
+
+LIBRARY = "rows = []\ndef parse_text(text): return int(text)"
+# The read makes the import cell execute again.
+IMPORT = "import parsing\nlabel = open('level.txt').read()"
+READER = "level = parsing.parse_text(open('level.txt').read())"
+
+
+@pytest.fixture
+def project(cluster, tmp_path):
+    project = create_project(tmp_path)
+    install_library(tmp_path / "site-packages", "parsing", "1.0", LIBRARY)
+    project.write_file("level.txt", "1")
+    return project
+
+
+def run_all_cells(kernel, cells):
+    return [kernel.execute_cell(cell, f"id{index}") for index, cell in enumerate(cells)]
+
+
+@contextlib.contextmanager
+def restore_and_change_input(project, cells):
+    with open_kernel(project) as kernel:
+        run_all_cells(kernel, cells)
+    with open_kernel(project) as kernel:
+        assert {item.status for item in run_all_cells(kernel, cells)} == {"restored"}
+        project.write_file("level.txt", "22")
+        yield kernel
+
+
+@pytest.mark.parametrize(
+    "cells",
+    [
+        [IMPORT, READER, "print(level)"],
+        [IMPORT, "items = (x for x in [open('level.txt').read()])", "print(parsing.parse_text(next(items)))"],
+    ],
+    ids=["own input", "input of a predecessor"],
+)
+def test_run_all_replaces_executions_that_cannot_be_replayed(project, cells):
+    with restore_and_change_input(project, cells) as kernel:
+        assert [run_all_cells(kernel, cells)[-1].text for _ in range(2)] == ["22\n"] * 2
+
+
+def test_execution_that_changed_a_library_is_not_skipped(project):
+    with restore_and_change_input(project, [IMPORT, f"{READER}\nparsing.rows.append(level)"]) as kernel:
+        assert "level.txt has changed" in kernel.execute_cell(IMPORT, "id0", "error").reply["evalue"]
+
+
+def test_postponed_replay_is_required_by_the_next_user_of_its_library(project):
+    # A user of ctypes is in its lineage whatever its duration.
+    cells = [IMPORT.replace("parsing", "ctypes"), "level = ctypes.c_wchar(open('level.txt').read(1)).value"]
+    with restore_and_change_input(project, cells) as kernel:
+        assert run_all_cells(kernel, cells[:1])[0].status == "executed"
+        assert (
+            "level.txt has changed" in kernel.execute_cell("ctypes.c_int()", "new", "error").reply["evalue"]
+        )

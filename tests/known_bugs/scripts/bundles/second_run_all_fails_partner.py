@@ -1,9 +1,9 @@
-"""A partner without the inputs can select Run All only once: the second time, the import cell fails.
+"""A partner without the inputs can select Run All only once: the second time, the reading cell fails.
 
 Promise: BRIEF-4, and docs/sharing.md: an unedited imported notebook executes nothing and needs no input.
 Trigger: a cell reads an input with rasterio. The partner runs all cells twice in one kernel, with no edit.
-Cause: the import cell depends on the library state that the restored cells below it left, so it executes
-when it runs again. That replays those cells, which need the absent input.
+Cause: that cell depends on the library state that its own restored execution left, so it executes when it
+runs again, and needs the absent input.
 Control: the partner restarts the kernel between the runs.
 """
 

@@ -10,7 +10,6 @@ from types import ModuleType
 
 from recell.fingerprint.late_references import find_used_names
 from recell.fingerprint.modules import ModuleSnapshot, PackagePath, client_modules
-from recell.fingerprint.values import hash_value
 from recell.formats.errors import RecellError, SerializationError
 
 
@@ -82,6 +81,8 @@ class SnapshotImporter(Loader):
 
 
 def _hash_globals(module: ModuleType) -> bytes | None:
+    from recell.fingerprint.values import hash_value
+
     items = [item for item in vars(module).items() if not item[0].startswith("__")]
     try:
         return hash_value({key: value for key, value in items if not isinstance(value, ModuleType)})

@@ -86,9 +86,9 @@ def invalidate_only_cells() -> None:
     from recell.libraries.import_hooks import call_after_import
 
     async def find_no_tasks(*arguments):
-        return {}
+        return []
 
     call_after_import(
         "recell.notebook.saving.invalidation",
-        lambda module: vars(module).update(load_task_results=find_no_tasks),
+        lambda module: vars(module).update(load_task_tables=find_no_tasks),
     )

@@ -1,4 +1,4 @@
-"""Stops the embedded cluster when no client has been connected for a while and no task is running."""
+"""Stops the embedded cluster when no client has been connected for a while."""
 
 import asyncio
 import contextlib
@@ -49,5 +49,4 @@ class EmbeddedLifetime:
             peer.identity.role in ("admin", "user") for peer in self._server.peers
         ):
             self._lock_mtime, self._last_active_time = lock_mtime, time.monotonic()
-        is_expired = time.monotonic() - self._last_active_time > self._idle_timeout
-        return is_expired and not self._process.services.get_metrics().get("queue_claimed_tasks")
+        return time.monotonic() - self._last_active_time > self._idle_timeout

@@ -10,10 +10,9 @@ A task that finished after its parent had crashed, and the tasks below a cancell
 **Fix.** A tree also has the fingerprints of cancelled and pending calls. A worker indexes the tree of a parent for which no call waits,
 under a key derived from the parent's. `invalidate` discards the results of those fingerprints, and follows those trees.
 
-**Still open.** A task that still runs during `invalidate` has neither a result nor an indexed tree. It saves its result later.
+A task that still runs during `invalidate` is [awaited](invalidate-missed-running-task.md).
 
 **Test.** `test_invalidate_discards_the_results_of_unfinished_calls`.
-`test_invalidate_discards_the_result_of_a_task_that_is_still_running` is expected to fail.
 
 **Cost.** A new optional column of task trees, with 34 bytes per cancelled call. One more message from a parent to its worker per group
 of calls, and one from the worker to the queue per parent. Not timed. The inputs of an unfinished call are unknown, so its results for other inputs are discarded too.

@@ -1,5 +1,9 @@
 """`invalidate` reaches the tasks that outlived their callers, and counts each task once."""
 
+import os
+import subprocess
+import sys
+
 import pytest
 
 from tests.support.cluster import wait_until
@@ -77,12 +81,71 @@ def test_invalidate_discards_the_results_of_unfinished_calls(
     assert (result.texts[1], result.counts) == ("new\n", {})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a running task has no entry to discard")
 def test_invalidate_discards_the_result_of_a_task_that_is_still_running(project):
     run_failing_notebook(project, True, CRASH, TASK_CALL)
-    project.run_command("invalidate", project.name, "--cell", "2")
+    command = subprocess.Popen(
+        [sys.executable, "-P", "-m", "recell", "invalidate", project.name, "--cell", "2"],
+        cwd=project.directory,
+        env=os.environ | project.environment,
+        stderr=subprocess.PIPE,
+    )
+    command.stderr.readline()  # Returns when the command reports that it waits, or exits.
     (project.log_directory / "gate").touch()
+    command.communicate()
+    assert command.returncode == 0
     assert project.run().texts[1] == "new\n"
+
+
+POOL_DEFINITIONS = """import multiprocessing, pathlib, recell
+@recell.task
+def query_database(index):
+    COUNT("query")
+    return pathlib.Path({!r}).read_text()
+def submit_queries():
+    return set(query_database.map(range(60)).result())
+def create_pool():
+    return multiprocessing.get_context("fork").Pool(1)
+@recell.task
+def use_pool():
+    with create_pool() as pool:
+        return pool.apply(submit_queries) | pool.apply(submit_queries)"""
+
+
+@pytest.mark.parametrize("is_forced", [False, True])
+@pytest.mark.parametrize(
+    ("setup", "call"),
+    [
+        ("pass", "use_pool()"),
+        ("pass", "use_pool.submit().result()"),
+        ("function, pool = submit_queries, create_pool()", "pool.apply(submit_queries)"),
+    ],
+)
+def test_tasks_of_a_forked_process_are_discarded(project, setup, call, is_forced):
+    database = project.log_directory / "database"
+    cells = [POOL_DEFINITIONS.format(str(database)), setup, f"print(*{call})"]
+    database.write_text("old")
+    project.run(cells)
+    database.write_text("new")
+    if not is_forced:
+        project.run_command("invalidate", project.name, "--cell", "3")
+    result = project.run([*cells[:2], f"%%recell force\nprint(*list({call}))"] if is_forced else cells)
+    assert (result.texts[2], result.counts) == ("new\n", {"query": 60})
+    result = project.run(cells)
+    assert (result.texts[2], result.counts) == ("new\n", {})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new interpreter does not report its calls")
+def test_tasks_of_a_subprocess_are_discarded(project):
+    database = project.log_directory / "database"
+    script = (
+        POOL_DEFINITIONS.format(str(database)).replace('COUNT("query")', "") + "\nprint(*submit_queries())"
+    )
+    source = f"import subprocess, sys\nprint(subprocess.check_output([sys.executable, '-c', {script!r}]))"
+    database.write_text("old")
+    project.run([source])
+    database.write_text("new")
+    project.run_command("invalidate", project.name, "--cell", "1")
+    assert "new" in project.run().texts[0]
 
 
 def test_invalidate_counts_a_task_of_several_executions_once(project):

@@ -23,8 +23,8 @@ if TYPE_CHECKING:
 class ForcedTasks:
     """Keeps the results that this execution of the cell has computed, which its equal calls share."""
 
-    def __init__(self, session: "Session") -> None:
-        self._session, self._force_id = session, session.assign_force_id()
+    def __init__(self, session: "Session", force_id: bytes = b"") -> None:
+        self._session, self._force_id = session, force_id or session.assign_force_id()
         self._lock = asyncio.Lock()
         self._marker = make_execution_marker(self._force_id)
         self._is_nested = get_task_context() is not None
@@ -32,9 +32,8 @@ class ForcedTasks:
 
     def end_execution(self) -> None:
         """Keep obsolete attempts of the cell's tasks, such as those on a paused worker, from discarding."""
-        if self._has_marker:
-            store = self._session.store
-            store.run(store.client.discard([self._marker]))
+        store = self._session.store
+        store.run(store.client.discard([self._marker]))  # A forked process may have published it.
 
     async def discard_results(self, fingerprints: list[Digest], view: View) -> None:
         """Discard the results that would answer `fingerprints` in `view`, and those of their nested tasks."""

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 from recell.client.batch import Batch
 from recell.client.failures import DeferredFailure
+from recell.execution.forked_calls import is_forked_process, report_forked_calls
 from recell.execution.task_context import TaskContext
 from recell.formats.content import Content
 from recell.formats.digest import Digest
@@ -30,6 +31,8 @@ def report_batch(batch: Batch, context: TaskContext) -> None:
             context.report_tables([table])
 
     def report_calls(fingerprints: list[Digest]) -> None:
+        if is_forked_process():
+            report_forked_calls(fingerprints)
         context.report_tables([TaskTable(batch.name, [], [], [], unfinished_fingerprints=fingerprints)])
 
     report_results(range(len(batch.results)), batch.results)

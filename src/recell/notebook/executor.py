@@ -13,6 +13,7 @@ from recell.client.dask import integration
 from recell.client.failed_searches import iterate_failed_searches
 from recell.client.forced_tasks import ForcedTasks
 from recell.client.task_log import TaskLog
+from recell.execution.forked_calls import build_forked_call_tables, open_force_id_buffer, share_force_id
 from recell.formats.content import NO_CONTENT, Content, Payload
 from recell.formats.cyclic_gc import pause_cyclic_gc
 from recell.formats.entry import Entry
@@ -114,6 +115,7 @@ class Executor:
         self._engine = engine
         self._session = session = engine.session
         self._shell = shell
+        open_force_id_buffer()  # A replay can fork before any cell executes.
         self._running_tasks: list[TaskLog] = []
         shell.is_bound = lambda name: name in engine.state.bindings
         integration.install()
@@ -171,6 +173,7 @@ class Executor:
             if source.is_forced and not view.sandbox:
                 forced = ForcedTasks(self._session)
                 tasks.discard_results, tasks.on_finish = forced.discard_results, forced.end_execution
+            scopes.enter_context(share_force_id(tasks.force_id))
             self._running_tasks.append(tasks)
             scopes.callback(self._running_tasks.remove, tasks)
             scopes.enter_context(self._tracer.observe(view))
@@ -346,7 +349,9 @@ class Executor:
         if cell is not None:
             cell.tasks.wait()
             record_existing_files(record, cell.log, cell.tasks, cell.view)
-        if cell is not None and cell.tasks.batches:
+        forked_call_tables = build_forked_call_tables(cell.log) if cell is not None else []
+        if cell is not None and (cell.tasks.batches or forked_call_tables):
+            cell.tasks.tables += forked_call_tables
             summary = cell.tasks.summarize()
             observations = merge_observations(capture.trace, summary.observations, summary.effects, cell.view)
             if recreated := cell.tasks.written_files.list_recreated_inputs():

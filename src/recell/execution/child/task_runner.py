@@ -22,6 +22,7 @@ from recell.execution.child.patching_imports import list_foreign_patches
 from recell.execution.child.process_state import ProcessState
 from recell.execution.child.random_use import RandomUseDetector
 from recell.execution.child.worker_store import WorkerStore
+from recell.execution.forked_calls import build_forked_call_tables
 from recell.execution.messages import TaskGroup
 from recell.execution.task_context import TaskContext, set_task_context
 from recell.fingerprint.files import set_file_resolver
@@ -33,6 +34,7 @@ from recell.formats.content import NO_CONTENT, Content, Payload
 from recell.formats.entry import NONDETERMINISTIC
 from recell.formats.errors import ContentMissingError, RecellError
 from recell.formats.merkle import build_tree
+from recell.formats.task_tree import encode_task_tree
 from recell.tracing.environment.programs import POOL_PROCESS
 from recell.tracing.environment.script_arguments import observe_serialized_arguments
 from recell.tracing.files.digests import FileDigests
@@ -187,6 +189,9 @@ class TaskRunner:
         for clean_up in context.cleanups:
             clean_up()
         details.log, details.task_tree = tracer.log, context.task_tree
+        if tracer.log and (tables := build_forked_call_tables(tracer.log)):
+            tables[0].subtrees += filter(None, [context.task_tree])
+            [details.task_tree] = self._store.put([encode_task_tree(tables)])
         details.has_nested_changes = context.has_nested_changes
         if not self._has_working_directory and details.log and _has_used_location(details.log):
             denied_path = group.view.working_directory

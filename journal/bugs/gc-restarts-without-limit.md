@@ -16,3 +16,19 @@ barriers, and was not attempted. The command that gave no response after a slow 
 **Test.** `test_gc_gives_up_while_different_nodes_keep_failing` in `tests/gc/test_degraded_cluster.py`.
 
 **Cost.** A command that would have finished after a ninth restart must be repeated.
+
+**One flapping node.** Measured at a3873306 with three store processes and etcd on one loaded 32-core machine, with 600,012 live entries
+and no concurrent clients. A cycle without faults took 8.5 s. All 22 `recell gc --keep-unused 0s` commands finished, and `fsck` then found no problem.
+
+| Fault | Seconds down, up | Seconds per command |
+| --- | --- | --- |
+| SIGKILL | 0.1, 1.5 | 24, 17 |
+| SIGKILL | 0.1, 3 | 32, 39 |
+| SIGKILL, once for each node | 1, 5 | 34, 22, 33, 21, 33, 21 |
+| SIGKILL | 0.1, 8 | 34, 27 |
+| SIGKILL | 5, 10 | 39 |
+| SIGKILL | 2, 20 | 24, 43 |
+| SIGSTOP | 1, 1 | 33, 40 |
+| SIGSTOP | 2.5, 3 | 23, 21 |
+| SIGSTOP | 4, 4 | 33, 13 |
+| SIGSTOP | 6, 8 | 38 |

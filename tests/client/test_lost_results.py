@@ -66,6 +66,36 @@ def test_run_recomputes_a_lost_result_that_no_cell_reads(create_cluster, tmp_pat
     assert project.run_python("-c", script).stdout == "b'fixed'\n"
 
 
+LINKING_SCRIPT = f"""import pathlib, recell, tempfile
+@recell.task
+def compute_field():
+    return {MARKER[::-1]!r}[::-1] * 100
+@recell.task
+def submit_field():
+    return compute_field.submit()
+@recell.task
+def write_field():
+    path = pathlib.Path(tempfile.mkdtemp(), "field")
+    path.write_bytes(compute_field())
+    return recell.File(path)
+"""
+
+
+@pytest.mark.parametrize(
+    "expression",
+    ["submit_field.submit().result().result()", "pathlib.Path(write_field.submit().result()).read_bytes()"],
+)
+def test_next_run_recomputes_a_lost_linked_result(create_cluster, tmp_path, expression):
+    cluster, project = create_cluster(), Project(tmp_path)
+    project.environment["RECELL_CLUSTER"] = str(cluster.cluster_file)
+    script = f"{LINKING_SCRIPT}print(len({expression}))"
+    expected = project.run_python("-c", script).stdout
+    corrupt_every_copy(cluster)
+    project.environment["RECELL_HOME"] = str(tmp_path / "empty_home")  # It has no local copy of the File.
+    project.run_python("-c", script, exit_code=None)
+    assert project.run_python("-c", script).stdout == expected
+
+
 def test_cell_is_not_restored_without_the_entry_of_its_task(cluster, tmp_path):
     project = Project(tmp_path)
     cells = build_cells("os.urandom(8)")[:2]

@@ -265,6 +265,33 @@ def test_cancellation_revokes_a_claim_that_moves_after_it(driver):
     assert driver.revocations == {"worker": [create_key(1)]}
 
 
+@pytest.mark.parametrize(("delay", "is_revoked"), [(None, True), (10, True), (100, False)])
+def test_cancellation_of_a_parent_revokes_a_moved_claim(driver, delay, is_revoked):
+    if delay:
+        driver.queue.cancel_nested_calls(b"parent")
+        driver.queue.advance_time(delay)
+    driver.pull_tasks("worker")
+    driver.submit_calls("bob", [3])
+    attempt_ids = {create_key(1): b"parent", create_key(2): b"other", create_key(3): b"parent"}
+    driver.queue.reclaim_tasks("worker", dict.fromkeys(attempt_ids, 7))
+    driver.queue.restore_parent_attempts("worker", attempt_ids)
+    if not delay:
+        driver.queue.cancel_nested_calls(b"parent")
+    driver.read_outbox()
+    assert driver.revocations == ({"worker": [create_key(1)]} if is_revoked else {})
+
+
+def test_reconnecting_worker_does_not_count_as_lost(driver):
+    batch_id = driver.submit_calls("alice", [1])
+    [task_id] = driver.pull_tasks("worker")
+    for _ in range(MAX_LOST_WORKER_COUNT + 1):
+        driver.queue.remove_worker("worker")
+        driver.queue.add_worker("worker", protocol.WorkerInfo("worker", 1, {}))
+        driver.queue.reclaim_tasks("worker", {task_id: batch_id << 32})
+    driver.complete_attempts("worker", protocol.TaskResult(task_id, ENTRY))
+    assert driver.outcomes["alice"] == [Saved(0, [ENTRY], executed=True)]
+
+
 def test_each_call_of_a_volatile_task_executes(driver):
     driver.submit_calls("alice", [1, 1, 1])
     [task_id] = driver.pull_tasks("worker", size=9)

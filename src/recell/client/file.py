@@ -10,12 +10,13 @@ from typing import Any
 
 import msgspec
 
+from recell.client.current_session import find_session
 from recell.client.file_cache import FileCache
 from recell.client.live_references import add_holder
 from recell.cluster.process_store import get_process_store
 from recell.formats.content import NO_CONTENT, Content, Links, get_size, pack_links
 from recell.formats.digest import hash_parts
-from recell.formats.errors import SerializationError
+from recell.formats.errors import ContentMissingError, SerializationError
 from recell.formats.merkle import hash_stream
 from recell.tracing.files.states import get_signature
 from recell.tracing.locations.path_origins import find_origin
@@ -67,8 +68,10 @@ class File(os.PathLike[str]):
             if self._copy_path is None or not os.path.exists(self._copy_path):
                 try:
                     self._copy_path = _materialize_members(self._members)
-                except Exception:
+                except Exception as error:
                     mark_volatile("could not create the local copy of a recell.File")
+                    if isinstance(error, ContentMissingError) and (session := find_session()):
+                        session.store.run(session.evaluator.lineage.flag_incomplete_calls())
                     raise
         return self._copy_path
 

@@ -1,19 +1,37 @@
 """Recomputes lost results from the batches that live Refs keep alive."""
 
 import asyncio
+import collections
+import contextlib
 import weakref
 from collections.abc import Callable
+from typing import NamedTuple
 
 from recell.client.batch import Batch
 from recell.client.failures import ResultDivergedError
-from recell.client.lost_results import discard_tasks, flag_tasks
+from recell.client.lost_results import discard_tasks, flag_incomplete_tasks, flag_tasks, load_task_results
 from recell.client.results import ResultColumn
 from recell.cluster.blocking_store import BlockingStore
 from recell.cluster.reachability import find_missing_contents
 from recell.formats.content import Content, get_digest, is_stored, make_stored_content
-from recell.formats.digest import Buffer
+from recell.formats.digest import Buffer, Digest
 from recell.formats.entry import SHARED_NAMESPACE
 from recell.formats.errors import ContentMissingError
+
+MAX_RECENT_CALL_COUNT = 10_000
+
+
+class _CallColumns(NamedTuple):
+    """The columns of a Batch that identify its entries. They do not keep its arguments alive."""
+
+    fingerprints: list[Digest]
+    variants: list[bytes]
+    results: list[Content | None]
+    subtrees: set[Content]
+
+
+def _get_call_columns(batch: Batch) -> _CallColumns:
+    return _CallColumns(batch.fingerprints, batch.variants, batch.results, batch.subtrees)
 
 
 class Lineage:
@@ -22,9 +40,33 @@ class Lineage:
         self._start_batch = start_batch
         self._columns: weakref.WeakSet[ResultColumn] = weakref.WeakSet()
         self._recoveries: dict[tuple[Batch, int], asyncio.Task[None]] = {}
+        self._recent_calls: collections.deque[_CallColumns] = collections.deque()
+        self._recent_call_count = 0
 
     def add_column(self, column: ResultColumn) -> None:
         self._columns.add(column)
+        if isinstance(column, Batch) and 0 < len(column.results) <= MAX_RECENT_CALL_COUNT:
+            self._recent_calls.append(_get_call_columns(column))
+            self._recent_call_count += len(column.results)
+            while self._recent_call_count > MAX_RECENT_CALL_COUNT:
+                self._recent_call_count -= len(self._recent_calls.popleft().results)
+
+    async def flag_incomplete_calls(self) -> None:
+        """Make the next run execute the live and recent calls whose results link a lost Ref or File."""
+        live_calls = [_get_call_columns(item) for item in list(self._columns) if isinstance(item, Batch)]
+        calls = [*self._recent_calls, *live_calls]
+        tasks = {
+            (fingerprint, variant): result
+            for item in calls
+            for fingerprint, variant, result in zip(
+                item.fingerprints, item.variants, item.results, strict=True
+            )
+            if fingerprint and result and is_stored(result)
+        }
+        with contextlib.suppress(ContentMissingError):
+            trees = [tree for item in calls for tree in item.subtrees]
+            tasks.update(await load_task_results(self._store.contents, trees))
+        await flag_incomplete_tasks(self._store.client, tasks)
 
     async def fetch_contents(self, contents: list[Content]) -> list[list[Buffer]]:
         """Return the frames of `contents`, recomputing those that are lost."""
@@ -51,6 +93,7 @@ class Lineage:
                         producers.setdefault(batch, set()).add(index)
                         lost.remove(digest)
         if lost and requires_all:
+            await self.flag_incomplete_calls()
             raise error
         for batch, indices in producers.items():
             if new_indices := sorted(index for index in indices if (batch, index) not in self._recoveries):

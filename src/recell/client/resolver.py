@@ -204,8 +204,10 @@ class Resolver:
             if batch.discard_results and not own_time:  # The attempt may have begun before the forced cell.
                 forced_indices.append(indices[saved.index])
             elif entry.variant or entry.effects or entry.flags or entry.tasks:
+                # A flagged entry stays, and may still match, if the new execution has another variant.
+                entries = [item for item in saved.entries if not item.flags & DIGEST_ONLY] or saved.entries
                 self._candidates.append(
-                    Candidate(batch, indices[saved.index], saved.entries, saved.executed, own_time)
+                    Candidate(batch, indices[saved.index], entries, saved.executed, own_time)
                 )
             else:
                 batch.executed_count += saved.executed

@@ -304,6 +304,8 @@ COMPLETE = Method("queue.complete", Completion, None)
 RELEASE = Method("queue.release", list[TaskId], None)
 RECLAIM = Method("queue.reclaim", dict[TaskId, int], None)
 """Names each task with the id of the call for which it was leased."""
+RESTORE_PARENTS = Method("queue.restore_parents", dict[TaskId, bytes], None)
+"""Follows RECLAIM, and names each nested task with the `Ancestor.attempt_id` of its parent."""
 SELECT_AWAITED = Method("queue.select_awaited", list[TaskId], list[TaskId])
 ARE_CLAIMED = Method("queue.are_claimed", list[TaskId], list[bool])
 """Returns whether a worker or a proxy claims each task, for any call or for none."""

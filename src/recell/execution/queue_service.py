@@ -79,6 +79,9 @@ class QueueService:
         server.register(protocol.COMPLETE, self._complete_tasks)
         server.register(protocol.RELEASE, lambda ids, peer: self._edit_queue().release_claims(peer, ids))
         server.register(protocol.RECLAIM, lambda ids, peer: self._edit_queue().reclaim_tasks(peer, ids))
+        server.register(
+            protocol.RESTORE_PARENTS, lambda ids, peer: self._edit_queue().restore_parent_attempts(peer, ids)
+        )
         server.register(protocol.SELECT_AWAITED, lambda ids, peer: self._queue.select_awaited(peer, ids))
         server.register(protocol.ARE_CLAIMED, lambda ids, _: list(map(self._queue.is_claimed, ids)))
         server.register(protocol.HAS_CALL, lambda unique_id, _: self._queue.has_call(unique_id))

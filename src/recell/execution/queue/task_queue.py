@@ -33,6 +33,8 @@ from recell.formats.entry import DIGEST_ONLY, KEY_SIZE, Entry
 
 MAX_CALL_COUNT = 500_000
 MAX_CANCELLED_CALL_COUNT = 50_000
+# Seconds for which the cancellation of a parent's attempt applies to claims that move to this queue.
+CANCELLED_ATTEMPT_RETENTION = 60.0
 MAX_CRASH_COUNT = 3
 MAX_LOST_WORKER_COUNT = 5
 # With fewer workers, the primaries' leases are long enough, and a proxy redirects all calls.
@@ -68,6 +70,8 @@ class TaskQueue:
         self._proxies: dict[Hashable, WorkerRecord] = {}
         self._max_call_count = max_call_count
         self._cancelled_ids: OrderedDict[TaskId, None] = OrderedDict()
+        self._cancellation_times: OrderedDict[bytes, float] = OrderedDict()
+        self._time = 0.0
 
     def take_outbox(self, *, defers_updates: bool = False) -> Outbox:
         """With `defers_updates`, the updates of unfinished batches stay, and accumulate further outcomes."""
@@ -144,6 +148,7 @@ class TaskQueue:
 
     def cancel_nested_calls(self, attempt_id: bytes) -> None:
         """Interrupt the calls of the parent's attempt `attempt_id`, whether or not it has disconnected."""
+        self._cancellation_times.setdefault(attempt_id, self._time)
         for batch in [batch for lane in self.lanes if lane.depth for batch in lane.batches]:
             if batch.parent_attempt_id == attempt_id:
                 self.cancel_batches(batch.client, [batch.id], interrupt=True)
@@ -268,12 +273,23 @@ class TaskQueue:
         if worker := self.workers.get(peer):
             self.table.create_tasks(call_ids)
             for tasks in self.table.select_tasks(call_ids):
+                if tasks.lost_worker_count and tasks.claimant is not worker:
+                    tasks.lost_worker_count -= 1  # Only the worker's connection was lost.
                 if not self._is_running(tasks):
                     self.table.set_state(tasks, _CLAIMED, worker)
                     tasks.owner_call_ids = call_ids
                     tasks.restore_owner()
             unique_ids = (get_task_key(item) + call_id.to_bytes(8) for item, call_id in call_ids.items())
             self.cancel_calls(item for item in unique_ids if item in self._cancelled_ids)
+
+    def restore_parent_attempts(self, peer: Hashable, attempt_ids: dict[TaskId, bytes]) -> None:
+        """Record the parents of the claims that `peer` has moved here, and apply their cancellations."""
+        for task_id, attempt_id in attempt_ids.items():
+            for tasks in self._select_claims(peer, [task_id]):
+                if not tasks.waiters:
+                    tasks.parent_attempt_id = attempt_id
+                    if attempt_id in self._cancellation_times:
+                        self._cancel_tasks(tasks)
 
     def select_awaited(
         self, peer: Hashable, task_ids: Iterable[TaskId], *, excludes_resubmitted_nested: bool = False
@@ -334,6 +350,10 @@ class TaskQueue:
 
     def advance_time(self, elapsed: float) -> None:
         """Report started calls, expire the claims of silent workers, and replace unanswered wake-ups."""
+        self._time += elapsed
+        times = self._cancellation_times
+        while times and next(iter(times.values())) < self._time - CANCELLED_ATTEMPT_RETENTION:
+            times.popitem(last=False)
         self.lanes.advance_time(elapsed)
         for batch in self.table.started_batches:
             self._outbox.get_update(batch)

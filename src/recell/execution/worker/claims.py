@@ -130,6 +130,12 @@ class Claims:
             connection.notify(
                 protocol.RECLAIM, {task_id: claim.calls[task_id].id for task_id, claim in claims.items()}
             )
+            if attempt_ids := {
+                task_id: ancestors[-1].attempt_id
+                for task_id, claim in claims.items()
+                if (ancestors := claim.calls[task_id].ancestors)
+            }:
+                connection.notify(protocol.RESTORE_PARENTS, attempt_ids)
 
     async def select_awaited(self, task_ids: list[TaskId]) -> set[TaskId]:
         """Return the tasks whose claims are valid and whose submitters still wait."""

@@ -83,7 +83,16 @@ def write_field():
 
 @pytest.mark.parametrize(
     "expression",
-    ["submit_field.submit().result().result()", "pathlib.Path(write_field.submit().result()).read_bytes()"],
+    [
+        "submit_field.submit().result().result()",
+        "pathlib.Path(write_field.submit().result()).read_bytes()",
+        pytest.param(
+            "(submit_field.submit().result(), recell.task(abs).map([0] * 10_000).result())[0].result()",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the call is no longer recent"
+            ),
+        ),
+    ],
 )
 def test_next_run_recomputes_a_lost_linked_result(create_cluster, tmp_path, expression):
     cluster, project = create_cluster(), Project(tmp_path)

@@ -379,3 +379,17 @@ pathlib.Path('values.pickle').write_bytes(pickle.dumps(values))
     reader = "print_totals(pickle.loads(pathlib.Path('values.pickle').read_bytes()))"
     output = project.run_python("-c", PRINT_TOTALS + reader).stdout
     assert output.split() == ["3"] * 9 + ["refused"] * 9 + ["3"] * 9
+
+
+def test_saved_layers_stay_loaded_while_inputs_are_unchanged(project):
+    project.write_file("counts.csv", "1\n2\n")
+    project.run(COLLECTION_CELLS)
+    reader = f"""
+import recell
+from unittest import mock
+array = recell.load_checkpoint({project.name!r})['array']
+array.sum().compute(scheduler='sync')
+with mock.patch('recell.client.dask.layers.segments.SavedLayer.load_layer', side_effect=AssertionError):
+    print(int(array.sum().compute(scheduler='sync')))
+"""
+    assert project.run_python("-c", reader).stdout == "3\n"

@@ -181,10 +181,17 @@ def _find_layer_inputs(expression: Any) -> set[_Inputs]:
 
 
 def _discard_layer_checks(expression: Any) -> None:
-    """Unload the layers that may read files by path. They are checked when they load."""
-    for layer in [item for item in _list_deferred_layers(expression) if item.segment.changed_paths]:
-        vars(layer).pop("loaded_layer", None)
-        layer.segment.changed_paths.clear()
+    """Unload the layers that may read files by path, once an input has changed. Loading checks them."""
+    layers = [item for item in _list_deferred_layers(expression) if item.segment.changed_paths]
+    for segment in {layer.segment for layer in layers if not layer.segment.has_seen_changed_input}:
+        if segment.changed_paths.get(segment) or (
+            isinstance(segment.binding, LoadedInputs) and segment.binding.list_changed_files()
+        ):
+            segment.has_seen_changed_input = True
+    for layer in layers:
+        if layer.segment.has_seen_changed_input:
+            vars(layer).pop("loaded_layer", None)
+            layer.segment.changed_paths.clear()
 
 
 def _inherit_checks(

@@ -137,6 +137,8 @@ class Segment:
         self.substitute_tasks: Callable[[SavedLayer, Any], Any] | None = None
         self.check_layer: Callable[[SavedLayer, dict[Segment, str]], None] | None = None
         self.changed_paths: dict[Segment, str] = {}
+        # Whether an input has ever differed from `binding`. Until then, every loaded layer is valid.
+        self.has_seen_changed_input = False
 
     def load_packed_layer(self, record: LayerRecord) -> PackedLayer:
         if record.pack_index not in self.index.loaded_packs:

@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from types import ModuleType
 from typing import Any
 
+from recell.fingerprint.atoms import ATOM_ENCODERS
 from recell.fingerprint.context import DecodingContext, EncodingContext
 from recell.fingerprint.modules import find_attribute, is_local_module
 from recell.fingerprint.objects import encode_value
@@ -51,8 +52,10 @@ def _execute_with_pending_enums(execute_module: Callable[[ModuleType], None], mo
     original, descriptor = enum.EnumType.__new__, vars(enum.EnumType)["__new__"]
 
     def create_enum(*arguments: Any, **keywords: Any) -> Any:
+        # With `super()` in a method, Python requires the class that filled the `__class__` cell.
+        has_class_cell = any(isinstance(item, dict) and "__classcell__" in item for item in arguments)
         cls = original(*arguments, **keywords)
-        if cls.__module__ != module.__name__:
+        if cls.__module__ != module.__name__ or has_class_cell or not _has_constant_members(cls):
             return cls
         copies = (item for item in list(_pending_classes) if item.__qualname__ == cls.__qualname__)
         return next((item for item in copies if _is_equal_enum(item, cls)), cls)
@@ -62,6 +65,17 @@ def _execute_with_pending_enums(execute_module: Callable[[ModuleType], None], mo
         execute_module(module)
     finally:
         type.__setattr__(enum.EnumType, "__new__", descriptor)
+
+
+def _has_constant_members(cls: Any) -> bool:
+    """Return whether no member of `cls` holds an object whose identity or mutation a copy would miss."""
+    values = [value for member in cls.__members__.values() for value in vars(member).values()]
+    for value in values:
+        if type(value) in (tuple, frozenset):
+            values.extend(value)
+        elif type(value) not in ATOM_ENCODERS and value is not cls:
+            return False
+    return True
 
 
 def _is_equal_enum(copy: object, cls: object) -> bool:

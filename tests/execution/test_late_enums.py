@@ -1,0 +1,27 @@
+"""A module keeps its own enum if the copy in a task's result cannot stand for it."""
+
+import pytest
+
+from tests.support.notebooks import Project
+
+MODULE_SOURCE = "import enum, os\nos.getenv('SCALE')\nOPTIONS = {}\nclass Unit(enum.Enum):\n  "
+
+
+@pytest.mark.parametrize(
+    ("body", "condition"),
+    [
+        ("KELVIN = 1\n  def __str__(self): return super().__str__().lower()", "str(member) == 'unit.kelvin'"),
+        ("KELVIN = 1, OPTIONS", "member.value[1] is units.OPTIONS"),
+    ],
+    ids=["super", "shared value"],
+)
+def test_import_after_a_returned_member_matches_a_plain_import(tmp_path, cluster, body, condition):
+    project = Project(tmp_path)
+    project.write_file("units.py", MODULE_SOURCE + body)
+    cells = [
+        "import os, recell",
+        "def get_unit():\n  os.environ['SCALE'] = '2'\n  import units\n  return units.Unit.KELVIN",
+        "unit = recell.task(get_unit).submit().result()",
+        f"import units\nmember = units.Unit.KELVIN\nprint({condition})",
+    ]
+    assert project.run(cells).texts[-1] == "True\n"

@@ -11,6 +11,6 @@ makes is no replacement. A call with such an argument runs in the submitting pro
 
 **Test.** `test_task_argument_of_script_keeps_its_replaced_file` and `test_task_cannot_return_dataset_of_replaced_file`.
 
-**Cost.** The task fails where a plain call returns the old values. A script makes one more `stat` for each file that xarray opens.
+**Cost.** The task fails where a plain call returns the old values, except for [small variables](mean-of-replaced-dataset-failed-task.md). A script makes one more `stat` for each file that xarray opens.
 
 **Open case.** A file that a script opened before `import recell`: `test_dataset_opened_before_the_import_keeps_its_replaced_file`.

@@ -118,6 +118,8 @@ CHUNKED_CELLS = [IMPORTS, "data = xr.open_mfdataset(['data/a.nc'])", "doubled = 
     [
         *((REPLACEMENTS[name], "6") for name in ("remove", "replace", "rename directory", "remove tree")),
         (f"data.close()\n{REPLACEMENTS['replace']}", "60"),
+        (f"{REPLACEMENTS['replace']}\ndata.close()", "60"),
+        (f"doubled.to_netcdf('c.nc')\n{REPLACEMENTS['replace']}\ndata.close()", "60"),
         (f"{REPLACEMENTS['replace']}\n{CHUNKED_CELLS[1]}\n{CHUNKED_CELLS[2]}", "60"),
         pytest.param(
             REPLACEMENTS["shell"], "6", marks=pytest.mark.xfail(strict=True, reason="no path is known")
@@ -131,13 +133,20 @@ def test_array_derived_from_restored_chunked_dataset_reads_the_file_of_a_plain_r
     assert result.texts[-1] == f"{expected}\n"
 
 
+def test_closing_a_restored_chunked_dataset_keeps_the_replaced_file_of_another(project):
+    cells = [*CHUNKED_CELLS, "other = xr.open_dataset('data/a.nc', chunks={'x': 1})"]
+    project.run(cells)
+    source = f"{REPLACEMENTS['replace']}\ndata.close()"
+    assert project.run([*cells, source, "print(int(data.t.sum()), int(other.t.sum()))"]).texts[-1] == "30 3\n"
+
+
 def test_kernel_reads_the_new_file_after_a_rerun_of_the_opening_cell(project):
     cells = [*CHUNKED_CELLS, "print(int(doubled.t.sum()))"]
     project.run(CHUNKED_CELLS)
     with open_kernel(project) as kernel:
         source = f"{REPLACEMENTS['replace']}\nprint(int(doubled.t.sum()))"
         results = run_cells(kernel, project, [*CHUNKED_CELLS, source]) + run_cells(kernel, project, cells)
-    assert [results[index].text.splitlines().count(line) for index, line in ((3, "6"), (7, "60"))] == [1, 1]
+    assert [results[index].text for index in (3, 7)] == ["6\n", "60\n"]
 
 
 REWRITE = "xr.load_dataset('b.nc').to_netcdf('data/a.nc')"
@@ -250,3 +259,32 @@ def test_dataset_opened_before_the_import_keeps_its_replaced_file(project):
     source = f"import os, xarray as xr\n{OPEN}\n{REPLACEMENTS['replace']}\nimport recell\n"
     source += "print(recell.task(lambda data: int(data.t.sum())).submit(data).result())"
     assert project.run_python("-c", source).stdout == "3\n"
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "mean = convert_units.submit().result()",
+        "mean = convert_units.submit(reads_height=True).result()",
+        "mean = convert_units.submit(chunks={}).result()",
+        "local_mean = convert_units()\nmean = recell.task(lambda: local_mean).submit().result()",
+    ],
+)
+def test_task_value_keeps_the_lazy_coordinate_of_a_replaced_file(project, call):
+    source = f"""
+import os, recell, xarray
+xarray.Dataset(dict(t=('x', [1.0, 2.0])), dict(height=2.0)).to_netcdf('a.nc')
+
+@recell.task
+def convert_units(chunks=None, reads_height=False):
+    converted = xarray.open_dataset('a.nc', chunks=chunks) + 273
+    if reads_height:
+        converted.height.values
+    converted.assign_coords(height=10.0).to_netcdf('new.nc')
+    mean = converted.t.mean().compute().assign_coords(height=converted.height)
+    os.replace('new.nc', 'a.nc')
+    return mean
+{call}
+print(float(mean), float(mean.height))
+"""
+    assert project.run_python("-c", source).stdout == "274.5 2.0\n"

@@ -51,15 +51,22 @@ def test_rewritten_zarr_chunk_executes_only_its_block(project):
 
 
 def test_file_replaced_after_lazy_open_does_not_poison_the_index(project):
+    """As in plain xarray, an open dataset keeps its file, and a closed one reopens the path."""
     write_netcdf_files(project.directory)
     source = """
     import os, shutil
+    expected = {year: float(xr.load_dataset(f"data/{year}.nc").tas.max()) for year in (2001, 2002)}
+    assert expected[2001] != expected[2002]
     shutil.copy("data/2001.nc", "input.nc")
-    lazy = xr.open_dataset("input.nc", chunks={}).tas
-    for year in (2002, 2001):
+    dataset = xr.open_dataset("input.nc", chunks={})
+    lazy = dataset.tas
+    for index, year in enumerate((2002, 2001, 2002)):
         shutil.copy(f"data/{year}.nc", "next.nc")
         os.replace("next.nc", "input.nc")
-        assert lazy.max().values == xr.load_dataset(f"data/{year}.nc").tas.max().values
+        if index == 0:
+            assert lazy.max().values == expected[2001]
+        dataset.close()
+        assert lazy.max().values == expected[year]
     """
     run_script(project, source)
 

@@ -4,6 +4,7 @@ import enum
 import functools
 import os
 import types
+import weakref
 from typing import Any
 
 import numpy
@@ -12,7 +13,7 @@ from xarray.backends import locks
 from xarray.backends.common import AbstractDataStore
 from xarray.backends.file_manager import FILE_CACHE, CachingFileManager
 
-import recell.fingerprint.adapters.xarray_cache  # noqa: F401  (registers a reducer)
+from recell.fingerprint.adapters.xarray_cache import load_replaced_data
 from recell.fingerprint.atoms import ATOM_ENCODERS, is_flat
 from recell.fingerprint.classes import is_user_class
 from recell.fingerprint.encoder import Encoder
@@ -41,6 +42,8 @@ from recell.formats.module_names import get_package
 
 _STATELESS_ACCESSOR_PACKAGES = frozenset({"cf_xarray", "hvplot", "metpy", "pint_xarray", "xarray"})
 _GLOBAL_LOCK_NAMES = ("HDF5_LOCK", "NETCDFC_LOCK")
+# For each file manager of a layer that stays loaded, the closers of the datasets that share it.
+manager_closers: "weakref.WeakKeyDictionary[Any, weakref.WeakSet[FileCloser]]" = weakref.WeakKeyDictionary()
 
 register_reducer("xarray.core.indexes.PandasIndex", "xarray.core.utils.ReprObject")(reduce_immutable)
 register_reducer("xarray.core.indexing.PandasIndexingAdapter", subclasses=True)(reduce_immutable)
@@ -60,6 +63,8 @@ def _reduce_container(value: object, encoder: Encoder) -> Reduction:
         encoder.findings.indexes.append(value)
     if (cache := fields.pop("_cache", None)) and (accessors := _reduce_accessors(value, cache)):
         fields["_cache"] = accessors
+    if "_data" in fields and not is_index and encoder.context.namespace is None:
+        fields["_data"] = load_replaced_data(fields["_data"])
     if "_coord_names" in fields:  # xarray only tests membership in it.
         fields["_coord_names"] = make_call(set, tuple(encoder.sort_items(fields["_coord_names"])))
     if fields.get("_close"):
@@ -191,6 +196,9 @@ class FileCloser:
     def __call__(self) -> None:
         self.is_closed, paths = True, set(self.paths)
         closed_managers.update(item for item in list(unopened_managers) if item._args[0] in paths)
+        for manager, closers in list(manager_closers.items()):
+            if self in closers and all(item.is_closed for item in closers):
+                manager.close()
         close_read_only_files(paths)
 
 

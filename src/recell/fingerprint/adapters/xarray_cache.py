@@ -16,10 +16,13 @@ from xarray.core.indexing import ExplicitlyIndexed, MemoryCachedArray, NumpyInde
 from recell.fingerprint.adapters.array_memory import ArrayUse, find_memory_owner, make_layout_key
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.files import get_file_signature
+from recell.fingerprint.open_handles import holds_replaced_file
 from recell.fingerprint.registry import Reduction, make_call, reduce_with_state, register_reducer
 from recell.fingerprint.values import hash_value, serialize
 from recell.formats.content import get_digest
 from recell.formats.merkle import CHUNK_SIZE, build_tree
+
+_MAX_REPLACED_VARIABLE_BYTES = 64 << 20
 
 
 class CachedData(NumpyIndexingAdapter):
@@ -79,12 +82,32 @@ class CachedSelection(NumpyIndexingAdapter):
         return (data.dtype, data.shape, data.tobytes()) == (self.dtype, self.shape, self.array.tobytes())
 
 
-def _get_file_signature(source: Any) -> bytes:
-    """Return a signature that changes with the netCDF file behind `source`, or b"" if there is none."""
+def _find_file_manager(source: Any) -> Any:
+    """Return the read-only CachingFileManager behind the lazy array `source`, or None."""
     while isinstance(source, ExplicitlyIndexed) and hasattr(source, "array"):
         source = source.array
     manager = getattr(getattr(source, "datastore", None), "_manager", None)
-    if type(manager) is CachingFileManager and manager._mode == "r":
+    return manager if type(manager) is CachingFileManager and manager._mode == "r" else None
+
+
+def load_replaced_data(data: Any) -> Any:
+    """Return the values of a variable's `data` if it is small and its open file was replaced, else `data`."""
+    if not isinstance(data, ExplicitlyIndexed):
+        return data
+    array: Any = data.array if type(data) is MemoryCachedArray else data  # The read must not fill the cache.
+    source = array
+    while type(source) is CachedSelection:
+        source = source.whole
+    manager = _find_file_manager(source.source if type(source) is CachedData else source)
+    if manager is None or not holds_replaced_file(manager):
+        return data
+    is_small = array.size * array.dtype.itemsize <= _MAX_REPLACED_VARIABLE_BYTES
+    return numpy.asarray(array.get_duck_array()) if is_small else data
+
+
+def _get_file_signature(source: Any) -> bytes:
+    """Return a signature that changes with the netCDF file behind `source`, or b"" if there is none."""
+    if (manager := _find_file_manager(source)) is not None:
         with contextlib.suppress(LookupError, OSError, TypeError, ValueError):
             return get_file_signature(os.fspath(manager._args[0]))
     return b""

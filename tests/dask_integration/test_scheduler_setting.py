@@ -36,3 +36,16 @@ def test_temporary_scheduler_is_not_restored(cluster, tmp_path):
     assert (result.executed, result.texts[-1]) == ([3], "recell.dask_get\n")
     result = project.run([setup[0], setup[1].replace("(1)", "(2)"), "print(dask.config.get('scheduler'))"])
     assert result.executed == [2]
+
+
+def test_edited_cell_uses_the_restored_pool(cluster, tmp_path, request):
+    project = Project(tmp_path)
+    setup = [
+        "import dask, threading\nfrom concurrent.futures import ThreadPoolExecutor",
+        "dask.config.set(pool=ThreadPoolExecutor(1, 'configured'));",
+    ]
+    reader = "print(dask.delayed(lambda: threading.current_thread().name)().compute(scheduler='threads'))"
+    assert project.run([*setup, reader]).texts[-1] == "configured_0\n"
+    result = project.run([*setup, f"{reader}\nis_edited = True"])
+    request.applymarker(pytest.mark.xfail(strict=True, reason="a cell's record omits `pool`"))
+    assert result.texts[-1] == "configured_0\n"

@@ -513,3 +513,25 @@ def test_error_of_a_crashed_task_names_its_arguments(create_client):
         "import os; recell.task(lambda year, unit: os._exit(3)).map([1900 + 87], unit='K').result()"
     )
     assert "(1987, unit='K')" in script.communicate(timeout=120)[1]
+
+
+def test_task_of_a_slow_worker_finishes_on_an_idle_worker(create_client, request):
+    _, client = create_client(stores=1, workers=2)
+    # Only the first attempt blocks, as on a worker that sends heartbeats but makes no progress.
+    source = """
+        @recell.task
+        def block_first_attempt():
+            if not os.path.getsize("signals/starts"):
+                wait_for_gate(0)
+
+        block_first_attempt.submit().result()
+    """
+    script = client.start_script(source)
+    wait_until(lambda: client.count_starts() == 1)
+    reason = "a running task gets no second attempt"
+    request.applymarker(pytest.mark.xfail(strict=False, raises=subprocess.TimeoutExpired, reason=reason))
+    try:
+        script.wait(timeout=5)
+    finally:
+        client.open_gate()
+        read_output(script)

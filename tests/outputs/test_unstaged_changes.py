@@ -356,8 +356,7 @@ def test_parent_repeats_nested_rewrites_of_a_recreated_file(
     assert (tmp_path / "level").read_text() == "54"
 
 
-def test_conflicting_parent_does_not_repeat_nested_appends(run_map, tmp_path, marker_directory):
-    body = f"""
+CONFLICTING_PARENT = """
 def append_row(index):
     with open("rows", "a") as file:
         file.write(str(index))
@@ -369,8 +368,11 @@ Path("{marker_directory}", str(index)).touch()
 while len(os.listdir("{marker_directory}")) < 2:
     time.sleep(0.01)
 """
+
+
+def test_conflicting_parent_does_not_repeat_nested_appends(run_map, tmp_path, marker_directory):
     with pytest.raises(AssertionError, match="were not published, because another process changed"):
-        run_map(body, count=2)
+        run_map(CONFLICTING_PARENT.format(marker_directory=marker_directory), count=2)
     assert sorted((tmp_path / "rows").read_text()) == ["0", "1"]
 
 
@@ -391,3 +393,8 @@ def test_parent_takes_its_lock_after_a_nested_update(run_map, tmp_path):
     nested_update += "recell.task(increment).submit().result()\n"
     run_map(nested_update + LOCKS["lockf"].format(update=INCREMENT))
     assert (tmp_path / "counter").read_text() == "2"
+
+
+@pytest.mark.xfail(strict=False, reason="a second attempt would repeat the nested task's update")
+def test_conflicting_parent_succeeds_after_a_nested_append(run_map, marker_directory):
+    assert run_map(CONFLICTING_PARENT.format(marker_directory=marker_directory), count=2) == "[None, None]"

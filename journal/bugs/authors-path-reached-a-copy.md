@@ -15,3 +15,6 @@ directory. A literal in a binary catalogue is still missed.
 **Test.** `known_copy_checks_wrong_file_for_literal_path.py` and `known_copy_gets_authors_source_path.py` in `tests/known_bugs/scripts/known/`.
 
 **Cost.** Work that derives a path opens its other inputs once more. Not measured.
+
+**Status of the open case.** `test_literal_in_a_catalogue_is_checked_beside_the_derived_path` is expected to fail. That is its binary case: only text
+is searched. No attempt is recorded.

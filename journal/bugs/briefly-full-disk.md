@@ -14,3 +14,5 @@ that window, and a seccomp notification does not carry the result of `write`.
 `known/known_briefly_full_disk_saves_truncated_output.py`.
 
 **Cost.** One `statvfs` for each deletion, rename and truncation of a cell that has written a file.
+
+**Attempts.** None is recorded for what remains open.

@@ -13,3 +13,5 @@
 **Left.** An object that keeps the private loop would be unusable, so that replay is still refused (`known_kernel_refuses_concurrent_replay.py --loop`).
 
 **Cost.** Each such replay creates an event loop; not measured.
+
+**Attempts.** None is recorded for what remains open.

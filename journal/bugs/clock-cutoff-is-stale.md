@@ -22,3 +22,5 @@ a threshold edit executed four cells instead of one. It was undone.
 **What works.** Read the cutoff from a parameter, a file or an environment variable, or use `recell invalidate`.
 
 **Test.** `known/known_clock_cutoff_is_stale.py`, which is expected to fail.
+
+**Cost.** There is no fix.

@@ -11,3 +11,6 @@
 **Test.** `test_conflicting_parent_does_not_repeat_nested_appends` in `tests/outputs/test_unstaged_changes.py`.
 
 **Cost.** That parent fails with the conflicting path, where plain calls would succeed.
+
+**Status of the open case.** `test_conflicting_parent_succeeds_after_a_nested_append` is expected to fail. A second attempt of the parent would repeat
+its nested task's update. No attempt is recorded.

@@ -19,3 +19,6 @@ separate counterpart at the same relative path.
 counterpart.
 
 **Left.** A copy that lacks the counterpart restores the cell, with the original's path.
+
+**Status of the open case.** `test_copy_creates_its_own_directory_above_the_notebook` is expected to fail. Without a counterpart, the path looks like
+one of shared data. No attempt is recorded.

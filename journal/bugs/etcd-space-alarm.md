@@ -13,3 +13,6 @@
 **Test.** `test_space_alarm_of_etcd_does_not_outlast_its_cause`.
 
 **Cost.** The operator must still raise the quota.
+
+**Status of the open case.** `test_full_etcd_accepts_the_transaction_of_a_prune` is expected to fail. A full etcd refuses that transaction too. No
+attempt is recorded.

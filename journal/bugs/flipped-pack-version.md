@@ -14,3 +14,6 @@
 release would.
 
 **Cost.** A newest pack with only one group is still refused.
+
+**Status of the open case.** `test_flipped_version_in_the_only_group_is_damage` is expected to fail. Without another group, the damage cannot be told
+from a newer format. No attempt is recorded.

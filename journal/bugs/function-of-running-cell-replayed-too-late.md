@@ -18,3 +18,5 @@ A replay never starts outside the cell's thread.
 `recell run` goes back and a kernel refuses (`known_kernel_refuses_concurrent_replay.py --lookup`).
 
 **Left.** A read by a computed name, or only in the argument of a magic, still replays in mid-cell.
+
+**Attempts.** None is recorded for what remains open.

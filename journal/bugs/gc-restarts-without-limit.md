@@ -32,3 +32,5 @@ and no concurrent clients. A cycle without faults took 8.5 s. All 22 `recell gc 
 | SIGSTOP | 2.5, 3 | 23, 21 |
 | SIGSTOP | 4, 4 | 33, 13 |
 | SIGSTOP | 6, 8 | 38 |
+
+**Status of the open case.** `test_gc_finishes_while_different_nodes_keep_failing` is expected to fail.

@@ -13,3 +13,6 @@
 **Cost.** `UpdatedFile` has one more field in protocol 3.
 
 **Left.** What such a task replaced or removed is not restored.
+
+**Status of the open case.** `test_uncaptured_change_is_made_once` is expected to fail. The previous version of the file is not captured, or not
+restored. No attempt is recorded.

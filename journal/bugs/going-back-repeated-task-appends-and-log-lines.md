@@ -16,3 +16,6 @@ like a cell's. A log is truncated to its size before the cell, if only its handl
 **Cost.** Two messages of the unreleased protocol 3 gain a field. A task hashes a file of under 4 MB before it appends to it.
 
 **Not covered.** The append of a task that then failed.
+
+**Status of the open case.** `test_uncaptured_change_is_made_once` is expected to fail. The previous version of the file is not captured, or not
+restored. No attempt is recorded.

@@ -13,3 +13,6 @@
 **Cost.** Up to 64 MB more memory per run.
 
 **Left.** Updates by tasks, and of open, remote or large files.
+
+**Status of the open case.** `test_uncaptured_change_is_made_once` is expected to fail. The previous version of the file is not captured, or not
+restored. No attempt is recorded.

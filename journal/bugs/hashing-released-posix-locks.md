@@ -17,3 +17,5 @@ the process has another descriptor of it, the descriptor is retained and reused.
 
 **Not covered.** A lock that another thread takes between that query and the close. Systems without `F_OFD_GETLK`.
 `test_hashing_keeps_a_lock_that_no_query_reports` simulates both, and is expected to fail.
+
+**Attempts.** None is recorded for what remains open.

@@ -14,3 +14,5 @@ namespace, because GC marks a pin in the namespace of its run.
 **Still open.** `test_idle_kernel_releases_its_session_after_the_notebook_is_deleted` is an expected failure.
 
 **Cost.** The pin keeps the notebook's head as well as the kernel's checkpoint.
+
+**Attempts.** None is recorded for what remains open.

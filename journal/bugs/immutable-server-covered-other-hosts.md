@@ -14,3 +14,5 @@ from elsewhere is still missed: the host name appears only in the bytes that it 
 **Test.** `test_program_that_names_another_host_at_an_immutable_address_is_volatile` in `tests/tracing/test_network_inputs.py`.
 
 **Cost.** Work that names an undeclared URL loses the exemption, and runs every time.
+
+**Status of the open case.** `test_program_that_reads_the_url_of_another_host_from_a_file_is_volatile` is expected to fail. No attempt is recorded.

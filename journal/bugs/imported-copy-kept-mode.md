@@ -16,3 +16,5 @@ read bit that the author's had and the partner's umask allows.
 **Cost.** Such work executes once after that change.
 
 **Left.** The other bits are not compared, and none is while an input is absent.
+
+**Status of the open case.** `test_imported_copy_of_a_read_only_source_is_read_only` is expected to fail. No attempt is recorded.

@@ -16,3 +16,5 @@ or wrote one that the new source does not rebind, or if a later cell called the 
 **Left.** In the cases where the counts stay, and for a cell that ended before its calls, the calls execute again.
 
 **Cost.** An edited cell gets the earlier results of these calls, even if their program draws random numbers.
+
+**Status of the open case.** `test_edited_cell_that_updates_a_variable_keeps_its_subprocess_task` is expected to fail. No attempt is recorded.

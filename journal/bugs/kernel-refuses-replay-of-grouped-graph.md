@@ -11,3 +11,5 @@
 replayed array would cut its links to the group's other arrays.
 
 **Test.** `known/known_kernel_refuses_replay_of_grouped_graph.py`, which is expected to fail.
+
+**Cost.** There is no fix.

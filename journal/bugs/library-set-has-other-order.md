@@ -15,3 +15,5 @@ is part of the identity only if the task's code uses the set's name other than w
 
 **Still open.** Strings that a script adds in place. The library's set must stay the same built-in object, whose order follows the hashes of the task's process.
 `test_task_gets_the_order_of_strings_that_a_script_added_to_a_library` is expected to fail.
+
+**Attempts.** None is recorded for what remains open.

@@ -18,3 +18,5 @@ fail.
 `tests/identity/test_installed_libraries.py`.
 
 **Cost.** The task also fails if the client had imported the package, so that the default was the right answer.
+
+**Status of the open case.** A fresh process for such tasks [was tried and undone](task-misses-library-change.md).

@@ -14,7 +14,8 @@ A repeated import keeps equal enums, and gives instances of other equal classes 
 
 **Cost.** A snapshot's trailer has a new optional field. It is no part of the task's identity, because it depends on the order of imports, which differs when cells are restored.
 
-**Still open.** These are expected failures in the same file.
+**Still open.** `test_task_reruns_after_its_module_starts_to_read_a_library_variable` and `test_repeated_import_shares_objects_with_the_client`
+have these as expected failures.
 - A task is reused after its module starts to read the variable, if the default equals the earlier constant. Adding the names that the import read
   to the identity fixed that. It was undone, because a threshold edit then reran a task whose module an earlier cell's task had imported indirectly.
 - A class whose methods read variables can differ from that of an argument after a repeated import. The argument's class has the globals from before

@@ -12,3 +12,5 @@ streams lead to the shell, which holds the earlier value, or exhaust the search'
 **Test.** `test_local_module_does_not_keep_released_dataset_open` in `tests/notebook/test_restored_datasets.py`.
 
 **Regression.** A dataset beyond that limit [was closed](dataset-of-large-module-reads-replacing-file.md).
+
+**Cost.** That regression, and the cost of its fix.

@@ -11,3 +11,5 @@ After `gc --keep-unused 0s` the Refs had their values. A `--from-cell` run that 
 five without it.
 
 **Cost.** Nothing was changed, and the run above executed no more tasks because of `gc`.
+
+**Status of the open case.** `test_gc_keeps_the_nested_tasks_of_an_earlier_release` is expected to fail. No fix was attempted.

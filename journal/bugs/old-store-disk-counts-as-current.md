@@ -18,3 +18,5 @@ in the same state as if the write had never happened. That would let one dead ma
 
 **Cost.** Up to eight small messages a second from each busy node, each with a write at its receiver. Idle nodes write nothing. The
 effect on throughput was not measured. Of three or more nodes, one that restarts alone serves no blobs until a second one runs.
+
+**Status of the open case.** One case of `test_disk_copy_from_before_the_last_write_is_recognized` is expected to fail. No attempt is recorded.

@@ -13,3 +13,5 @@
 **Still open.** Built-in functions that the tracer wraps, such as `os.getcwd`, are bound too (`test_os_getcwd_as_class_attribute_is_not_bound`).
 
 **Cost.** An audit handler runs for each `os.remove`; not measured.
+
+**Attempts.** None is recorded for what remains open.

@@ -11,3 +11,6 @@ run changes them.
 **Test.** `bundles/absent_input_reads_as_empty.py --partial-listing`.
 
 **Cost.** With a marked listing, a partner can add only 64 files to the directory.
+
+**Status of the open case.** `test_partner_adds_many_files_to_a_listing_without_names` is expected to fail. The bundle has only the digest of the
+author's listing. No attempt is recorded.

@@ -13,3 +13,6 @@
 **Test.** `test_paused_child_that_holds_the_write_lock_is_killed`.
 
 **Cost.** A child that a cgroup freezes, or that another account runs, is not covered.
+
+**Status of the open case.** `test_frozen_child_that_holds_the_write_lock_is_killed` is expected to fail. Only stopped children are killed, and a
+frozen one does not count as stopped. No attempt is recorded.

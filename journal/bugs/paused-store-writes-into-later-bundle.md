@@ -17,3 +17,5 @@ writes the pack.
 **Test.** `tests/known_bugs/scripts/history/paused_store_writes_excluded_value_to_bundle.py`.
 
 **Cost.** One more read of the marker per pack; not measured.
+
+**Status of the open case.** `test_delayed_upload_does_not_reach_a_later_bundle` is expected to fail. No attempt is recorded.

@@ -19,3 +19,5 @@ would export the value of an excluded variable.
 
 **Cost.** One substring search per payload, not measured. A cell now fails with ContentMissingError if a variable holds the bytes of a Ref
 whose value the store lacks. That error replaces a silent loss, and is [limited to Refs that the process pickled](bytes-of-collected-ref-failed-cell.md).
+
+**Status of the open case.** `test_gc_keeps_a_ref_in_a_compressed_pickle` is expected to fail. No attempt is recorded.

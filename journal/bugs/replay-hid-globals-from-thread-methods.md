@@ -15,3 +15,5 @@ in `tests/notebook/test_replays_beside_threads.py`. The last two expected a refu
 **Left.** The refusal remains if the cell read an earlier value, or names the variable in a function (`known_kernel_refuses_concurrent_replay.py --read`).
 
 **Cost.** The search before a replay also covers the notebook's classes, so more variables can conflict; not measured.
+
+**Attempts.** None is recorded for what remains open.

@@ -10,3 +10,5 @@ After an edit of the third, the pool's process dies with "Can't get attribute", 
 **Fix.** None was attempted.
 
 **Test.** `test_replayed_pool_finds_a_function_of_a_restored_cell`, expected to fail.
+
+**Cost.** There is no fix.

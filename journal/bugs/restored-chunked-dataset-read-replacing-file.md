@@ -15,3 +15,5 @@ until the dataset's variable changes. Keeping them longer would give the old fil
 
 **Open cases.** A program, which is an expected failure there, a task or native code gives no path in advance. Opening the files before every program would
 lock those of deleted datasets. Also not covered: a replacing cell that is itself restored, a selection whose opening dataset no variable holds, and over 64 layers.
+
+**Attempts.** None is recorded for what remains open.

@@ -16,3 +16,5 @@
 would double the peak memory of a load.
 
 **Open case.** The array in a container: `known/known_copied_value_behaves_differently.py --resize`, which is expected to fail.
+
+**Attempts.** None is recorded for what remains open.

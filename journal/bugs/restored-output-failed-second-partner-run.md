@@ -18,3 +18,5 @@ an earlier threshold for a later listing, which is a wrong answer instead of an 
 **Test.** `tests/bundle/test_restored_outputs.py`, with an expected failure for the open case.
 
 **Cost.** Such a cell shows the author's output each time, even if it has a branch for an existing directory.
+
+**Attempts.** None is recorded for what remains open.

@@ -13,3 +13,5 @@
 **Cost.** A project's copy whose source has another mode executes that work.
 
 **Left.** `gzip` changes the size. Without that condition, the mode of every data file would be an input.
+
+**Status of the open case.** The case `compressed copy` in `tests/outputs/test_reused_attributes.py` is expected to fail. No attempt is recorded.

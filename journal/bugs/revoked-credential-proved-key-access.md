@@ -9,3 +9,5 @@
 **Fix.** A store node checks both at each submission, and caches only the verification of the signature. Tasks submitted before the revocation still run.
 
 **Test.** `test_revoked_admin_file_does_not_admit_tasks` and `test_proof_needs_an_unexpired_certificate`.
+
+**Cost.** Each submission with a key proof checks the revocations and the expiry. Not measured.

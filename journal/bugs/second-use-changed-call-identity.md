@@ -13,3 +13,6 @@
 **Cost.** A first run reads such a block once more.
 
 **Left.** A block below an inexact step still changes its form when that step becomes saved.
+
+**Status of the open case.** `test_second_use_of_an_inexact_block_repeats_no_call` is expected to fail. A saved step counts as exact, so the blocks
+below it reach the function by digest instead of by content. No attempt is recorded.

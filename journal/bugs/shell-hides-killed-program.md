@@ -13,3 +13,5 @@ a filter does not see what `wait4` returns, and a missing `exit_group` does not 
 **Test.** `test_killed_program_whose_status_the_shell_discards` in `tests/notebook/test_hidden_faults.py`, which is expected to fail on those kernels.
 
 **Cost.** Work is volatile if one of its programs kills another, as `timeout` or a shell's `kill` does.
+
+**Attempts.** None is recorded for what remains open.

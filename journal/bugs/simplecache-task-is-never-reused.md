@@ -12,3 +12,5 @@ so would be saved without the URL's version. A sound fix must record the URL on 
 task's outputs, which was too wide a change to test before the release.
 
 **Test.** `tests/known_bugs/scripts/jupyter/fsspec_read_prevents_reuse.py --simplecache`, expected to fail.
+
+**Cost.** There is no fix.

@@ -14,3 +14,5 @@ fails, or it has locked a staged file, it removes its own empty markers and star
 
 **Cost.** Such a task fails if its marker has content or its nested tasks have updated a file, even if no other task wants its `flock`
 (`test_parent_takes_its_lock_after_a_nested_update`, expected to fail).
+
+**Status of the open case.** A restart without staging would repeat the nested task's update. No attempt is recorded.

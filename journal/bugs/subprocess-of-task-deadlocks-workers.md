@@ -10,3 +10,5 @@
 that work because a slot is free.
 
 **Test.** `history/subprocess_of_parent_task_deadlocks_workers.py`, expected to fail.
+
+**Cost.** There is no fix.

@@ -14,3 +14,5 @@ makes is no replacement. A call with such an argument runs in the submitting pro
 **Cost.** The task fails where a plain call returns the old values, except for [small variables](mean-of-replaced-dataset-failed-task.md). A script makes one more `stat` for each file that xarray opens.
 
 **Open case.** A file that a script opened before `import recell`: `test_dataset_opened_before_the_import_keeps_its_replaced_file`.
+
+**Status of the open case.** No hook records an open that precedes `import recell`. No attempt is recorded.

@@ -18,4 +18,4 @@ recognized, nor is a relative import in the task's function.
 
 **Cost.** Workers must see the files of more such modules.
 
-**Open case.** The relative import, for which no attempt is recorded: `test_relative_import_gets_the_variable_that_its_task_set`, which is expected to fail.
+A relative import was [fixed later](preimport-misses-task-variable.md).

@@ -14,3 +14,5 @@ silent wrong result. So a second attempt after a worker's loss still fails with 
 
 **Cost.** Such a link is published as a copy if the task keeps it (`test_hard_link_moved_from_a_temporary_directory_shares_its_inode`,
 expected to fail).
+
+**Attempts.** None is recorded for what remains open.

@@ -13,5 +13,10 @@ For those, only plans of cheap cells are replayed in advance. For any nested rea
 **Test.** `test_unexecuted_code_replays_no_expensive_cell`, `test_refused_replay_for_unexecuted_code_is_ignored` and
 `test_refusal_is_deferred_until_function_reads_variable` in `tests/notebook/test_replays_beside_threads.py`.
 
-**Left.** If such a read does occur and its cell is expensive, the replay starts in mid-cell. A kernel refuses it from another thread, or after the running
-cell has rewritten an input of the replayed one, which can stay truncated (`known_conditional_read_replays_too_late.py`). A function that the cell names but never calls still causes a replay.
+**Left.** If such a read does occur and its cell is expensive, the replay starts in mid-cell. A kernel refuses it from another thread.
+The truncation of a replayed cell's input was [fixed later](conditional-read-left-input-truncated.md). A function that the cell names but never calls still causes a replay.
+
+**Status of the open case.** `test_named_but_uncalled_function_replays_no_expensive_cell` is expected to fail. Whether a named function will be called
+is unknown before the cell runs. No attempt is recorded.
+
+**Cost.** The replays in mid-cell that are described above.

@@ -14,3 +14,5 @@ A record lacks a library's call of `os.getcwd`, so such a call refuses the repla
 **Still open.** A cell that did use the setting is refused (`known_kernel_refuses_concurrent_replay.py --settings`). Otherwise, the thread could write to the wrong directory.
 
 **Cost.** Beside a thread, a replay in another working directory is refused if a library calls `os.getcwd`.
+
+**Attempts.** None is recorded for what remains open.

@@ -12,6 +12,8 @@ and is equal in all nine executions. Among thousands of discrete draws some do t
 **Test.** The cases `variable array` and `variable table` of `test_stale_item_is_named_and_stays_saved`, and `test_elements_that_repeat_by_chance_are_explained`.
 
 **Cost.** Each execution loads the differing arrays of up to 1 MB. An array with a single discrete draw among continuous ones can give a
-[false alarm](verify-false-alarms.md), as that draw would in a variable of its own.
+[false alarm](verify-rejects-two-valued-draws.md), as that draw would in a variable of its own.
 
 **Open case.** Other containers and larger arrays: `test_stale_element_of_a_varying_list_is_found`.
+
+**Status of the open case.** Those values are still compared by their digests. No attempt is recorded.

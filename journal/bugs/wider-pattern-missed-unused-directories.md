@@ -16,3 +16,6 @@ A `__pycache__` also counted as a directory that the partner had added.
 **Failed attempts.** Checking `*` in the notebook's directory failed a new cell that opened its own GeoTIFF, because GDAL lists that directory
 and the author had a `requirements.txt`. Checking the suffixes of outputs failed a threshold edit that globs its own output, because
 the author's earlier run had left one. Both were undone.
+
+**Status of the open case.** The cases of `test_unchecked_listing_needs_the_unused_files` for the listings that are still unchecked are expected to
+fail.

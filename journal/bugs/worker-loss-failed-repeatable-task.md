@@ -15,3 +15,5 @@ if another process changed the database: the signature does not tell who wrote, 
 `test_parent_repeats_nested_rewrites_of_a_recreated_file`.
 
 **Cost.** A parent needs the digest of each input that its nested tasks replace.
+
+**Attempts.** None is recorded for what remains open.

@@ -15,3 +15,5 @@
 **Cost.** Zarr metadata is hashed when it is opened. Not measured.
 
 **Left.** A cell that rewrites a partial chunk still runs every time (`test_append_to_a_partial_chunk_is_restored`).
+
+**Status of the open case.** The cell replaces a chunk that it read. No attempt is recorded.

@@ -1,4 +1,4 @@
-"""Two exceptions to the promises, which journal/bugs/promise-exceptions.md explains.
+"""Two exceptions to the promises, P1 and P2, which journal/bugs explains.
 
 --one-copy (P1): a flipped bit loses a saved result of a cluster with one copy, such as the embedded one.
 --outage (P2): a read ends with neither content nor a miss if the store node is paused for over 120 s.

@@ -170,6 +170,10 @@ class Assumptions:
         with suspend_tracing():
             return not all(os.path.exists(mapper.to_path(subject) or "") for subject in subjects)
 
+    def list_url_observations(self) -> list[Observation]:
+        kinds = (ObservationKind.URL, ObservationKind.URL_LISTING)
+        return [Observation(*key, states[0]) for key, states in self._states.items() if key[0] in kinds]
+
     def is_absent_output(self, observation: Observation, present_state: bytes) -> bool:
         identity = (observation.kind, observation.subject, observation.state)
         return present_state == ABSENT and identity in self._omitted_outputs

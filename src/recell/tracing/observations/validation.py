@@ -353,7 +353,11 @@ class Validator:
     @functools.cached_property
     def _lacks_imported_file(self) -> bool:
         """Whether work that executes again may fail for an absent input."""
-        return self._assumptions.has_absent_file(self._mapper)
+        with suspend_tracing():
+            return self._assumptions.has_absent_file(self._mapper) or any(
+                self._get_state(item) in (ABSENT, UNAVAILABLE)
+                for item in self._assumptions.list_url_observations()
+            )
 
     def _apply_assumption(self, observation: Observation, state: bytes) -> bool:
         if observation.state in self._list_assumed_states(observation, state):

@@ -114,6 +114,17 @@ def test_signals_that_are_part_of_the_work_do_not_prevent_reuse(project):
     assert project.run().executed == []
 
 
+def test_program_that_is_terminated_during_a_system_call_does_not_prevent_reuse(project):
+    cell = (
+        "for _ in range(300):\n"
+        "    with subprocess.Popen(['sleep', '600']) as process:\n"
+        "        process.terminate()\n"
+        "del process"
+    )
+    project.run([IMPORTS, cell])
+    assert project.run().executed == []
+
+
 @pytest.mark.parametrize(
     "statement",
     [

@@ -73,7 +73,7 @@ class SyscallHandler:
 
     def list_running_programs(self) -> list[str]:
         programs = self._programs.items()
-        return [name for process_id, name in programs if os.path.exists(f"/proc/{process_id}/exe")]
+        return [name for process_id, name in programs if _is_running(process_id)]
 
     def handle_call(self, call: Call) -> int | None:
         """Return the call's result or negative errno, or None if the kernel is to run it."""
@@ -99,6 +99,8 @@ class SyscallHandler:
         except (AccountError, RevokedAttemptError):
             return -errno.EACCES
         except Exception as error:
+            if isinstance(error, ProcessLookupError | FileNotFoundError) and not _is_running(call.thread_id):
+                return -errno.ESRCH  # The kernel does not run the call of a thread that was killed.
             if not (isinstance(error, OSError) and error.errno == errno.EFAULT):
                 return self._release_unobserved(f"made a system call that could not be observed ({error!a})")
             return None
@@ -570,6 +572,10 @@ class SyscallHandler:
     def _get_logical_directory(self, directory: str) -> str:
         directory = directory.removeprefix(self._overlay.directory)
         return self._logical_directories.get(directory, directory)
+
+
+def _is_running(thread_id: int) -> bool:
+    return os.path.exists(f"/proc/{thread_id}/exe")
 
 
 def _may_free_space(call: Call) -> bool:

@@ -13,3 +13,5 @@
 **Still open.** An entry that the module appends to `sys.path` appears twice (`test_repeated_import_adds_its_path_once`).
 
 **Cost.** A repeated import changes the working directory before and afterwards; not measured.
+
+**Attempts.** None is recorded for what remains open.

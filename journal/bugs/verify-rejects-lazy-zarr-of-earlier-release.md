@@ -12,3 +12,6 @@ digests' inputs were not compared.
 **Test.** `test_verify_accepts_a_lazy_dataset_of_an_earlier_release`, expected to fail.
 
 **Cost.** There is no fix.
+
+The test's control commits the same notebook with this release. A first version of the test had none, and showed [another
+bug](verify-rejects-fsspec-store-elsewhere.md).

@@ -3,10 +3,7 @@
 Release 0.2.0 wrote the fixture: `python -m tests.compatibility.test_lazy_zarr`.
 """
 
-import json
 from pathlib import Path
-
-import pytest
 
 from tests.compatibility.test_unlinked_contents import create_fixture, create_fixture_project, extract_cluster
 
@@ -28,21 +25,6 @@ def test_fsspec_store_of_an_earlier_release_gives_no_fill_values_for_absent_chun
     finally:
         cluster.destroy()
     assert process.stdout == "[1 2]\n" or "InputChangedError" in process.stderr
-
-
-def test_verify_accepts_a_lazy_dataset_of_an_earlier_release(tmp_path, request):
-    cluster = extract_cluster(STORE_PATH, tmp_path / "cluster")
-    try:
-        cluster.start()
-        project = create_fixture_project(tmp_path / "author", cluster)
-        project.write_notebook(CELLS)
-        arguments = [project.notebook_path, "--name", project.name, "--json"]
-        report = json.loads(project.run_command("verify", *arguments, exit_code=None).stdout)
-    finally:
-        cluster.destroy()
-    assert {item["name"] for cell in report["cells"] for item in cell["differences"]} <= {"dataset"}
-    request.applymarker(pytest.mark.xfail(strict=True, reason="this release gives the store another digest"))
-    assert report["is_verified"]
 
 
 if __name__ == "__main__":

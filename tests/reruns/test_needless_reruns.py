@@ -1,0 +1,45 @@
+"""Changes that execute work again although its result cannot differ."""
+
+import pytest
+
+from tests.support.notebooks import Project
+
+TASK = '''OPTIONS = {"scale": 2, "title": "Draft"}
+@recell.task
+def scale_value(value):
+    """Retrun the scaled value."""
+    COUNT("call")
+    return value * OPTIONS["scale"]'''
+DELAYED_FUNCTION = """weights = [1, 2]
+def scale_value(value):
+    COUNT("call")
+    return value * weights[1]"""
+TASK_CELLS = ["import recell", TASK, "print(scale_value.submit(3).result())"]
+DASK_CELLS = ["import dask", DELAYED_FUNCTION, "print(dask.delayed(scale_value)(3).compute())"]
+EDITS = {
+    "docstring": (TASK_CELLS, "Retrun", "Return"),
+    "unused dictionary entry": (TASK_CELLS, "Draft", "Final"),
+    "added Client": (DASK_CELLS, "print", "from dask.distributed import Client\nclient = Client()\nprint"),
+}
+
+
+@pytest.mark.parametrize("name", EDITS)
+def test_irrelevant_edit_executes_no_task(cluster, tmp_path, request, name):
+    project, (cells, old_text, new_text) = Project(tmp_path), EDITS[name]
+    assert project.run(cells).counts["call"] == 1
+    result = project.run([cell.replace(old_text, new_text) for cell in cells])
+    assert result.texts[-1] == "6\n"
+    request.applymarker(pytest.mark.xfail(strict=True, reason="the edit changes the task's fingerprint"))
+    assert not result.counts["call"]
+
+
+def test_unrelated_file_beside_a_raster_executes_no_cell(cluster, tmp_path, request):
+    pytest.importorskip("rasterio")
+    project = Project(tmp_path)
+    project.run_python("-c", "import PIL.Image; PIL.Image.new('L', (4, 4)).save('grid.tif')")
+    project.run(["import rasterio", "print(rasterio.open('grid.tif').read(1).sum())"])
+    assert project.run().executed == []
+    project.write_file("notes.txt", "")
+    result = project.run()
+    request.applymarker(pytest.mark.xfail(strict=True, reason="GDAL lists the raster's directory"))
+    assert result.executed == []

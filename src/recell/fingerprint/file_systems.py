@@ -8,6 +8,7 @@ import sys
 from collections.abc import Callable
 from typing import Any
 
+from recell.fingerprint.context import get_decoding_context
 from recell.formats.digest import hash_parts
 from recell.libraries.configuration_files import PUBLIC_STORAGE_OPTIONS, select_result_settings
 from recell.libraries.option_stores import is_equal
@@ -43,7 +44,8 @@ def create_file_system(cls: type, arguments: tuple[Any, ...], options: dict[str,
 def create_closed_file(*arguments: Any) -> Any:
     """`arguments` are those of `fsspec.spec.reopen`, which ignores that the pickled file was closed."""
     file = sys.modules["fsspec.spec"].reopen(*arguments)
-    file.close()
+    if get_decoding_context().namespace is not None:  # A task gets it open, as on Dask's own workers.
+        file.close()
     return file
 
 

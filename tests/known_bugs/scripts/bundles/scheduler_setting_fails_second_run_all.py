@@ -1,0 +1,38 @@
+"""A second Run All executes a cell that selects Dask's scheduler, so it fails for a partner without the inputs.
+
+Promises: BRIEF-2, BRIEF-4.
+Trigger: a cell calls `dask.config.set(scheduler="threads")` and computes from a file. Nothing is edited.
+Cause: `dask.config.set` reads the previous value, so the cell depends on the option that it changes itself.
+
+`--later`: the next cell selects the scheduler, so the computation's scheduler does differ in the second Run All.
+
+Control: no cell selects a scheduler.
+"""
+
+import sys
+
+from harness import Kernel, SetupError, run_check, write_file, write_notebook
+
+COMPUTATION = "total = dask.delayed(int)(open('level.txt').read()).compute()"
+
+
+def run_scenario(workspace, is_control):
+    author, partner = (workspace.start_site(name, store_count=1, worker_count=1) for name in ("author", "partner"))
+    setting = "pass" if is_control else "dask.config.set(scheduler='threads');"
+    cells = [COMPUTATION, setting] if "--later" in sys.argv else [f"{setting}\n{COMPUTATION}"]
+    sources = ["import dask", *cells, "print(total)"]
+    write_file(author.directory / "level.txt", "5")
+    author.require_output(write_notebook(author.directory / "heat.ipynb", sources), "--name", "lab/heat")
+    author.require_command("export", "lab/heat", workspace.root / "bundle")
+    partner.require_command("import", workspace.root / "bundle", "-o", partner.directory)
+    with Kernel(partner, partner.directory / "heat.ipynb", "partner/heat") as kernel:
+        indexes = range(1, len(sources) + 1)
+        expected = list(map(kernel.run_cell, indexes))
+        try:
+            actual = list(map(kernel.run_cell, indexes))
+        except SetupError as error:
+            actual = str(error)
+    return expected, actual, expected == actual
+
+
+run_check(run_scenario)

@@ -12,6 +12,8 @@ A change time cannot be set. The author's is assumed while the file keeps the mo
 **Still open.** Times that the run did not read, and those of directories, are the extraction's. Work that executes sees the
 extraction's change times. Recording every input's time was not attempted; it needs a new field in the bundle.
 
+An import beside other files [sets no time](updated-input-looked-older-than-output.md), so it still has this bug.
+
 **Test.** `tests/bundle/test_imported_attributes.py`, with an expected failure for a time that the run did not read.
 
 **Cost.** A partner's `chmod` or `setxattr` of such a file does not execute a cell that read only its change time or extended attributes.

@@ -95,3 +95,16 @@ def test_included_input_keeps_the_time_that_the_run_read(author, partner, functi
 def test_included_input_keeps_a_time_that_the_run_did_not_read(author, partner):
     share_deliveries(author, partner, "None")
     assert (partner.directory / "deliveries/preliminary").stat().st_mtime == 1_600_000_000
+
+
+def test_included_input_is_not_older_than_an_existing_file(author, partner):
+    output_path = partner.write_file("results/mean.txt", "1")
+    share_deliveries(author, partner, "os.path.getmtime(p)")
+    assert (partner.directory / "deliveries/final").stat().st_mtime >= output_path.stat().st_mtime
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any other file may be an earlier output")
+def test_included_input_keeps_its_time_beside_an_unrelated_file(author, partner):
+    partner.write_file("notes.txt", "1")
+    expected = share_deliveries(author, partner, "os.path.getmtime(p)")
+    assert partner.run().texts == expected

@@ -37,7 +37,6 @@ class Extractor:
         self._details = details
         self._mapper = PathMapper(view)
         self._link_targets = _select_link_targets(details)
-        self._assumptions = Assumptions(details.assumed_inputs)
         sources = dict(source.modules)
         if source.notebook:
             sources[source.file_name] = _set_namespace(source.notebook, namespace)
@@ -53,6 +52,9 @@ class Extractor:
             for item in (*files, *details.input_files)
             if item.path == outdated or not self._is_present(item)
         ]
+        # With the author's time, a new input could look older than the output of an earlier import.
+        has_other_files = self._has_other_files(view, [*files, *details.input_files])
+        self._assumptions = Assumptions([] if has_other_files else details.assumed_inputs)
 
     async def extract_files(self, on_progress: ProgressCallback) -> list[str]:
         """Write the absent files and return their paths."""
@@ -88,6 +90,18 @@ class Extractor:
             with contextlib.suppress(OSError):
                 return path.read_bytes() == _set_namespace(source.notebook, self._reader.digest)
         return False
+
+    def _has_other_files(self, view: View, files: list[FileEffect]) -> bool:
+        """Return whether an omitted output exists, or a root of `view` has a file or link besides `files`."""
+        own_paths = {self._mapper.to_path(item.path) for item in files}
+        for root in (view.directory, *view.roots.values()):
+            for directory, directory_names, file_names in os.walk(root):
+                links = filter(os.path.islink, (os.path.join(directory, name) for name in directory_names))
+                names = (name for name in file_names if not name.startswith(TEMPORARY_PREFIX))
+                if any(links) or any(os.path.join(directory, name) not in own_paths for name in names):
+                    return True
+        outputs = self._details.layout.omitted_outputs if self._details.layout else []
+        return any(os.path.exists(self._mapper.to_path(item.subject) or "") for item in outputs)
 
     def _is_present(self, item: FileEffect) -> bool:
         path = self._mapper.require_path(item.path)

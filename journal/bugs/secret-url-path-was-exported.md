@@ -18,4 +18,4 @@ for a catalogue of URLs.
 
 **Failed attempt for the store.** A cell became volatile, and saved no URL, if the path had words that its source and small variables lack. The script
 passed. But a cell that reads public URLs from a file then ran again after an edit of the next cell, so it was undone. The two cells make the
-same accesses. The store now has a [reference to the token's source](secret-url-path-was-saved.md).
+same accesses. The store [still has the URL](secret-url-path-was-saved.md).

@@ -1,19 +1,20 @@
-# A secret in a URL's path was saved in the store
+# Open: a secret in a URL's path is saved in the store
 
 **Found by** the review of the known issues.
 
-**Symptom.** The store held the whole URL, in an observation or in the reason why the work was volatile.
+**Symptom.** The store holds the whole URL, in an observation or in the reason why the work is volatile.
 
 **Cause.** The check of a version needs the URL.
 
-**Fix.** `tracing/observations/url_references.py` replaces each token that the work may have copied from an environment variable or a small
-text file by its digest, and names that source. A check finds the token there. An export finds a public one among the bundle's own texts.
+**Failed attempts.** Saving no such URL [ended the reuse of public ones](secret-url-path-was-exported.md).
 
-**Tests.** The `url_path` routes of `test_secret_is_neither_saved_nor_exported`, and `test_url_with_a_copied_token_is_checked_through_its_source`.
+Then the store got a digest in place of each token that the work may have copied from an environment variable or a small text file, and the
+name of that source. A check found the token there. The secret's tests passed, but a public file name looks like such a token.
+It [failed an unedited partner run](station-list-url-failed-partner.md), [let a task save a fallback](task-saved-fallback-for-assumed-url.md)
+and [ended a cell's reuse](url-token-of-cell-prevented-reuse.md). It was undone, because the leak reaches only the site's own store.
+A bundle still withholds the URL.
 
-**Cost.** Work that reads a URL reads its small inputs once more. Messages show an ellipsis for such a token, even a public one. An export
-withholds the URL unless the bundle shows that token whole. A cell runs every time if it sets the variable, or deletes the file, from which
-its own tasks copy a token.
+**Tests.** Expected to fail: `known/known_secret_in_url_path_is_exported.py --store`, the `url_path` routes of
+`test_secret_is_neither_saved_nor_exported`, and `test_decoded_token_in_a_url_is_not_saved`.
 
-**Left.** A token that the work decodes, or gets from a program, a server or an earlier import, is saved (`test_decoded_token_in_a_url_is_not_saved`).
-Saving no such URL [ended the reuse of public ones](secret-url-path-was-exported.md).
+**Cost.** There is no fix.

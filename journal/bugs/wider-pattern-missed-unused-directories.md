@@ -12,6 +12,7 @@ A `__pycache__` also counted as a directory that the partner had added.
 **Tests.** `test_wider_pattern_needs_the_unused_directories_beside_the_notebook`, `test_unchecked_listing_needs_the_unused_files`.
 
 **Cost.** Such a pattern also fails if the author's only unused directory is `docs`, because the bundle lacks its name.
+That includes a [narrower pattern](unrelated-directory-fails-narrower-pattern.md).
 
 **Failed attempts.** Checking `*` in the notebook's directory failed a new cell that opened its own GeoTIFF, because GDAL lists that directory
 and the author had a `requirements.txt`. Checking the suffixes of outputs failed a threshold edit that globs its own output, because

@@ -1,19 +1,17 @@
-# An append to an earlier cell's Zarr store ran every time
+# Open: an append to an earlier cell's Zarr store runs every time
 
 **Found by** the independent test of the clients.
 
-**Symptom.** A partner's unedited run failed for lack of that cell's input.
+**Symptom.** A partner's unedited run fails for lack of that cell's input.
 
-**Cause.** Zarr reads its metadata and renames a new version over it. That counted as an input that changed during the cell.
+**Cause.** Zarr reads its metadata and renames a new version over it. That counts as an input that changed during the cell.
 
-**Fix.** It counts as an update of the earlier cell's output, if the file had that cell's content when it was opened.
+**Failed attempt.** It counted as an update of the earlier cell's output, if the file had that cell's content when it was opened.
+The cell was then restored, unless it rewrote a partial chunk. But it [could not be replayed](zarr-append-prevented-replay.md), which
+failed the author's own edits, so the change was undone. A fix must also give a replay the store's earlier version.
 
 **Rejected.** The same rule for every replaced file, because a variable may still have the old version open.
 
-**Test.** `test_append_to_an_earlier_cells_store_is_restored`.
+**Tests.** `bundles/zarr_append_fails_unedited_partner_run.py` and `tests/bundle/test_zarr_appends.py`, expected to fail.
 
-**Cost.** Zarr metadata is hashed when it is opened. Not measured.
-
-**Left.** A cell that rewrites a partial chunk still runs every time (`test_append_to_a_partial_chunk_is_restored`).
-
-**Status of the open case.** The cell replaces a chunk that it read. No attempt is recorded.
+**Cost.** There is no fix.

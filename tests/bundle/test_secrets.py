@@ -67,7 +67,10 @@ SOURCES = {
 }
 
 
-UNSAFE_STORE_ROUTES = {"hidden_home_file_of_a_task"}
+UNSAFE_STORE_ROUTES = {
+    "hidden_home_file_of_a_task",
+    *(name for name in SOURCES if name.startswith("url_path")),
+}
 
 
 def read_bundle(directory):
@@ -247,7 +250,7 @@ def test_url_is_exported_only_if_the_bundle_shows_it(author, partner, bundle_pat
 
 
 @pytest.mark.parametrize("call", [READ_URL, f"recell.task(lambda: {READ_URL}).submit().result()"])
-def test_url_with_a_copied_token_is_checked_through_its_source(author, call):
+def test_url_with_a_copied_token_is_checked(author, call):
     cells = ["import fsspec, recell", f"print({call}.decode())"]
     with run_http_server(bodies := {"/first-token": b"1", "/second-token": b"2"}) as url:
         for token, body, expected_indexes in (
@@ -263,7 +266,7 @@ def test_url_with_a_copied_token_is_checked_through_its_source(author, call):
             assert (result.texts[-1], result.executed) == (f"{body}\n", expected_indexes)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no input shows a decoded token")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the store holds the whole URL")
 def test_decoded_token_in_a_url_is_not_saved(cluster, tmp_path):
     project, secret = Project(tmp_path), f"s{os.urandom(16).hex()}"
     project.write_file("token.txt", secret[::-1])

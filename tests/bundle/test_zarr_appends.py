@@ -18,6 +18,7 @@ def build_cells(options, first=1, second=2, factor=1):
     ]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the cell replaces metadata that it read")
 @pytest.mark.parametrize("options", ["append_dim='time'", "mode='a', zarr_format=2"])
 def test_append_to_an_earlier_cells_store_is_restored(author, partner, options):
     def check_run(project, expected_indexes, expected_values, **arguments):

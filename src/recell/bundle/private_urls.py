@@ -5,7 +5,6 @@ An HTTP URL is exported only if the bundle shows its words anyway. An S3 key gra
 
 import re
 from collections.abc import Iterable
-from typing import AnyStr
 
 from msgspec.structs import replace
 
@@ -17,12 +16,6 @@ from recell.formats.content import Content, get_size
 from recell.formats.errors import ContentMissingError
 from recell.formats.trace import Observation, ObservationKind
 from recell.notebook.records import CellRecord
-from recell.tracing.observations.url_references import (
-    TOKEN,
-    list_references,
-    make_reference,
-    replace_references,
-)
 
 WITHHELD_VERSION = b"withheld"
 MAX_SEARCHED_VALUE_SIZE = 16 * 2**20
@@ -43,15 +36,12 @@ class PrivateUrls:
         self._client, self._store = ContentClient(store), store
         self._known_words = set(_WORD.findall(_ZARR_KEYS))
         self._unsearched_contents: list[Content] = []
-        self._unhashed_tokens: set[str] = set()
-        self._tokens_by_reference: dict[str, str] = {}
 
     def add_known_texts(self, records: CheckpointRecords) -> None:
         """`records` must hold only what is exported."""
         source = records.source
         for text in (source.notebook, *map(str.encode, source.cells), *source.modules.values()):
             self._known_words.update(_WORD.findall(text))
-            self._unhashed_tokens.update(TOKEN.findall(text.decode("latin-1")))
         contents = {group.content for cell in records.cells for group in cell.groups}
         contents.update(cell.outputs for cell in records.cells)
         self._unsearched_contents = sorted(
@@ -78,12 +68,9 @@ class PrivateUrls:
         """A withheld URL has no version to check, so the work that read it is never reused."""
         result = []
         for item in observations:
-            if item.kind is ObservationKind.URL:
-                is_known = await self._find_known_tokens(list_references(item.subject))
-                item = replace(item, subject=replace_references(item.subject, self._tokens_by_reference))
-                if host := await self._find_private_host(item.subject, is_known):
-                    self.hosts.add(host)
-                    item = Observation(item.kind, _describe_url(host), WITHHELD_VERSION)
+            if item.kind is ObservationKind.URL and (host := await self._find_private_host(item.subject)):
+                self.hosts.add(host)
+                item = Observation(item.kind, _describe_url(host), WITHHELD_VERSION)
             result.append(item)
         return result
 
@@ -96,27 +83,16 @@ class PrivateUrls:
             reasons.append(reason)
         return replace(cell, volatile_reasons=reasons)
 
-    async def _find_known_tokens(self, references: Iterable[str]) -> bool:
-        """Add the tokens of `references` to `_tokens_by_reference`. Return whether the bundle shows all."""
-        for reference in references:
-            while reference not in self._tokens_by_reference:
-                if self._unhashed_tokens:
-                    for token in _list_trimmed_words(self._unhashed_tokens.pop()):
-                        self._tokens_by_reference[make_reference(token)] = token
-                elif not await self._search_next_content():
-                    return False
-        return True
-
-    async def _find_private_host(self, text: str, has_known_tokens: bool = True) -> str | None:
+    async def _find_private_host(self, text: str) -> str | None:
         """Return the host of the URL in `text`, if that must be withheld."""
         if not (match := _URL.search(text)):
             return None
-        if not has_known_tokens:
-            return match[1]
         words = _WORD.findall(match[2].encode())
         while sum(len(word) for word in words if not self._is_known_word(word)) > MAX_UNKNOWN_LENGTH:
-            if not await self._search_next_content():
+            if not self._unsearched_contents:
                 return match[1]
+            (frames,) = await self._client.get([self._unsearched_contents.pop()])
+            self._add_serialized_words(bytes(frames[0]))
         return None
 
     def _is_known_word(self, word: bytes) -> bool:
@@ -126,20 +102,10 @@ class PrivateUrls:
             match and self._known_words.issuperset(filter(None, match.groups()))
         )
 
-    async def _search_next_content(self) -> bool:
-        """Add the words and tokens of the smallest unsearched value. Return False if there is none."""
-        if not self._unsearched_contents:
-            return False
-        (frames,) = await self._client.get([self._unsearched_contents.pop()])
-        for word in set(_WORD.findall(data := bytes(frames[0]))):
-            self._known_words.update(_list_trimmed_words(word))
-        self._unhashed_tokens.update(TOKEN.findall(data.decode("latin-1")))
-        return True
-
-
-def _list_trimmed_words(word: AnyStr) -> list[AnyStr]:
-    """The length before a serialized string, and the opcode after it, may each be a letter."""
-    return [word, word[1:], word[:-1], word[1:-1]]
+    def _add_serialized_words(self, data: bytes) -> None:
+        """The length before a serialized string, and the opcode after it, may each be a letter."""
+        for word in set(_WORD.findall(data)):
+            self._known_words.update((word, word[1:], word[:-1], word[1:-1]))
 
 
 def _describe_url(host: str) -> str:

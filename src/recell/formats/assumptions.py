@@ -94,10 +94,6 @@ def get_entry_type(name: str, is_directory: bool) -> str:
     return os.path.splitext(name)[1] + "/" * is_directory
 
 
-def is_zarr_metadata(path: str) -> bool:
-    return (name := path.rpartition("/")[2]) in _ZARR_METADATA_NAMES or name == ".zattrs"
-
-
 def find_zarr_directories(paths: Iterable[str]) -> set[str]:
     """Return the Zarr groups and arrays whose metadata files are among `paths`."""
     return {os.path.dirname(path) for path in paths if os.path.basename(path) in _ZARR_METADATA_NAMES}

@@ -11,7 +11,6 @@ from recell.notebook.dependencies import join_phrases
 from recell.notebook.records import ReadKind
 from recell.notebook.report import format_duration
 from recell.tracing.locations.paths import format_subject
-from recell.tracing.observations.url_references import replace_references
 
 MAX_LISTED_ITEMS = 12
 
@@ -26,11 +25,7 @@ def describe_cell(store: ContentStore, cell: SavedCell) -> list[str]:
         return [f"{item.read.name} = {item.preview}" if item.preview else item.read.name for item in present]
 
     def list_subjects(*kinds: ObservationKind) -> list[str]:
-        return [
-            format_subject(replace_references(item.subject, {}))
-            for item in observations
-            if item.kind in kinds
-        ]
+        return [format_subject(item.subject) for item in observations if item.kind in kinds]
 
     distributions = [item for item in observations if item.kind is ObservationKind.DISTRIBUTION]
     tables = load_record(store, entry.tasks, list[TaskTable])

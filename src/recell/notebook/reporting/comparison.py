@@ -10,8 +10,6 @@ from recell.formats.records import load_record
 from recell.formats.trace import Effects, Observation, ObservationKind
 from recell.notebook.checkpoints import StoredCheckpoint
 from recell.tracing.locations.paths import format_subject
-from recell.tracing.observations.url_references import list_references
-from recell.tracing.observations.urls import get_url
 
 # Name -> (identity, preview)
 Items = dict[str, tuple[bytes, str]]
@@ -92,7 +90,7 @@ def _list_variables(checkpoint: StoredCheckpoint) -> Items:
 
 def _list_inputs(store: ContentStore, checkpoint: StoredCheckpoint) -> Items:
     return {
-        format_subject(get_url(item.subject) if list_references(item.subject) else item.subject): (
+        format_subject(item.subject): (
             item.state,
             item.state.decode() if item.kind is ObservationKind.DISTRIBUTION else "",
         )

@@ -30,7 +30,6 @@ from recell.tracing.locations.paths import (
     split_listing_subject,
 )
 from recell.tracing.observations.identity import hash_location, observe_identity
-from recell.tracing.observations.url_references import CopiedTokens
 from recell.tracing.observations.urls import find_mutable_urls, is_immutable_peer
 from recell.tracing.observations.validation import Validator
 from recell.tracing.recording.access_log import AccessLog, Note, NoteKind, Write
@@ -129,16 +128,9 @@ class _Resolver:
 
     def resolve_log(self, outputs: Sequence[Buffer] | None) -> Trace:
         log, view = self._log, self._view
-        observations = [*self._resolve_contents(), *self._resolve_metadata()]
+        observations = [*self._resolve_contents(), *self._resolve_metadata(), *self._resolve_urls()]
         observations += self._resolve_libraries(observations)
         names = {note.subject for note in log.notes if note.kind == NoteKind.VARIABLE}
-        tokens = CopiedTokens(
-            [*(note.subject for note in log.notes if note.kind is NoteKind.URL), *log.volatile_reasons],
-            names,
-            (item.subject for item in observations if item.kind is ObservationKind.FILE),
-            view,
-        )
-        observations += self._resolve_urls(tokens)
         read_paths = (item.subject for item in log.inputs if item.kind is ObservationKind.FILE)
         observations += [
             Observation(ObservationKind.ENVIRONMENT_VARIABLE, name, get_variable_state(name, view.environ))
@@ -173,7 +165,7 @@ class _Resolver:
         return Trace(
             sorted(observations),
             writes,
-            list(map(tokens.redact_text, self._reasons)),
+            self._reasons,
             log.knows_location,
             log.derived_paths,
             {subject for path in log.new_paths for subject in (path, self._to_subject(path))},
@@ -245,9 +237,9 @@ class _Resolver:
                 ]
         return observations
 
-    def _resolve_urls(self, tokens: CopiedTokens) -> list[Observation]:
+    def _resolve_urls(self) -> list[Observation]:
         return [
-            Observation(_URL_KINDS[note.kind], tokens.make_subject(note.subject), note.detail.encode())
+            Observation(_URL_KINDS[note.kind], note.subject, note.detail.encode())
             for note in self._log.notes
             if note.kind in _URL_KINDS
         ]

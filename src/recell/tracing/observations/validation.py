@@ -56,7 +56,6 @@ from recell.tracing.locations.paths import (
 from recell.tracing.observations.assumptions import Assumptions
 from recell.tracing.observations.identity import hash_location, observe_identity
 from recell.tracing.observations.site_fields import is_equivalent_mode
-from recell.tracing.observations.url_references import replace_references, resolve_references
 from recell.tracing.observations.urls import (
     UnverifiableResponseError,
     VersionUnavailableError,
@@ -158,8 +157,7 @@ class Validator:
             case ObservationKind.ENVIRONMENT_VARIABLE:
                 return f"environment variable {subject}"
             case ObservationKind.URL | ObservationKind.URL_LISTING:
-                url = get_url(replace_references(subject, {}))
-                return f"{url} {'version' if kind == ObservationKind.URL else 'listing'}"
+                return f"{get_url(subject)} {'version' if kind == ObservationKind.URL else 'listing'}"
             case ObservationKind.LOCATION:
                 return "absolute path of the " + (
                     "notebook directory" if subject == NOTEBOOK_ROOT else f"data root {subject}"
@@ -322,9 +320,7 @@ class Validator:
                 case _ if kind in LIBRARY_KINDS:
                     return self._libraries.get_state(kind, subject)
                 case _:
-                    if (url := resolve_references(subject, self._view)) is None:
-                        return UNAVAILABLE
-                    return fetch_version(url, kind == ObservationKind.URL_LISTING).encode()
+                    return fetch_version(subject, kind == ObservationKind.URL_LISTING).encode()
         except UnverifiableResponseError:
             return _UNVERIFIABLE_VERSION
         except (OSError, InvalidInputError, VersionUnavailableError):

@@ -14,7 +14,6 @@ from collections.abc import Callable, Mapping
 from io import BytesIO
 from typing import TYPE_CHECKING
 
-from recell.formats.assumptions import is_zarr_metadata
 from recell.formats.content import get_digest
 from recell.formats.digest import Digest
 from recell.formats.trace import EffectKind, FileEffect, Observation, ObservationKind
@@ -51,19 +50,9 @@ def convert_updates(
     log: AccessLog | None, get_outputs: Callable[[], Mapping[str, FileEffect]], digests: "FileDigests"
 ) -> dict[str, Digest]:
     """Turn updates of earlier cells' outputs in `log` into writes, and return the replaced digests."""
-    metadata_reads = _list_replaced_metadata(log) if log else []
-    if log is None or not (log.modified_in_place or metadata_reads):
+    if log is None or not log.modified_in_place:
         return {}
     outputs, converted = get_outputs(), {}
-    for item in metadata_reads:
-        path, digest = item.subject, item.state
-        if (effect := outputs.get(path)) is None or effect.kind is not EffectKind.WRITE:
-            continue
-        if not digest and (version := digests.find_versions({path: item.signature})[path]):
-            digest = version.digest
-        if digest == get_digest(effect.content):
-            log.inputs.remove(item)
-            converted[path] = digest
     for path, (signature, digest) in log.versions_before_update.items():
         effect = outputs.get(path)
         # A path that is listed twice was also written through a handle of earlier work.
@@ -77,18 +66,6 @@ def convert_updates(
             log.notes.add(Note(NoteKind.IDENTITY, WORKING_DIRECTORY))
             converted[path] = digest
     return converted
-
-
-def _list_replaced_metadata(log: AccessLog) -> list[Observation]:
-    """Return the reads of the Zarr metadata files that `log` then wrote. Zarr updates them by a rename.
-
-    Another file does not count, because a variable may still have its replaced version open.
-    """
-    written = (item.path for item in log.writes if item.kind is EffectKind.WRITE and item.source == item.path)
-    paths = {path for path in written if is_zarr_metadata(path)}
-    if not paths:
-        return []
-    return [item for item in log.inputs if item.kind is ObservationKind.FILE and item.subject in paths]
 
 
 def add_updated_inputs(trace: "Trace", replaced_digests: Mapping[str, Digest]) -> None:

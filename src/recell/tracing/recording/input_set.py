@@ -5,7 +5,6 @@ import stat
 import time
 from collections.abc import Collection
 
-from recell.formats.assumptions import is_zarr_metadata
 from recell.formats.trace import EffectKind, Observation, ObservationKind
 from recell.tracing.environment.programs import uses_file_times
 from recell.tracing.files.change_feed import (
@@ -218,9 +217,7 @@ class InputSet:
                 self._log.rehashed_paths.add(path)
                 return hash_file_content(path)
             self._recheck_delay = max(self._recheck_delay, delay)
-        digest = guard_racy_read(path, status)
-        # An append replaces such a file, and `convert_updates` then needs its previous digest.
-        return hash_file_content(path) if not digest and is_zarr_metadata(path) else digest
+        return guard_racy_read(path, status)
 
     def _report_event(self, event: Event) -> None:
         if self._policy.change_feed_path:

@@ -20,5 +20,5 @@ block that recell interrupts keeps its files. Hard links as backups were rejecte
 tasks, and up to 256 MB of memory. The time was not measured. Going back moves the discarded cells' files to the backup directory,
 whatever their size.
 
-**Not covered.** Entries that an unstaged task changes (`known/known_task_files_differ_from_plain_run.py --unstaged-task`). If a removed file cannot be restored, all created files stay, because one may
+**Not covered.** Entries that [an unstaged task](going-back-kept-files-of-unstaged-task.md) replaces or removes. If a removed file cannot be restored, all created files stay, because one may
 be its only copy.

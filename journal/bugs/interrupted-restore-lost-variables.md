@@ -15,3 +15,5 @@
 **Test.** `test_interrupted_restore_finishes` in `tests/notebook/test_jupyter_kernel.py`.
 
 **Cost.** One interrupt no longer shortens a restore.
+
+**Attempts.** None is recorded for what remains open.

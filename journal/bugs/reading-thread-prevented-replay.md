@@ -16,4 +16,4 @@ assignment after `global` cannot be intercepted, so the replay is refused if the
 **Cost.** Global lookups are slower during that replay. For an assignment, `recell run` goes back and a kernel refuses
 (`replay_changes_result_of_thread.py --assignment`).
 
-**Left.** The globals of a method that is not on the thread's stack are not found (`replay_changes_result_of_thread.py --method`).
+The globals of a method that is not on the thread's stack needed [a later fix](replay-hid-globals-from-thread-methods.md).

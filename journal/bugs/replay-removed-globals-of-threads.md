@@ -16,4 +16,5 @@ would change one. When the state advances, `activate_state` leaves such globals 
 
 **Cost.** On a conflict, `recell run` goes back and a kernel refuses (`known_kernel_refuses_concurrent_replay.py --conflict`).
 
-**Left.** During a replay, a thread still sees that cell's working directory, environment and module data, and lacks globals that it looks up by a computed name.
+**Left.** During a replay, a thread still saw that cell's settings, and lacked globals that it looked up by a computed name.
+Later changes cover [settings](thread-saw-settings-of-replay.md) and [lookups](replay-hid-globals-from-thread-methods.md).

@@ -13,4 +13,5 @@ those, and is not within one of the author's patterns, fails until the partner a
 
 **Cost.** An optional field. A new pattern also fails if it would have selected none of the unseen files.
 
-**Left.** The notebook's own directory, which the test expects to fail, other suffixes, and directories without an input.
+**Left.** This fix omitted the notebook's own directory, other suffixes, and directories without an input.
+[A later one](wider-pattern-missed-unused-directories.md) has the cases that are still open.

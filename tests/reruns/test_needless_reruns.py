@@ -33,6 +33,7 @@ def test_irrelevant_edit_executes_no_task(cluster, tmp_path, request, name):
     assert not result.counts["call"]
 
 
+@pytest.mark.optional_libraries
 def test_unrelated_file_beside_a_raster_executes_no_cell(cluster, tmp_path, request):
     pytest.importorskip("rasterio")
     project = Project(tmp_path)

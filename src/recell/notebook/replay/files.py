@@ -9,12 +9,15 @@ while a thread or program is busy whose writes cannot be kept out of the staging
 """
 
 import contextlib
+import functools
 import os
 import shutil
 import threading
 from collections.abc import Callable, Iterator
 
+from recell.client.task_log import TaskLog
 from recell.formats.records import load_record
+from recell.formats.task_tree import TaskTable
 from recell.formats.trace import EffectKind, Effects, Observation, ObservationKind
 from recell.notebook.dependencies import join_phrases
 from recell.notebook.engine import Engine, Step
@@ -48,7 +51,8 @@ def isolate_files(
     """
     step, copies = engine.steps[origin.position], check_replay_files(engine, origin)
     has_task_outputs = bool(origin.record.task_count and _list_written_paths(engine, step))
-    with _discard_writes(engine, tracer, background_work, origin) as work:
+    check_tasks = functools.partial(_check_recomputed_results, engine, engine.steps[origin.position])
+    with _discard_writes(engine, tracer, background_work, origin, on_tasks=check_tasks) as work:
         if has_task_outputs and (work.has_changed_files or has_submitted_tasks):
             raise ReplayError("the running cell may have changed the files that its tasks wrote", [origin])
         for path, location in copies.items():
@@ -106,6 +110,22 @@ def isolate_imports(
             raise ReplayError(f"{format_subject(change.subject)} has changed since it ran", [origin])
 
 
+def _check_recomputed_results(engine: Engine, step: Step, tasks: TaskLog) -> None:
+    """Raise ReplayError if an unsaved object may have other task results than in the saved execution.
+
+    The tasks of a record without `cell_version` had other fingerprints, so a replay executes them again.
+    """
+    record = step.cell.record
+    if record.cell_version or not (tasks.batches and any(group.has_errors() for group in record.groups)):
+        return
+    tables = load_record(engine.session.store, step.cell.entry.tasks, list[TaskTable])
+    for name in sorted({batch.name for batch in tasks.batches}):
+        expected = [result for table in tables if table.name == name for result in table.results]
+        if expected != [result for batch in tasks.batches if batch.name == name for result in batch.results]:
+            reason = f"task {name} gives other results than those that an earlier release saved"
+            raise ReplayError(reason, [step.origin])
+
+
 def _stage_copy(location: str, path: str, origin: Origin) -> None:
     """Show the replay of `origin` the file `location` at `path`."""
     if tracing_state.staging_directory and is_recording():
@@ -130,6 +150,7 @@ def _discard_writes(
     background_work: BackgroundWork,
     origin: Origin,
     on_inputs: Callable[[list[Observation]], None] = lambda inputs: None,
+    on_tasks: Callable[[TaskLog], None] = lambda tasks: None,
 ) -> Iterator[PausedWork]:
     record, work, is_between_cells = origin.record, PausedWork(), tracing_state.view is None
     has_written = _list_written_paths(engine, engine.steps[origin.position]) or record.temporary_directories
@@ -160,6 +181,7 @@ def _discard_writes(
             yield work
         tasks.wait()
         engine.session.print_task_output()
+        on_tasks(tasks)
 
 
 def _writes_only_files(engine: Engine, origin: Origin) -> bool:

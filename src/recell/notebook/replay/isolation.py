@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from recell.fingerprint.modules import is_local_module
 from recell.formats.content import ContentStore
 from recell.formats.errors import ClusterError, ContentMissingError, SerializationError
+from recell.formats.module_names import get_package
 from recell.notebook.ipython.tracked_shell import TrackedShell
 from recell.notebook.libraries.changes import LibraryChanges
 from recell.notebook.libraries.local_modules import find_import_closure
@@ -30,7 +31,7 @@ from recell.notebook.records import Group, ReadKind, get_owner_module
 from recell.notebook.replay.decision import has_same_values
 from recell.notebook.replay.errors import ReplayError
 from recell.notebook.replay.interrupted_cell import InterruptedCell
-from recell.notebook.replay.lineage import get_state_setting
+from recell.notebook.replay.lineage import INTERPRETER, get_state_setting
 from recell.notebook.replay.replayer import ReplayOutcome
 from recell.notebook.replay.temporary_names import repeat_drawn_names
 from recell.notebook.replay.thread_globals import (
@@ -130,6 +131,11 @@ def _execute_cell(
         variables.load_variables(
             name for name in origin.state.bindings if get_owner_module(name) in owner_modules
         )
+        # The execution watched these, so the digest of its changes covers their attributes.
+        module_names = (item.module for item in record.imports)
+        process.libraries.watch_modules(
+            name for name in module_names if get_package(name) in sys.stdlib_module_names
+        )
         with isolate_files(origin), process.libraries.use_listener(changes):
             if process.running_cell:
                 process.running_cell.check_libraries(origin)
@@ -149,6 +155,9 @@ def _execute_cell(
             get_state_setting(key): item
             for key, item in changes.hash_changes(process.modules.take_patches(owner_modules)).items()
         }
+        if not record.cell_version and changes.list_packages().isdisjoint(sys.stdlib_module_names):
+            # Releases before 0.3.0 described the settings of the shell differently.
+            outcome.library_changes.pop(get_state_setting(INTERPRETER), None)
         if describes_values:
             outcome.text_digest = hash_printed_text(recorder.get_messages())
             # The cell also wrote the other holders of a class or an index that it mutated.

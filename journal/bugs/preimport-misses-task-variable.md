@@ -7,10 +7,14 @@ if it read the variable through a subprocess, or if another task's module had im
 
 **Cause.** The client imports a task's local modules, and none of these cases made the task import them itself.
 
-**Fix.** Relative and indirect imports are checked like others. An import is repeated if it named a variable that the task has changed or removed,
-or if it started a program through `subprocess` and a library has changed any variable.
+**Fix.** Relative imports are checked like others. An import is repeated if it named a variable that the task has changed or removed.
 
-**Tests.** In `tests/execution/test_task_imports.py`: `test_task_gets_the_variable_that_its_module_sets`, `test_relative_import_gets_the_variable_that_its_task_set`,
-`test_subprocess_of_a_module_gets_the_variable_that_a_library_set` and `test_import_is_repeated_for_a_module_that_another_task_imported_indirectly`.
+**Tests.** `test_task_gets_the_variable_that_its_module_sets` and `test_relative_import_gets_the_variable_that_its_task_set` in `tests/execution/test_task_imports.py`.
 
-**Cost.** After `load_dotenv()` in a task, a module that runs any program at import executes in each task, and its import [can be refused](repeated-import-is-refused.md).
+**Cost.** A relative import that silently missed the variable [can now be refused](repeated-import-is-refused.md), like an absolute one:
+`tasks/unused_variable_fails_task_import.py --relative`.
+
+**Failed attempts.** Both were undone, and their tests in that file are expected to fail.
+- Repeating each import that started a program refused helpers that only run `uname` (`tasks/unused_variable_fails_task_import.py`).
+- Repeating an indirect preimport lost a cell's later changes to the module (`tasks/repeated_import_loses_cell_mutation.py`).
+  A direct one loses them too: `--direct` is expected to fail, and no fix was attempted.

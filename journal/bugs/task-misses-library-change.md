@@ -29,10 +29,6 @@ Loading a user's patch for each call is a change of the library, so such a task'
 **Failed attempt at `--library-variable`.** A fresh process for every task with an import statement fixed it. Twenty tasks that import xarray then took 15.3 s
 instead of 0.6 s (one run each, on a loaded machine), so it was undone. The task fails with an error that names the variable.
 
-**Status of the open case.** `test_task_adopts_an_instance_or_a_standard_library_patch` and
-`test_task_adopts_a_change_that_precedes_the_import_of_recell` are expected to fail. Nothing watches libraries before `import recell`. Sending
-instances [was tried for a guarded setup](task-repeats-guarded-setup.md). No attempt at the other two is recorded.
-
 **Failed attempt at instances and the standard library.** Sending them fixed both cases, and was undone. A threshold edit then reran a task whose library keeps
 a session with a timestamp, and an edit of a replaced `warnings.showwarning` reran a task that shows no warning.
 `test_task_adopts_an_instance_or_a_standard_library_patch` is expected to fail.

@@ -212,6 +212,7 @@ def test_task_gets_the_variable_that_its_module_sets(project, statement):
     assert project.run(cells).texts[-1] == "2\n"
 
 
+@pytest.mark.xfail(strict=True, reason="the reads of a preimport's subprocess are not observed")
 def test_subprocess_of_a_module_gets_the_variable_that_a_library_set(project):
     project.write_file("site-packages/loader.py", LOADER)
     project.write_file("helpers.py", "import subprocess\nSCALE = subprocess.getoutput('echo $SCALE')")
@@ -311,6 +312,7 @@ def test_enum_of_a_late_import_is_that_of_the_client(project, definition):
         assert project.run([*cells, prefix + source]).texts[-1] == "True 273\n"
 
 
+@pytest.mark.xfail(strict=True, reason="an indirect preimport is not recorded")
 def test_import_is_repeated_for_a_module_that_another_task_imported_indirectly(project):
     project.write_file("site-packages/loader.py", LOADER)
     project.write_file("helpers.py", "import os\nSCALE = os.getenv('SCALE')")

@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import subprocess
 import sys
 import traceback
 from collections.abc import Iterator
@@ -14,8 +13,6 @@ from recell.fingerprint.modules import is_local_module
 from recell.formats.digest import hash_parts
 
 _ALL_VARIABLES = b"*"
-# Marks an import that started a program, whose reads are not observed. No variable has this name.
-_SUBPROCESS_MARKER = b"="
 
 # By module and then by variable, the digest of the value if the import assigned it, or else b"".
 preimport_variables: dict[str, dict[bytes, bytes]] = {}
@@ -40,19 +37,12 @@ def record_variables(statement: Import) -> Iterator[None]:
 
         return convert_key
 
-    def execute_child(*arguments: Any, **keywords: Any) -> Any:
-        names.update((_ALL_VARIABLES, _SUBPROCESS_MARKER) if _is_local_import() else ())
-        return original_execute_child(*arguments, **keywords)
-
-    popen_class: Any = subprocess.Popen
-    original_execute_child, popen_class._execute_child = popen_class._execute_child, execute_child
     for fields in environments:
         fields["encodekey"] = wrap_converter(fields["encodekey"], is_iteration=False)
         fields["decodekey"] = wrap_converter(fields["decodekey"], is_iteration=True)
     try:
         yield
     finally:
-        popen_class._execute_child = original_execute_child
         for fields, earlier in zip(environments, earlier_fields, strict=True):
             fields.update(earlier)
     if not (new_modules := list(filter(is_local_module, set(sys.modules) - earlier_modules))):
@@ -76,10 +66,6 @@ def has_named_variable(module_name: str, variable_name: str) -> bool:
     """Return whether that import assigned `variable_name`, or read it other than in a copy of all."""
     variables, name = preimport_variables.get(module_name, {}), os.fsencode(variable_name)
     return name in variables and (bool(variables[name]) or _ALL_VARIABLES not in variables)
-
-
-def has_started_program(module_name: str) -> bool:
-    return _SUBPROCESS_MARKER in preimport_variables.get(module_name, {})
 
 
 def _get_values() -> Any:

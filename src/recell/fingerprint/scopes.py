@@ -26,7 +26,7 @@ from recell.fingerprint.code_analysis import (
 from recell.fingerprint.context import EncodingContext
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.files import reduce_path
-from recell.fingerprint.late_modules import find_late_modules, list_imported_modules, resolve_statement
+from recell.fingerprint.late_modules import find_late_modules, resolve_statement
 from recell.fingerprint.late_references import find_used_names
 from recell.fingerprint.library_references import (
     capture_accessors,
@@ -46,8 +46,6 @@ from recell.fingerprint.modules import (
     ModuleSnapshot,
     is_local_module,
     is_user_module,
-    preimported_names,
-    preimported_paths,
     record_client_modules,
     record_preimport,
 )
@@ -346,7 +344,3 @@ def _preimport_module(name: str, imported_names: tuple[str, ...]) -> None:
     for item in new_names:
         if path := getattr(sys.modules.get(item), "__file__", None):
             record_preimport(item, path, sorted(filter(is_local_module, set(sys.modules) - earlier_names)))
-    for item in names.intersection(indirect_names := set().union(*preimported_names.values())):
-        if item not in preimported_paths and (path := getattr(sys.modules.get(item), "__file__", None)):
-            loaded_names = indirect_names.intersection(list_imported_modules(Import(item, (), 0)))
-            preimported_paths[item], preimported_names[item] = path, sorted(loaded_names)

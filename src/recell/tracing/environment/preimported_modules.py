@@ -23,7 +23,6 @@ from recell.fingerprint.modules import (
 from recell.fingerprint.preimport_variables import (
     has_named_variable,
     has_outdated_variable,
-    has_started_program,
 )
 from recell.fingerprint.task_patches import extend_module_path
 from recell.formats.errors import RecellError
@@ -57,7 +56,6 @@ def check_preimported_modules(name: str, imported_names: Iterable[str]) -> None:
     if (outdated_reads := _list_outdated_reads(new_names)) or new_paths:
         library_assignments.update(variable for _, variable in outdated_reads)
         read_assignments.clear()
-        read_assignments.update(variable for item, variable in outdated_reads if has_started_program(item))
         path = preimported_paths[item := min(new_names)]
         directory = path.rsplit(os.sep, item.count(".") + 1 + path.endswith("/__init__.py"))[0]
         (sys.path.append if new_paths else extend_module_path)(directory)

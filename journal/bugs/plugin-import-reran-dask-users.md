@@ -1,4 +1,4 @@
-# An edit of the first cell that opened a dataset executed all later Dask users
+# Open: an edit of the first cell that opens a dataset executes all later Dask users
 
 **Found by.** The independent test of clients.
 
@@ -9,9 +9,10 @@ restored import cell, which its first run had not.
 was still executing, so its later entries in `_HANDLED_FUNCTIONS` counted as the plugin's patch. The watch waited only for the
 import of a top-level package.
 
-**Fix.** The new modules of an audited package are watched once none of them is being imported.
+**Attempt.** The new modules of an audited package were watched only once none of them was being imported, and the script passed.
+The independent test of that change then got a stale answer: while a thread imported `scipy.stats`, a cell's assignment to
+`scipy.constants.g` counted as initial state. That is worse than the rerun, so the change was undone.
 
-**Test.** `tests/tracing/test_partial_import_watch.py`, and `jupyter/plugin_import_reruns_dask_users.py` in `tests/known_bugs/fixed.txt`.
+**Test.** `jupyter/plugin_import_reruns_dask_users.py` is expected to fail. `jupyter/patch_during_thread_import_is_missed.py` guards against the stale answer.
 
-**Cost.** A patch that another package or thread makes to those modules during that import counts as their initial state,
-as it already did during a top-level import.
+**Cost.** There is no fix.

@@ -103,7 +103,7 @@ class LibraryWatch:
         self._collect_new_modules()
         # An object's path identifies it in other processes, so it must not depend on the order of imports.
         packages = self._unwatched_names.keys() & self._sections.keys() - ENGINE_PACKAGES
-        packages = sorted(itertools.filterfalse(self._has_running_import, packages))
+        packages = sorted(package for package in packages if not _is_importing(sys.modules.get(package)))
         if packages:
             self._collect_ignored_objects()
         # An object that two packages reference belongs to the first.
@@ -173,11 +173,6 @@ class LibraryWatch:
             or package in foreign_function_callers
             or not _FOREIGN_FUNCTION_PACKAGES.isdisjoint(self.find_referenced_packages(package))
         )
-
-    def _has_running_import(self, package: str) -> bool:
-        """Return whether an import of a module of `package` may still fill the tables of its new modules."""
-        names = self._unwatched_names.get(package, []) if is_audited(package) else []
-        return any(_is_importing(sys.modules.get(name)) for name in (package, *names))
 
     def _collect_new_modules(self) -> None:
         if len(sys.modules) == len(self._seen_names):

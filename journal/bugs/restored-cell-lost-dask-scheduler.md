@@ -13,3 +13,9 @@ its changes to notebook variables. An edit of the scheduler's name executed no l
 
 **Cost.** An edit of the scheduler executes the cells that read it. A cell that sets one that cannot be saved, such as a
 `ThreadPoolExecutor`, runs every time; later cells are still restored. `pool`, `cache` and `callbacks` are still no options.
+
+A second Run All in one kernel now executes the cell that selects the scheduler, and the Dask cells above it, so it fails for a partner
+without their inputs. The independent test of this fix found that. `dask.config.set` reads the previous value, which it keeps in order
+to undo the change, and the cells above do run with another scheduler the second time. No fix was built: dropping the read would not help
+those cells, and the object that `set` returns does depend on it. This fix stays, because the old bug was a wrong answer.
+`bundles/scheduler_setting_fails_second_run_all.py` shows the cost, and is expected to fail.

@@ -62,3 +62,40 @@ def test_postponed_replay_is_required_by_the_next_user_of_its_library(project):
         assert (
             "level.txt has changed" in kernel.execute_cell("ctypes.c_int()", "new", "error").reply["evalue"]
         )
+
+
+@pytest.mark.parametrize(
+    ("seed", "omission"), [(5, "refused"), (6, "skipped"), (7, "skipped before an error")]
+)
+def test_result_after_an_omitted_replay_is_not_shared(project, seed, omission):
+    # recell cannot see the state of libc's generator. `seed` separates the cases in the shared cluster.
+    cells = [
+        "import ctypes",
+        f"ctypes.CDLL(None).srand({seed});",
+        "for index in range(int(open('level.txt').read())):\n    ctypes.CDLL(None).rand()",
+        "print(ctypes.CDLL(None).rand())",
+    ]
+    with open_kernel(project) as first_kernel:
+        run_all_cells(first_kernel, cells[:3])
+    with open_kernel(project) as complete_kernel:
+        run_all_cells(complete_kernel, cells[:3])
+        # This import replays the restored cells while their input is unchanged.
+        assert (
+            complete_kernel.execute_cell(IMPORT.replace("parsing", "ctypes"), "replay").status == "executed"
+        )
+        with open_kernel(project) as kernel:
+            assert run_all_cells(kernel, cells[:3])[-1].status == "restored"
+            project.write_file("level.txt", "2" if omission == "skipped" else "invalid")
+            if omission == "skipped":
+                kernel.execute_cell(cells[2], "id2")
+            else:
+                index = 3 if omission == "refused" else 2
+                kernel.execute_cell(cells[index], f"id{index}", "error")
+                project.write_file("level.txt", "1")
+            kernel.execute_cell(cells[3], "id3")
+        if omission == "skipped":
+            complete_kernel.execute_cell(cells[2], "id2")
+        output = complete_kernel.execute_cell(cells[3], "id3").text
+        draw_count = 4 if omission == "skipped" else 2
+        reference = f"{cells[1]}\nprint([ctypes.CDLL(None).rand() for _ in range({draw_count})][-1])"
+        assert output == complete_kernel.execute_cell(reference, "reference").text

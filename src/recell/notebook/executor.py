@@ -302,6 +302,7 @@ class Executor:
         )
         if error is not None or any(message.type == "error" for message in messages):
             capture.record.volatile_reasons.insert(0, RAISED_EXCEPTION)
+        capture.record.volatile_reasons += self.runtime.replayer.list_volatile_reasons(capture.record)
         reasons = [item for item in capture.record.volatile_reasons if not item.endswith(UNSAVED_VALUE)]
         if (reasons == [RAISED_EXCEPTION] and isinstance(error, Exception) and not cell.tasks.batches) or (
             capture.record.volatile_reasons and not reasons and not cell.tasks.batches

@@ -15,7 +15,7 @@ from typing import Any, NamedTuple, NoReturn, Protocol
 from recell.formats.class_keys import get_class_name
 from recell.formats.module_names import get_package
 from recell.notebook.dependencies import join_phrases
-from recell.notebook.records import CellRecord, Group, Variable
+from recell.notebook.records import CellRecord, Group, ReadKind, Variable
 from recell.notebook.replay.decision import (
     LibraryVersion,
     Progress,
@@ -103,6 +103,8 @@ class Replayer:
         self._versions: set[LibraryVersion] = set()
         # The members of `_versions` that this process lacks, and that the running cell does not need.
         self._postponed_versions: set[LibraryVersion] = set()
+        # The members of `_versions` that this process lacks, because their replay was refused or skipped.
+        self._omitted_versions: set[LibraryVersion] = set()
         # The records with `is_replayed_early` whose cells have run in this process, or failed to, by id.
         self._attempted_records: dict[int, CellRecord] = {}
         # The cells that were replayed for a plan that then failed.
@@ -192,6 +194,7 @@ class Replayer:
 
     def skip_replay(self, origin: Origin) -> None:
         """Stop replaying `origin` for its libraries, because its cell is about to execute again."""
+        self._omitted_versions |= list_versions(origin.record)
         self._add_attempt(origin.record)
         self.on_notice(
             f"This execution replaces [{origin.index}], which cannot be replayed"
@@ -207,6 +210,13 @@ class Replayer:
     def resume_replays(self) -> None:
         self._versions -= self._postponed_versions
         self._postponed_versions.clear()
+
+    def list_volatile_reasons(self, record: CellRecord) -> list[str]:
+        """Return a reason if `record`, executed here, depends on a lineage with a replay that was omitted."""
+        settings = {setting for setting, _ in self._omitted_versions | self._postponed_versions}
+        settings.intersection_update(record.list_reads(ReadKind.SETTING))
+        libraries = sorted(set(map(get_setting_library, settings)))
+        return [f"followed an omitted replay for {join_phrases(libraries)}"] if libraries else []
 
     def take_values(self, binding: Binding) -> dict[str, Any] | None:
         """Hand over the objects of `binding`, if a replay made them."""
@@ -345,6 +355,7 @@ class Replayer:
             settings = list(filter(is_state_setting, record.library_changes))
             if required or settings or not isinstance(error, UnavailableInputError):
                 self._add_foreign_changes(list_seen_changes(record))
+                self._omitted_versions.update(() if is_repeated else list_versions(record))
                 raise
             self.on_notice(f"{error}. It is assumed to have changed no library, as none was seen to change")
             return None

@@ -16,3 +16,7 @@ The refusal did so already; the fix for a second Run All added the skip.
 
 **Left.** The kernel that omitted the replay still lacks its changes, after an error or a notice. A replay that lacks an imported input, and is in no
 `state of` lineage, is still assumed to have changed nothing, with a notice, and later cells are saved.
+
+**Status of the open cases.** `test_repeated_cell_keeps_the_change_of_its_restored_execution` and
+`test_continuation_keeps_the_change_of_a_cell_whose_input_is_absent` are expected to fail. Neither replay has its input. Failing instead would also
+stop every such cell that changed nothing. No attempt is recorded.

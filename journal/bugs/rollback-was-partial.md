@@ -14,6 +14,6 @@ renamed directory with attributes of its own stays.
 
 **Tests.** `cells/rollback_is_partial.py --hard-link` and `--attribute`.
 
-**Left.** After the large append, the run fails and names the consumed input (`cells/rollback_is_partial.py`).
+The large append of `cells/rollback_is_partial.py` needed [a later fix](going-back-repeated-update-in-place.md).
 
 **Cost.** Beside an update that stays, the discarded cells' other files remain too, and the run can fail.

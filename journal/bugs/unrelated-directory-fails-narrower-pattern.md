@@ -10,3 +10,5 @@
 `[0-9]*/input.txt` silently selects a subset. The two cases differ only in those names, which a bundle does not disclose.
 
 **Test.** `bundles/unrelated_directory_fails_narrower_pattern.py`, expected to fail.
+
+**Cost.** There is no fix, and no attempt is recorded.

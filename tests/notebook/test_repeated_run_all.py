@@ -99,3 +99,33 @@ def test_result_after_an_omitted_replay_is_not_shared(project, seed, omission):
         draw_count = 4 if omission == "skipped" else 2
         reference = f"{cells[1]}\nprint([ctypes.CDLL(None).rand() for _ in range({draw_count})][-1])"
         assert output == complete_kernel.execute_cell(reference, "reference").text
+
+
+# recell cannot see this library's state, which is in the operating system.
+DESCRIPTOR_LIBRARY = """import os
+_descriptor = os.pipe()[0]
+def toggle_blocking(count):
+    for _ in range(count):
+        os.set_blocking(_descriptor, not get_blocking())
+def get_blocking(): return os.get_blocking(_descriptor)"""
+TOGGLING_CELLS = ["import spool", "spool.toggle_blocking(int(open('level.txt').read()))"]
+
+
+def test_repeated_cell_keeps_the_change_of_its_restored_execution(project, tmp_path, request):
+    install_library(tmp_path / "site-packages", "spool", "1.0", DESCRIPTOR_LIBRARY)
+    with restore_and_change_input(project, TOGGLING_CELLS) as kernel:
+        kernel.execute_cell(TOGGLING_CELLS[1], "id1")
+        output = kernel.execute_cell("print(spool.get_blocking())", "new").text
+    request.applymarker(pytest.mark.xfail(strict=False, reason="the first execution cannot be replayed"))
+    assert output == "False\n"  # After 1 + 22 toggles.
+
+
+def test_continuation_keeps_the_change_of_a_cell_whose_input_is_absent(project, tmp_path, request):
+    install_library(tmp_path / "site-packages", "spool", "2.0", DESCRIPTOR_LIBRARY)
+    reader = "print(spool.get_blocking())"
+    project.run(TOGGLING_CELLS)
+    assert project.run([*TOGGLING_CELLS, reader], "--from-cell", "3").texts[-1] == "False\n"
+    (project.directory / "level.txt").unlink()
+    result = project.run([*TOGGLING_CELLS, f"{reader}\nis_edited = True"], "--from-cell", "3")
+    request.applymarker(pytest.mark.xfail(strict=False, reason="the cell is assumed to change no library"))
+    assert result.texts[-1] == "False\n"

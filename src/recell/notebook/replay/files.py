@@ -121,7 +121,13 @@ def _check_recomputed_results(engine: Engine, step: Step, tasks: TaskLog) -> Non
     tables = load_record(engine.session.store, step.cell.entry.tasks, list[TaskTable])
     for name in sorted({batch.name for batch in tasks.batches}):
         expected = [result for table in tables if table.name == name for result in table.results]
-        if expected != [result for batch in tasks.batches if batch.name == name for result in batch.results]:
+        results = [
+            result
+            for batch in tasks.batches
+            for index, result in enumerate(batch.results)
+            if batch.name == name and index not in batch.errors  # A table has no row for a failed task.
+        ]
+        if expected != results:
             reason = f"task {name} gives other results than those that an earlier release saved"
             raise ReplayError(reason, [step.origin])
 

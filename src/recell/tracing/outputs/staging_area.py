@@ -84,8 +84,8 @@ class StagingArea:
         """Record a failure if the area has been full, before files of `file_sizes` are freed or saved."""
         if self._open_time is None or self.failure:
             return
-        self._check_parent()
         if self._monitor:
+            self._check_parent()  # Only in TMPDIR: the task itself may remove any other parent.
             is_full = not self._monitor.take_sample() or self._monitor.last_full_time >= self._open_time
         else:
             is_full = not measure_free_space(self._parent)

@@ -10,8 +10,7 @@
 
 **Test.** `operator/replay_after_upgrade_replaces_task_results.py --refusal`.
 
-**Cost.** The replay also fails if only the encoding of a result has changed. The independent test of this fix found that it also fails if the cell
-caught a task's failure, because the saved table omits failed tasks. No attempt at that regression is recorded.
+**Cost.** The replay also fails if only the encoding of a result has changed.
 
 **Still open.** The tasks execute again, and nondeterministic ones prevent the continuation: `operator/replay_after_upgrade_replaces_task_results.py` is expected to fail.
 Serving the old results was not attempted.

@@ -13,7 +13,14 @@ The running cell's `force_id` is in shared memory, so a pool of an earlier cell 
 A cell without calls of its own also stored no tree.
 
 **Still open.** A new interpreter, such as a subprocess or a `spawn` pool, has neither the tracer's state nor the shared memory.
-No fix was attempted.
+
+**Attempt for a new interpreter, not kept.** The process that runs cells exported its id and the `force_id` as environment variables,
+which `is_forked_process` and `get_shared_force_id` read. The subprocess still printed the old value after `invalidate`: its
+`state.send_note` does nothing. Once `report_forked_calls` also called `os.access(encode_note_path(note), os.F_OK)`, that test passed,
+as did six cases for forked processes. `force` of a subprocess, `spawn` pools and a task's subprocess were not run.
+The change adds variables to the environment of every cell and program, and a nested `recell run` would count as a forked process.
+Their effect on reuse was not tested. A variable also cannot carry a later `force_id` to the pool of an earlier cell.
+The approach remains worth finishing for `invalidate`.
 
 **Test.** `test_tasks_of_a_forked_process_are_discarded`. `test_tasks_of_a_subprocess_are_discarded` is expected to fail.
 

@@ -11,7 +11,15 @@ read of `/proc/self/cwd/in` kept the old content.
 one.
 
 **Attempts and alternatives.** `DirEntry.is_symlink` is still stale: it makes no system call, and the state of a listing has
-only one bit of type per name. That change of format was not attempted.
+only one bit of type per name.
+
+An attempt made `list_directory` return a third value for a link, which `hash_listing` encoded as `name//`. The expected failure then
+passed for a cell and a task. But a task that listed a directory in which it had written saw a link to a file as a directory, because
+`directory_streams.py` tests the value for truth. Comparing it with 1 there corrected that case.
+
+The attempt was not kept. It changes the digest of a listing that contains a link, so saved work with such a listing would run again,
+whether or not it called `is_symlink`. The other users of the boolean, among them staged outputs and the assumptions of bundles, were
+neither converted nor tested. A fix remains possible: it needs a link type in all of them, and must accept the released digests.
 
 **Test.** `tests/outputs/test_repeated_runs.py`, where the listing is an expected failure.
 

@@ -7,7 +7,7 @@ After an edit of the third, the pool's process dies with "Can't get attribute", 
 
 **Cause.** The replay forks with only the variables that its cell read. It works if that cell also reads the function.
 
-**Fix.** None was attempted.
+**Fix.** None was attempted. It is no regression: on 0.2.0 the test fails with the same "Can't get attribute" and times out.
 
 **Test.** `test_replayed_pool_finds_a_function_of_a_restored_cell`, expected to fail.
 

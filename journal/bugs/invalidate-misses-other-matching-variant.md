@@ -1,4 +1,4 @@
-# Open: `invalidate` misses another valid result of a task
+# `invalidate` missed another valid result of a task
 
 **Found by** the independent test of the fixes to the task queue.
 
@@ -8,8 +8,10 @@ value.
 **Cause.** The first execution on a new worker records another observation of libraries than later ones, and both hold. `_find_entries` selects only
 the variant in the checkpoint.
 
-**Why it is open.** It was found after the last fixes of this release. No attempt is recorded.
+**Fix.** The command discards every listed variant of each of the cell's calls. Why the two observations differ was not established.
 
-**Test.** `history/invalidate_misses_other_matching_variant.py`, expected to fail.
+**Open case.** Only the shared namespace is searched for further variants, so an import's own may remain. That was read from the code, and has no test.
 
-**Cost.** There is no fix.
+**Test.** `history/invalidate_misses_other_matching_variant.py`.
+
+**Cost.** The same call's recent results for other versions of its files execute again, also for colleagues. Their checkpoints keep their values.

@@ -8,6 +8,9 @@
 
 **Fix.** `_check_recomputed_results` omits them.
 
-**Test.** None yet.
+**Open cases.** Equal results are still refused if their encoding changed between the releases, as for a set of strings, or if threads submit the
+tasks in another order. The comparison stays, because it replaces a silent wrong answer. No further fix was attempted.
+
+**Test.** `operator/failed_task_prevents_continuing_after_upgrade.py`. With `--set`, it is expected to fail.
 
 **Cost.** None is known.

@@ -48,3 +48,14 @@ The medians are 11% and 17% higher. Every edit restored cells 1 to 8.
 
 c53ab48 gave noisier figures by the same method: 9.6, 9.1 and 8.7 s against 9.8, 10.6 and 7.7 s for the first run, and 3.1, 2.3 and
 2.2 s against 2.3, 2.0 and 1.9 s for the edit.
+
+## Release 0.3.0
+
+The same method. The release differs from 2cb96c1 only in the `invalidate` command.
+
+| Step | 8bcbccd (0.2.0) | 2cb96c1 |
+| --- | --- | --- |
+| First run, 8,400 tasks | 9.2, 8.3, 8.7 s | 10.3, 9.7, 10.2 s |
+| Edit of cell 9, 100 tasks | 2.1, 2.0, 2.2 s | 2.8, 2.8, 2.3 s |
+
+The medians are 17% and 33% higher. Every edit restored cells 1 to 8. The increase was not attributed to single fixes.

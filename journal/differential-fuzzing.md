@@ -159,3 +159,11 @@ At 7d8ccff6, 12 seeds from each of 110000 (`--external --partner-cluster`), 1110
 
 At 38ff71e7, 15 seeds from 115000 on were selected because a partner gets a 404 for a URL that a cell reads, and 14 passed their 6 edits. In seed 115167, `ls data`
 failed at a partner without inputs. That is the documented behaviour, but the reference did not recognize the error of `%%bash`. It now does, and the seed passes.
+
+## Release 0.3.0
+
+At 2cb96c1, six new seeds from each of 120000, 121000, 122000, 123000 and 124000 ran to their end, with six edits each and one mode for each range.
+None failed. In the two modes with a partner, 12 runs ended in accepted refusals.
+
+An independent review found that the partner's reference accepts too much in two cases. An unrelated expected error in a cell that read an assumed URL
+counts as a refusal. After a refusal, only the earlier outputs are compared, so a saved fallback could go unnoticed.

@@ -13,4 +13,6 @@ tasks in another order. The comparison stays, because it replaces a silent wrong
 
 **Test.** `operator/failed_task_prevents_continuing_after_upgrade.py`. With `--set`, it is expected to fail.
 
-**Cost.** None is known.
+**Cost.** A saved table has no positions. The independent test of this fix showed that a replay is accepted if another call fails than before and
+the remaining results are equal, so the rebuilt object differs. It saw the same once with a checkpoint of this release, when a caught failure did not
+recur. Both need a task that fails for an unobserved reason, and neither has a test. The fix stays, because the refusal hit every deterministic cell that caught a failure.

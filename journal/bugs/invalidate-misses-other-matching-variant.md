@@ -1,4 +1,4 @@
-# `invalidate` missed another valid result of a task
+# Open: `invalidate` misses another valid result of a task
 
 **Found by** the independent test of the fixes to the task queue.
 
@@ -8,10 +8,11 @@ value.
 **Cause.** The first execution on a new worker records another observation of libraries than later ones, and both hold. `_find_entries` selects only
 the variant in the checkpoint.
 
-**Fix.** The command discards every listed variant of each of the cell's calls. Why the two observations differ was not established.
+**Attempt.** The command discarded every listed variant of the cell's calls, and the script passed. The independent test of that change showed that
+a colleague who made the same calls on other files then lost their task results: their export had none, and their next run drew new samples.
+That is more common and worse, so the change was undone. `history/invalidate_discards_tasks_of_other_inputs.py` guards against it.
+Discarding only the variants whose file observations agree with the cell's was not tried.
 
-**Open case.** Only the shared namespace is searched for further variants, so an import's own may remain. That was read from the code, and has no test.
+**Test.** `history/invalidate_misses_other_matching_variant.py`, expected to fail.
 
-**Test.** `history/invalidate_misses_other_matching_variant.py`.
-
-**Cost.** The same call's recent results for other versions of its files execute again, also for colleagues. Their checkpoints keep their values.
+**Cost.** There is no fix.

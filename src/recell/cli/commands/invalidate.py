@@ -22,6 +22,6 @@ def command(name: str, index: int) -> None:
     _, cell = checkpoint.list_cells(index)[-1]
     session.store.run(session.catalog.check_writable(checkpoint.run.name))
     session.use_namespace(checkpoint.run.namespace)
-    tasks = invalidate_cell(session, cell, waits_for_tasks=True, includes_other_variants=True)
+    tasks = invalidate_cell(session, cell, waits_for_tasks=True)
     task_count = len(tasks | invalidate_file_writers(session, checkpoint, index))
     click.echo(f"Discarded cell {index} of {checkpoint.run.name} and {task_count:,} task results")

@@ -44,13 +44,11 @@ def invalidate_cell(
     cell: SavedCell,
     kept_tasks: Collection[tuple[Digest, bytes]] = (),
     waits_for_tasks: bool = False,
-    includes_other_variants: bool = False,
 ) -> set[tuple[Digest, bytes]]:
     """Remove `cell` and the tasks that it used, except `kept_tasks`, from the index. Return those tasks.
 
     Committed checkpoints keep their values. The tasks go first, so that a concurrent run cannot
     rebuild the cell from them. If it `waits_for_tasks`, that includes those that are still running.
-    `includes_other_variants` also removes the tasks' entries with other observations, which may hold too.
     """
     store = session.store
     tables = store.run(load_task_tables(store.contents, [cell.entry.tasks]))
@@ -75,8 +73,7 @@ def invalidate_cell(
         if waits_for_tasks:
             _wait_for_running_tasks(session, unfinished)
         entries = store.run(_find_entries(session, EntryKind.TASK, pending, namespaces))
-        finished = {fingerprint for fingerprint, _ in pending if includes_other_variants}
-        entries += store.run(_find_late_entries(session, unfinished | finished))
+        entries += store.run(_find_late_entries(session, unfinished))
         task_entries.append(entries)
         tables, visited, visited_fingerprints = [], visited | pending, visited_fingerprints | unfinished
     # After an interrupted wait, the next `invalidate` needs the same entries to find their nested tasks.
@@ -170,7 +167,7 @@ async def _select_claimed_tasks(session: Session, keys: list[Key]) -> list[Key]:
 
 
 async def _find_late_entries(session: Session, fingerprints: Collection[Digest]) -> list[tuple[Key, Entry]]:
-    """Return the results and orphaned trees of the calls `fingerprints`, for any inputs."""
+    """Return the results and orphaned trees of the unfinished calls `fingerprints`, for any inputs."""
     keys = [make_key(EntryKind.TASK, fingerprint) for fingerprint in fingerprints]
     keys += list(map(make_orphaned_tree_key, keys))
     return [

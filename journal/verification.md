@@ -34,6 +34,20 @@ variable. Instead an item is explained if two fresh executions disagree on it. T
 The repetition is a new process. Repeating one cell in place would have needed a rollback of variables, libraries and the
 sandbox. The cost is that the earlier cells execute twice, though without their tasks.
 
+## An item that varies is inconclusive
+
+At first an item that varied counted as explained, and `verify` exited with 0. `[random(), stale_factor]` therefore passed.
+
+| Option | Outcome |
+| --- | --- |
+| Compare the elements of small numeric arrays (0.3.0) | Found the stale element of arrays up to 1 MB in cells with unseeded draws. Lists, task results, files, larger arrays and clock readings still passed. It needed a second heuristic for draws that repeat by chance. |
+| Extend that to every container and file format | Rejected by argument: `noise + stale_factor` is one number, so no decomposition finds every stale part. |
+| A third outcome (chosen) | Any varying item other than text gives status 3, until the user accepts it by name. It replaced about 110 lines. |
+
+Text is exempt because nearly every notebook prints a duration, and text is already compared by word. There are two costs. A timer
+variable or a stamped dataset needs `--accept`. A small array with one stale and one random element is now inconclusive instead of stale,
+and passes if the user accepts it without looking.
+
 ## Measurements
 
 The heatwave example with 240 files, on the embedded cluster of a 32-core machine at a load of 22, one run each: the first

@@ -80,9 +80,6 @@ VARYING_NOTEBOOKS = {
 STALE_CELLS = {
     "variable y": f"import time\nprint(time.time())\ny = {READ_FACTOR}",
     "variable z": f"import random\nnoise = random.random()\nz = {READ_FACTOR}",
-    "variable array": f"import numpy as np, random\narray = np.array([random.random(), {READ_FACTOR}])",
-    "variable table": "import pandas as pd, random\n"
-    f"table = pd.DataFrame(dict(name=['a'], noise=random.random(), factor={READ_FACTOR}))",
     "output stdout": f"import time\nprint(time.time())\nprint({READ_FACTOR})",
     "output text/plain": f"import time\n{{'seconds': time.time(), 'model': 'ab'[{READ_FACTOR} - 2]}}",
     "figure image/png": f"import matplotlib.pyplot as plt\nplt.plot([0, {READ_FACTOR}]);",
@@ -93,6 +90,17 @@ STALE_CELLS = {
     "task dask": f"import dask\ndef scale(i):\n    COUNT('task')\n    return i * {READ_FACTOR}\n"
     "total = dask.delayed(scale)(3).compute()",
     "outcome ": f"assert {READ_FACTOR} == 2",
+}
+
+
+PARTLY_VARYING_CELLS = {
+    "list": f"import random\nvalues = [random.random(), {READ_FACTOR}]",
+    "array": f"import numpy as np, random\nvalues = np.array([random.random(), {READ_FACTOR}])",
+    "table": "import pandas as pd, random\n"
+    f"values = pd.DataFrame(dict(name=['a'], noise=random.random(), factor={READ_FACTOR}))",
+    "task": f"import random, recell\n@recell.task\ndef values():\n    return random.random(), {READ_FACTOR}\n"
+    "values.submit().result();",
+    "file": f"import pathlib, time\npathlib.Path('values').write_text(str([time.time(), {READ_FACTOR}]));",
 }
 
 
@@ -134,7 +142,7 @@ def test_reproducible_notebook_has_no_difference(tmp_path, name):
 def test_varying_items_are_explained_and_later_cells_stay_comparable(tmp_path, name):
     project = Project(tmp_path)
     project.run(VARYING_NOTEBOOKS[name])
-    assert list_differing_cells(verify_project(project)) == [1, 2]
+    assert list_differing_cells(verify_project(project, exit_code=3)) == [1, 2]
 
 
 def test_elements_that_repeat_by_chance_are_explained(tmp_path):
@@ -146,16 +154,33 @@ floors, padded = np.maximum(draws, 0.9), np.append(draws, [np.nan, 2])
 """
     project = Project(tmp_path)
     project.run([source])
-    assert list_differing_cells(verify_project(project)) == [1]
+    assert list_differing_cells(verify_project(project, exit_code=3)) == [1]
 
 
-@pytest.mark.xfail(strict=True, reason="a list is judged whole")
-def test_stale_element_of_a_varying_list_is_found(tmp_path):
+@pytest.mark.parametrize("name", PARTLY_VARYING_CELLS)
+def test_item_with_a_varying_and_a_stale_part_is_inconclusive(tmp_path, name):
     project = Project(tmp_path)
     (project.log_directory / "factor").write_text("2")
-    project.run([f"import random\nvalues = [random.random(), {READ_FACTOR}]"])
+    project.run([PARTLY_VARYING_CELLS[name]])
     (project.log_directory / "factor").write_text("3")
-    verify_project(project, exit_code=1)
+    report = verify_project(project, exit_code=3)
+    assert (report["outcome"], report["is_verified"]) == ("inconclusive", False)
+    assert {item["name"] for item in report["inconclusive"]} == {"values"}
+
+
+def test_varying_text_and_accepted_items_are_verified(tmp_path):
+    project = Project(tmp_path)
+    (project.log_directory / "factor").write_text("2")
+    source = f"import time\nprint(time.time())\ntimes = {{'start': time.time()}}\nfactor = {READ_FACTOR}"
+    project.run([source + "\nopen(f'{time.time()}.log', 'w').close()"])
+    arguments = ["verify", project.notebook_path, "--name", project.name, "--accept", "times"]
+    assert "--accept NAME for " in project.run_command(*arguments, exit_code=3).stdout
+    arguments += ["--accept", "*.log", "--accept", "factor"]
+    process = project.run_command(*arguments)
+    assert "is verified" in process.stdout
+    assert "--accept factor matches no item that varies" in process.stderr
+    (project.log_directory / "factor").write_text("3")
+    assert "variable factor differs" in project.run_command(*arguments, exit_code=1).stdout
 
 
 @pytest.mark.parametrize("item", STALE_CELLS)
@@ -232,7 +257,7 @@ def test_date_is_explained_although_both_fresh_executions_happen_on_one_day(tmp_
     task = f"recell.task(lambda: {readings[1]} + {READ_FACTOR}).submit().result()"
     project.run(["import datetime, time, recell", *cells, task])
     (project.log_directory / "factor").write_text("3")
-    assert list_differing_cells(verify_project(project)) == [2, 3, 4, 5]
+    assert list_differing_cells(verify_project(project, exit_code=3)) == [2, 3, 4, 5]
 
 
 @pytest.mark.parametrize("write", ["save('cache')", "os.mkdir('cache'); save('cache/a')"])

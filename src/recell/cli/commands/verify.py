@@ -1,5 +1,7 @@
 """`recell verify`"""
 
+import shlex
+
 import click
 
 from recell.cli.notebook_options import name_option, open_notebook, parameters_option
@@ -12,6 +14,8 @@ from recell.notebook.verification.alignment import list_executed_sources
 from recell.notebook.verification.report import Request, Verification
 from recell.notebook.verification.verifier import verify_checkpoint
 
+INCONCLUSIVE_STATUS = 3
+
 
 @click.command()
 @click.argument("notebook")
@@ -23,6 +27,13 @@ from recell.notebook.verification.verifier import verify_checkpoint
     metavar="FRACTION",
     help="The fraction of each function's tasks to execute. Default: 0.01, but at least 20 tasks.",
 )
+@click.option(
+    "--accept",
+    "accepted_patterns",
+    multiple=True,
+    metavar="NAME",
+    help="A variable, file, figure or task that is expected to vary, or a glob pattern. Can be repeated.",
+)
 @json_option
 @cluster_option
 def command(
@@ -30,12 +41,13 @@ def command(
     name: str | None,
     parameters: tuple[tuple[str, str], ...],
     sample: float | None,
+    accepted_patterns: tuple[str, ...],
     as_json: bool,
 ) -> None:
     """Execute every cell of NOTEBOOK and a sample of its tasks, and compare them with the last checkpoint.
 
-    Exits 1 at a difference that unseeded randomness or the clock does not explain. Changes no saved result or
-    output file.
+    Exits with 1 if an item is stale, and with 3 if one varies between executions and so cannot be verified.
+    Changes no saved result or output file.
     """
     if sample is not None and not 0 <= sample <= 1:
         raise InvalidInputError(f"--sample is {sample}; expected a fraction from 0 to 1")
@@ -43,7 +55,13 @@ def command(
     checkpoint = find_checkpoint(session, name)
     sources = list_executed_sources(document, checkpoint, session.store)
     request = Request(session.directory, checkpoint.revision, sources, sample)
-    verification = verify_checkpoint(checkpoint, request, lambda text: click.echo(text, err=True))
+    verification = verify_checkpoint(
+        checkpoint, request, accepted_patterns, lambda text: click.echo(text, err=True)
+    )
+    varying_items = [item for cell in verification.cells for item in cell.differences if item.is_explained]
+    for pattern in accepted_patterns:
+        if not any(item.matches_pattern(pattern) for item in varying_items):
+            click.echo(f"--accept {shlex.quote(pattern)} matches no item that varies", err=True)
     if as_json:
         print_json(verification)
     else:
@@ -51,6 +69,13 @@ def command(
     if difference := verification.first_difference:
         click.echo(f"{checkpoint.revision} is not verified: {difference.describe()}", err=as_json)
         raise click.exceptions.Exit(1)
+    if names := list(dict.fromkeys(item.name for item in verification.inconclusive)):
+        click.echo(
+            f"{checkpoint.revision} is inconclusive: an item that varies can hide a stale part. Seed the "
+            f"random numbers and leave out timestamps, or pass --accept NAME for {join_phrases(names)}",
+            err=as_json,
+        )
+        raise click.exceptions.Exit(INCONCLUSIVE_STATUS)
 
 
 def _print_summary(verification: Verification) -> None:

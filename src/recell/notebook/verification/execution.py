@@ -6,7 +6,6 @@ so that each later cell is compared on the inputs that it had in the checkpoint.
 
 import os
 import sys
-from typing import Any
 
 import msgspec
 
@@ -25,10 +24,9 @@ from recell.notebook.ipython.headless_shell import HeadlessShell
 from recell.notebook.records import CellRecord, Message, get_owner_module
 from recell.notebook.state import Origin, State
 from recell.notebook.verification.alignment import list_code_cells, list_saved_cells
-from recell.notebook.verification.array_elements import compare_elements
 from recell.notebook.verification.comparison import compare_outputs, compare_variables
 from recell.notebook.verification.files import NotebookFiles
-from recell.notebook.verification.report import ArrayTable, CellVerification, Difference, Request
+from recell.notebook.verification.report import CellVerification, Difference, Request
 from recell.notebook.verification.tasks import SamplingResolver
 from recell.tracing.locations.path_literals import source_paths
 from recell.tracing.sandbox.clock import shift_clock
@@ -56,7 +54,6 @@ class FreshExecution:
         self._files = NotebookFiles(session)
         self._resolver = session.evaluator.resolver = SamplingResolver(session, self._files, request)
         self._saved_state = State()
-        self.arrays: ArrayTable = {}
 
     def verify_cells(self) -> list[CellVerification]:
         """Execute and compare the cells, up to the first that fails."""
@@ -112,8 +109,6 @@ class FreshExecution:
         result.has_unseeded_draws |= capture.record.has_unseeded_draws
         fresh_groups = capture.record.groups
         self._compare_variables(saved.record, capture.record, result)
-        if result.has_unseeded_draws:
-            self._compare_arrays(capture.variables.values, result)
         self._files.finish_cell(saved, result)
         if self._files.has_deferred_files():  # The saved variables say that those files exist.
             capture.record.groups = fresh_groups
@@ -121,12 +116,6 @@ class FreshExecution:
         if hides_files:  # The cell took another branch than `saved`.
             result.differences = list(filter(self._files.is_guarded, result.differences))
         executor.append_cell(result.index, source.text, capture, executor.save_values(capture))
-
-    def _compare_arrays(self, values: dict[str, Any], result: CellVerification) -> None:
-        for name in (item.name for item in result.differences if item.kind == "variable"):
-            binding = self._saved_state.bindings.get(name)
-            if binding and (elements := compare_elements(name, binding.group, values, self._session.store)):
-                self.arrays.setdefault(result.index, {})[name] = elements
 
     def _compare_variables(self, saved: CellRecord, fresh: CellRecord, result: CellVerification) -> None:
         """Add the differences to `result`, and give `fresh` the saved groups of those that can be loaded."""
@@ -162,6 +151,6 @@ if __name__ == "__main__":
     with open(os.dup(2), "w") as _progress_stream, open(int(sys.argv.pop()), "wb") as result_file:
         try:
             execution = FreshExecution(msgspec.msgpack.decode(sys.stdin.buffer.read(), type=Request))
-            result_file.write(msgspec.msgpack.encode((execution.verify_cells(), execution.arrays)))
+            result_file.write(msgspec.msgpack.encode(execution.verify_cells()))
         except RecellError as failure:
             sys.exit(f"Error: {failure}")

@@ -1,6 +1,13 @@
 """What a verification asks of one execution of the notebook, and what it finds."""
 
+import fnmatch
+import re
+from collections.abc import Sequence
+from typing import Literal
+
 import msgspec
+
+Outcome = Literal["verified", "stale", "inconclusive"]
 
 
 class Difference(msgspec.Struct):
@@ -22,25 +29,14 @@ class Difference(msgspec.Struct):
     def get_identity(self) -> tuple[str, ...]:
         return self.kind, self.name, self.task, self.digest
 
+    def matches_pattern(self, pattern: str) -> bool:
+        """`pattern` is a name or a glob pattern. A variable's name covers its items and attributes."""
+        base_name = re.split(r"[.\[]", self.name)[0] if self.kind == "variable" else self.name
+        return pattern in (self.name, base_name) or fnmatch.fnmatchcase(self.name, pattern)
+
     def describe(self) -> str:
         previews = f": saved {self.saved}, fresh {self.fresh}" if self.saved != self.fresh else ""
         return f"cell {self.cell}: {f'{self.kind} {self.name}'.strip()} differs{previews}"
-
-
-class ArrayElements(msgspec.Struct):
-    """The float64 `values` of a fresh array. The masks have one byte per element.
-
-    `difference_mask` marks those that differ from the saved array, and `stale_mask` those of them that every
-    repetition has given again.
-    """
-
-    values: bytes
-    difference_mask: bytes
-    stale_mask: bytes
-
-
-# By cell index and variable name.
-ArrayTable = dict[int, dict[str, ArrayElements]]
 
 
 class CellVerification(msgspec.Struct):
@@ -59,13 +55,35 @@ class CellVerification(msgspec.Struct):
 
 
 class Verification(msgspec.Struct):
-    """The JSON document of `recell verify`. `first_difference` is the first that is not explained."""
+    """The JSON document of `recell verify`.
+
+    `first_difference` is the first that is not explained. `inconclusive` has the items that vary, and may
+    therefore hide a stale part, except for text and those that the user accepted.
+    """
 
     name: str
     checkpoint: str
+    outcome: Outcome
     is_verified: bool
     first_difference: Difference | None
+    inconclusive: list[Difference]
     cells: list[CellVerification]
+
+
+def build_verification(
+    name: str, checkpoint: str, cells: list[CellVerification], accepted_patterns: Sequence[str]
+) -> Verification:
+    difference = next((item for cell in cells for item in cell.list_unexplained()), None)
+    inconclusive = [
+        item
+        for cell in cells
+        for item in cell.differences
+        # Text is compared by word, so a word that varies hides no other.
+        if item.is_explained and item.kind != "output"
+        if not any(map(item.matches_pattern, accepted_patterns))
+    ]
+    outcome: Outcome = "stale" if difference else "inconclusive" if inconclusive else "verified"
+    return Verification(name, checkpoint, outcome, outcome == "verified", difference, inconclusive, cells)
 
 
 class Request(msgspec.Struct):

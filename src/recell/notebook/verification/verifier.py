@@ -3,7 +3,7 @@
 Knowing that a cell read the clock says nothing about which of its results depend on it: a printed timing must
 not excuse a stale variable. So each item is judged by itself. If the first execution differs from the
 checkpoint, the notebook is executed again, under a shifted clock. An item that changes again is not
-reproducible, whereas one that has the same new state each time is stale in the checkpoint.
+reproducible, so it cannot be verified. One that has the same new state each time is stale in the checkpoint.
 
 Each execution is a new process with its own sandbox, so nothing has to be undone between them.
 """
@@ -12,15 +12,14 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 import msgspec
 
 from recell.formats.errors import RecellError
 from recell.notebook.checkpoints import StoredCheckpoint
 from recell.notebook.verification.alignment import find_source_difference, list_saved_cells
-from recell.notebook.verification.array_elements import update_stale_mask
-from recell.notebook.verification.report import ArrayTable, CellVerification, Request, Verification
+from recell.notebook.verification.report import CellVerification, Request, Verification, build_verification
 
 # A random item with few possible values can repeat by chance, so its cell gets this many repetitions.
 MAX_REPETITION_COUNT = 8
@@ -29,11 +28,14 @@ MIN_REPETITION_DELAY = 2.0
 
 
 def verify_checkpoint(
-    checkpoint: StoredCheckpoint, request: Request, on_notice: Callable[[str], None]
+    checkpoint: StoredCheckpoint,
+    request: Request,
+    accepted_patterns: Sequence[str],
+    on_notice: Callable[[str], None],
 ) -> Verification:
     name, digest = checkpoint.run.name, checkpoint.hex_digest
     if difference := find_source_difference(checkpoint, request.sources):
-        return Verification(name, digest, False, difference, [])
+        return Verification(name, digest, "stale", False, difference, [], [])
     cells = _verify_cells(request, on_notice)
     codes = {item.code for item in checkpoint.notebook.guarded_files}
     guarded_cells = [
@@ -49,43 +51,36 @@ def verify_checkpoint(
         )
         for cell, recomputed in zip(cells, _verify_cells(request, on_notice), strict=False):
             cell.differences += recomputed.differences
-    difference = next((item for cell in cells for item in cell.list_unexplained()), None)
-    return Verification(name, digest, difference is None, difference, cells)
+    return build_verification(name, digest, cells, accepted_patterns)
 
 
 def _verify_cells(request: Request, on_notice: Callable[[str], None]) -> list[CellVerification]:
-    cells, arrays = _execute_notebook(request)
+    cells = _execute_notebook(request)
     pending = [cell for cell in cells if cell.differences and not cell.has_failed]
     if pending:
         time.sleep(MIN_REPETITION_DELAY)
     for _ in range(MAX_REPETITION_COUNT):
         if pending:
             on_notice(f"Executing up to cell {pending[-1].index} again, to see which differences vary")
-            _explain_differences(pending, arrays, request)
+            _explain_differences(pending, request)
             pending = [cell for cell in pending if cell.has_unseeded_draws and cell.list_unexplained()]
     return cells
 
 
-def _explain_differences(cells: list[CellVerification], arrays: ArrayTable, request: Request) -> None:
+def _explain_differences(cells: list[CellVerification], request: Request) -> None:
     tasks = {item.task for cell in cells for item in cell.list_unexplained()}
     request = msgspec.structs.replace(
         request, sources=request.sources[: cells[-1].index], repeated_tasks=tasks
     )
-    repeated_cells, repeated_arrays = _execute_notebook(request)
-    repetitions = {cell.index: cell for cell in repeated_cells if not cell.has_failed}
+    repetitions = {cell.index: cell for cell in _execute_notebook(request) if not cell.has_failed}
     for cell in cells:
         if repetition := repetitions.get(cell.index):
             identities = {item.get_identity() for item in repetition.differences}
-            first, repeated = arrays.get(cell.index, {}), repeated_arrays.get(cell.index, {})
-            stale_names = {
-                name for name in first.keys() & repeated if update_stale_mask(first[name], repeated[name])
-            }
             for item in cell.list_unexplained():
-                has_stale_elements = item.kind == "variable" and item.name in stale_names
-                item.is_explained = item.get_identity() not in identities and not has_stale_elements
+                item.is_explained = item.get_identity() not in identities
 
 
-def _execute_notebook(request: Request) -> tuple[list[CellVerification], ArrayTable]:
+def _execute_notebook(request: Request) -> list[CellVerification]:
     with tempfile.TemporaryFile() as result_file:
         descriptor = result_file.fileno()
         process = subprocess.run(
@@ -98,4 +93,4 @@ def _execute_notebook(request: Request) -> tuple[list[CellVerification], ArrayTa
         result_file.seek(0)
         if not (data := result_file.read()):
             raise RecellError(f"The process that executed the cells exited with status {process.returncode}")
-    return msgspec.msgpack.decode(data, type=tuple[list[CellVerification], ArrayTable])
+    return msgspec.msgpack.decode(data, type=list[CellVerification])

@@ -10,6 +10,7 @@ import json
 import os
 import random
 import shutil
+import subprocess
 import sys
 import tempfile
 import time
@@ -114,17 +115,38 @@ def measure_rerun(directory, environment):
     return seconds
 
 
+@contextlib.contextmanager
+def attach_bundle(bundle, directory, environment):
+    """Enter once the notebook is usable, and exit once the import is durable."""
+    command = [*RECELL_COMMAND, "import", bundle, "-o", directory, "--attach"]
+    variables = os.environ | {name: str(value) for name, value in environment.items()}
+    with subprocess.Popen(
+        list(map(str, command)), env=variables, stdout=subprocess.PIPE, text=True
+    ) as process:
+        check_equal("first word", process.stdout.readline().partition(" ")[0], "Attached")
+        yield
+        process.communicate()
+    check_equal("exit status", process.returncode, 0)
+
+
+def measure_first_use(directory, environment):
+    return {
+        "first_variable_s": run_timed([sys.executable, "-c", FIRST_VARIABLE_SCRIPT], environment)[0],
+        "first_rerun_s": measure_rerun(directory, environment),
+    }
+
+
 def measure_import(bundle, directory, options, environment):
     start = time.perf_counter()
-    seconds, _, peak_size = run_json(
-        ["import", bundle, "-o", directory, *["--attach"] * options.attach], environment
-    )
-    figures = {"attach_s" if options.attach else "import_s": seconds, "import_client_mb": peak_size}
-    figures["first_variable_s"] = run_timed([sys.executable, "-c", FIRST_VARIABLE_SCRIPT], environment)[0]
-    figures["first_rerun_s"] = measure_rerun(directory, environment)
     if options.attach:
-        run_timed([*RECELL_COMMAND, "import", "--wait"], environment)
+        with attach_bundle(bundle, directory, environment):
+            figures = {"attach_s": time.perf_counter() - start}
+            figures |= measure_first_use(directory, environment)
         figures["durable_s"] = time.perf_counter() - start
+    else:
+        seconds, _, peak_size = run_json(["import", bundle, "-o", directory], environment)
+        figures = {"import_s": seconds, "import_client_mb": peak_size}
+        figures |= measure_first_use(directory, environment)
     if options.input_count:
         write_inputs(directory, options)
         figures["rerun_hashing_inputs_s"] = measure_rerun(directory, environment)

@@ -12,14 +12,14 @@ import's namespace, and not other runs that reference its results.
 all its content is confirmed, is the commit. `import`, `run`, `list`, `log` and `show` say that a checkpoint is pending, and `prune`
 keeps the last committed run of a name.
 
-**What cannot change.** The command returns before it has read the results, which is its purpose. Results that were never read cannot
-survive the loss of their only copy. Two bundles that differ only in an unread blob leave the cluster in the same state,
-so no later read can be right for both. Hiding the pending run from `list` would save nothing. A plain import returns only after the commit, and is the default.
+**Second fix.** The command still exited with 0 while the checkpoint was pending, and a script or a person took that for "the disk can go".
+I had argued that returning early is the purpose of `--attach`. Its purpose is that the notebook is *usable* early. The command now prints that, and stays
+in the foreground until the commit. It waits only for its own import and those that it extends, so a colleague's damaged bundle does not fail it.
+An import that is cancelled meanwhile is an error. Hiding the pending run from `list` was rejected: it would save nothing.
 
 **Checked on real processes.** Without the bundle, a read failed and named it. After `gc --keep-unused 0s`, a restart and the bundle's return,
 `import --wait` finished, and all 335,544,320 bytes loaded without the bundle (one run).
 
-**Test.** `tests/bundle/test_pending_imports.py`. `known/known_attach_commits_before_results_are_saved.py` is still expected to fail:
-the pending checkpoint is listed, and cannot be read.
+**Test.** `tests/bundle/test_pending_imports.py`.
 
-**Cost.** `prune` may keep more runs than requested while the newer ones are pending.
+**Cost.** `prune` may keep more runs than requested while the newer ones are pending. The partner needs a second terminal, or `&`, to work during the copy.

@@ -49,7 +49,7 @@ def test_tasks_wait_for_the_entries_of_an_attached_bundle(reader, author, create
     for path, data in intact.items():
         path.write_bytes(bytes(len(data)))
     arguments = ["--attach", "--name", partner.name, "-o", partner.directory]
-    partner.run_python("-c", COMMAND, "import", bundle_path, *arguments)
+    partner.run_python("-c", COMMAND, "import", bundle_path, *arguments, exit_code=1)
     assert partner.run().executed == []
     assert "corrupt" in partner.run_command("invalidate", partner.name, "--cell", 4, exit_code=2).stderr
     partner.run_command("gc", "--keep-unused", "0s")
@@ -83,7 +83,7 @@ def test_attached_update_waits_for_its_attached_base(reader, author, create_clus
     intact = path.read_bytes()
     path.write_bytes(bytes(len(intact)))
     for location in (bundle_path, tmp_path / "update"):
-        partner.run_command("import", location, "--attach")
+        assert "corrupt" in partner.run_command("import", location, "--attach", exit_code=1).stderr
     assert "corrupt" in partner.run_command("import", "--wait", exit_code=1).stderr
     path.write_bytes(intact)
     partner.run_command("import", "--wait")
@@ -96,7 +96,7 @@ def test_removed_attached_bundle_does_not_turn_unrelated_misses_into_errors(
     cluster = create_cluster(stores=1, workers=1)
     path = max(bundle_path.glob("packs/*"), key=lambda item: item.stat().st_size)
     path.write_bytes(bytes(path.stat().st_size))  # Keeps the bundle attached.
-    create_partner(author, cluster).run_command("import", bundle_path, "--attach")
+    create_partner(author, cluster).run_command("import", bundle_path, "--attach", exit_code=1)
     shutil.rmtree(bundle_path)
     content = make_stored_content(os.urandom(32), 1000)
     with contextlib.closing(BlockingStore(cluster.config)) as store:
@@ -148,7 +148,7 @@ def test_run_waits_for_an_absent_attached_bundle(
     packs = read_data_packs(bundle_path)
     for path in packs:
         path.write_bytes(bytes(path.stat().st_size))  # Keeps the bundle attached.
-    partner.run_command("import", bundle_path, "--attach", "--name", partner.name)
+    partner.run_command("import", bundle_path, "--attach", "--name", partner.name, exit_code=1)
     *chunks, variable, root = sorted(itertools.chain(*packs.values()), key=lambda blob: len(blob.children))
     with contextlib.closing(BlockingStore(cluster.config)) as store:
         for blobs in [[variable], [root, *chunks[::2]]][:ingested_depth]:

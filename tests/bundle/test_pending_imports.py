@@ -1,13 +1,17 @@
-"""Attached imports whose bundles are damaged."""
+"""Attached imports, whose checkpoints are pending until their results are copied."""
 
 import asyncio
+import contextlib
 import shutil
 
 import pytest
 
+from recell.bundle.attachment import wait_until_durable
 from recell.bundle.manifest import PackKind
 from recell.bundle.packs import list_records
 from recell.bundle.reader import BundleReader
+from recell.cluster.blocking_store import BlockingStore
+from recell.formats.errors import RecellError
 from tests.support.bundles import create_partner
 
 CELLS = [
@@ -39,7 +43,8 @@ def attach_damaged_bundle(author, create_cluster, bundle_path):
         author.run(cells)
         author.run_command("export", author.name, bundle_path)
         damage_record(bundle_path)
-        partner.run_command("import", bundle_path, "--attach", "--name", partner.name)
+        process = partner.run_command("import", bundle_path, "--attach", "--name", partner.name, exit_code=1)
+        assert "corrupt" in process.stderr
         assert "corrupt" in partner.run_command("import", "--wait", exit_code=1).stderr
         return partner
 
@@ -65,6 +70,27 @@ def test_damaged_result_is_recomputed_and_completes_the_import(
     partner.run_command("fsck")
 
 
+def test_attach_succeeds_only_once_the_bundle_is_not_needed(author, attach_damaged_bundle, tmp_path):
+    partner = attach_damaged_bundle(CELLS)  # This import stays attached, and must not affect the next one.
+    author.run([CELLS[0], CELLS[1].replace("range(3)", "range(3, 13)")])
+    author.run_command("export", author.name, tmp_path / "intact")
+    name = f"{partner.name}-second"
+    stdout = partner.run_command("import", tmp_path / "intact", "--attach", "--name", name).stdout
+    shutil.rmtree(tmp_path / "intact")
+    assert stdout.index("usable now") < stdout.index("Committed")
+    assert "pending" not in partner.run_command("log", name).stdout
+    source = f"import recell; print(sum(map(len, recell.load_checkpoint({name!r})['blocks'].result())))"
+    assert partner.run_python("-c", source).stdout == f"{10 * 2**22}\n"
+
+
+def test_waiting_for_a_removed_import_fails(cluster):
+    with (
+        contextlib.closing(BlockingStore(cluster.config)) as store,
+        pytest.raises(RecellError, match="cancelled"),
+    ):
+        store.run(wait_until_durable(store.client, print, "removed"))
+
+
 def test_damaged_variable_is_recomputed(author, attach_damaged_bundle):
     cells = [CELLS[0], "data = random.Random(0).randbytes(2**22)", "print(zlib.crc32(data))"]
     partner = attach_damaged_bundle(cells[:2])
@@ -86,7 +112,7 @@ def test_checkpoint_stays_uncommitted_until_its_bundle_returns(author, create_cl
     shutil.copytree(bundle_path, tmp_path / "intact")
     damage_record(bundle_path)  # Keeps the bundle attached.
     result = partner.run_command(
-        "import", bundle_path, "--attach", "--name", partner.name, "-o", partner.directory
+        "import", bundle_path, "--attach", "--name", partner.name, "-o", partner.directory, exit_code=1
     )
     assert "is pending" in result.stdout
     (notebook_path,) = partner.directory.glob("*.ipynb")

@@ -1,6 +1,7 @@
 """A partner imports a bundle on another cluster and carries on."""
 
 import asyncio
+import json
 import os
 import shutil
 
@@ -227,7 +228,10 @@ def test_attached_bundle_is_usable_before_it_is_ingested(author, create_cluster,
             bodies[f"/{pack.footer.name}"] = intact[f"/{pack.footer.name}"][:-1] + b"\xff"
 
     with run_http_server(bodies) as url:
-        assert run_json(partner, "import", url, "--attach", "-o", partner.directory)["is_attached"]
+        process = partner.run_command(
+            "import", url, "--attach", "-o", partner.directory, "--json", exit_code=1
+        )
+        assert json.loads(process.stdout)["is_attached"]
         partner.run_command("gc", "--keep-unused", "0s")
         assert partner.run().executed == []
         check_threshold_edit(author, partner)
@@ -268,6 +272,5 @@ def test_bundle_travels_through_s3(tmp_path, create_cluster):
         assert run_json(author, "export", author.name, url)["reused_bytes"] > 0
         partner.run_command("import", url, "--attach", "-o", partner.directory)
         assert partner.run().executed == []
-        partner.run_command("import", "--wait")
         assert "attached" not in list_names(partner)
     check_threshold_edit(author, partner)

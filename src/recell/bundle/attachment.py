@@ -21,6 +21,7 @@ from recell.cluster.config import ClusterConfig
 from recell.cluster.coordinator import Coordinator
 from recell.cluster.imports import call_driver
 from recell.cluster.store_client import StoreClient
+from recell.formats.errors import RecellError
 
 PROGRESS_INTERVAL = 0.2
 RECORD_CHECK_INTERVAL = 5.0
@@ -36,13 +37,33 @@ async def start_ingestion(store: StoreClient) -> None:
     await broadcast_request(store, START_INGEST, None)
 
 
-async def wait_until_durable(store: StoreClient, on_progress: ProgressCallback) -> None:
-    """Return once no import is attached. Raises the cause if a bundle is damaged or unreadable."""
+async def wait_until_durable(
+    store: StoreClient, on_progress: ProgressCallback, namespace: str | None = None
+) -> None:
+    """Return once the import `namespace` is detached, or with None, once every import is.
+
+    Raises the cause if a bundle that it needs is damaged or unreadable.
+    """
     await start_ingestion(store)
-    while attached := [record for record in await CatalogClient(store).list_imports() if record.is_attached]:
+    while attached := _select_attached(await CatalogClient(store).list_imports(), namespace):
         sizes = [await call_driver(store, GET_PROGRESS, record.namespace) for record in attached]
         on_progress(*map(sum, zip(*sizes, strict=True)))
         await asyncio.sleep(PROGRESS_INTERVAL)
+
+
+def _select_attached(records: list[ImportRecord], namespace: str | None) -> list[ImportRecord]:
+    """Return the attached imports among `namespace` and those that it extends, or with None, all."""
+    attached = {record.namespace: record for record in records if record.is_attached}
+    if namespace is None:
+        return list(attached.values())
+    if all(record.namespace != namespace for record in records):
+        raise RecellError("The import was cancelled: its notebooks were deleted, and `recell gc` removed it")
+    selected, namespaces = [], [namespace]
+    while namespaces:
+        if record := attached.pop(namespaces.pop(), None):
+            selected.append(record)
+            namespaces += record.bases or ()
+    return selected
 
 
 async def finish_stored_import(config: ClusterConfig, coordinator: Coordinator, record: ImportRecord) -> None:

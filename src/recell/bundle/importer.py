@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from recell.bundle.attachment import start_ingestion
+from recell.bundle.attachment import start_ingestion, wait_until_durable
 from recell.bundle.environment import VersionDifference, compare_environment, describe_other_differences
 from recell.bundle.errors import BundleAccessError, InvalidBundleError
 from recell.bundle.extraction import Extractor
@@ -114,6 +114,10 @@ class Importer:
             report.written_files = await extractor.extract_files(self._on_progress)
             report.absent_inputs = await asyncio.to_thread(extractor.list_absent_inputs, records.effects)
         return report
+
+    async def wait_until_durable(self, on_progress: ProgressCallback) -> None:
+        """Return once the checkpoint that `import_bundle` attached is committed."""
+        await wait_until_durable(self._store, on_progress, self._namespace)
 
     async def _choose_namespace(self) -> str:
         """Return that of this bundle under this name. The entries of a removed import outlive its record."""

@@ -7,7 +7,7 @@ import click
 from rich.filesize import decimal as format_size
 
 from recell.bundle.attachment import wait_until_durable
-from recell.bundle.importer import Importer
+from recell.bundle.importer import Importer, ImportReport
 from recell.bundle.reader import BundleReader
 from recell.cli.bundle_output import print_differences, print_line, print_section, show_progress
 from recell.cli.options import cluster_option, json_option
@@ -31,7 +31,7 @@ from recell.tracing.view import capture_view
     "--attach",
     "should_attach",
     is_flag=True,
-    help="Return once the notebook is usable; store nodes copy the results afterwards.",
+    help="Make the notebook usable first, then wait while store nodes copy the results.",
 )
 @click.option(
     "--wait",
@@ -55,7 +55,8 @@ def command(
 ) -> None:
     """Verify BUNDLE, a directory or URL, and commit its checkpoint.
 
-    Repeating the command resumes an interrupted import. Importing runs none of the bundle's code.
+    Exit status 0 means that the bundle is no longer needed. Repeating the command resumes an interrupted
+    import. Importing runs none of the bundle's code.
     """
     if bool(bundle) == should_wait:
         raise click.UsageError("Give either BUNDLE or --wait")
@@ -69,21 +70,30 @@ def command(
         return
     reader = BundleReader(bundle, expected_digest)
     view = capture_view(os.path.realpath(output_directory)) if output_directory else None
-    with (
-        contextlib.closing(BlockingStore(resolve_cluster())) as store,
-        show_progress("Imported") as on_progress,
-    ):
-        report = store.run(
-            Importer(store.client, reader, name, on_progress).import_bundle(should_attach, view)
-        )
+    with contextlib.closing(BlockingStore(resolve_cluster())) as store:
+        with show_progress("Imported") as on_progress:
+            importer = Importer(store.client, reader, name, on_progress)
+            report = store.run(importer.import_bundle(should_attach, view))
+        _print_report(report, bundle, as_json)
+        if report.is_attached:
+            print_line(
+                "Copying the results. If this command is interrupted or fails, store nodes continue; "
+                f"keep {bundle} until `recell import --wait` succeeds.",
+                is_notice=True,
+            )
+            with show_progress("Imported") as on_progress:
+                store.run(importer.wait_until_durable(on_progress))
+            print_line(f"Committed {report.name}. The bundle is no longer needed.", is_notice=as_json)
+
+
+def _print_report(report: ImportReport, bundle: str, as_json: bool) -> None:
     print_line("Running this notebook or loading its variables runs its author's code.", is_notice=True)
     if as_json:
         print_json(report)
         return
     if report.is_attached:
         print_line(
-            f"Attached {report.name}. Its checkpoint is pending, and commits once the results are copied. "
-            f"Keep {bundle} until `recell import --wait` returns."
+            f"Attached {report.name}: it is usable now, and its checkpoint is pending until it is copied"
         )
     else:
         print_line(f"Imported {report.name}: {format_size(report.added_bytes)} were new to the store")

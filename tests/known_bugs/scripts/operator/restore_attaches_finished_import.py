@@ -24,7 +24,7 @@ def check_restore(cluster):
     pack_path = max((bundle_path / "packs").iterdir(), key=lambda path: path.stat().st_size)
     content = pack_path.read_bytes()
     pack_path.write_bytes(content[:50_000] + bytes(100) + content[50_100:])
-    cluster.require_command("import", bundle_path, "--attach")
+    cluster.run_command("import", bundle_path, "--attach")  # Fails at the damaged pack, and stays attached.
     cluster.require_command("cluster", "backup", backup_path)
     cluster.run_command("import", "--wait")
     pack_path.write_bytes(content)

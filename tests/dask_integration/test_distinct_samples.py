@@ -26,7 +26,9 @@ draw = dask.delayed(lambda size: subprocess.check_output(["head", f"-c{size}", "
 print(len(set(dask.compute(*(draw(dask.delayed(max)(8, index)) for index in range(4))))))
 """
     assert project.run([IMPORTS, cell]).texts[1] == "4\n"
-    project.run_command("verify", project.notebook_path, "--name", project.name, "--sample", "0")
+    project.run_command(
+        "verify", project.notebook_path, "--name", project.name, "--sample", "0", "--accept", "draw"
+    )
 
 
 def test_subprocess_calls_of_two_cells_draw_separately_after_equal_ancestors(project):

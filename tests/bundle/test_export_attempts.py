@@ -1,14 +1,24 @@
 """An export is not misled by what earlier exports left at its location."""
 
 import asyncio
+import contextlib
+from unittest import mock
 
+import fsspec
 import pytest
 
 from recell.bundle.errors import BundleAccessError
+from recell.bundle.exporter import Exporter
 from recell.bundle.location import BundleLocation
 from recell.bundle.manifest import MARKER_NAME
-from recell.bundle.transfer import export_pack
+from recell.bundle.reader import BundleReader
+from recell.bundle.selection import ExportOptions
+from recell.bundle.transfer import EXPORT_PACK, export_pack
 from recell.bundle.writer import BundleWriter
+from recell.cluster.blocking_store import BlockingStore
+from recell.cluster.catalog_client import CatalogClient
+from recell.formats.errors import ClusterUnavailableError, InvalidInputError
+from recell.tracing.view import capture_view
 
 
 def test_bundle_is_not_its_own_base_under_another_path(author, partner, bundle_path, tmp_path):
@@ -30,13 +40,38 @@ def test_store_node_refuses_the_marker_of_an_earlier_attempt(bundle_path):
         asyncio.run(export_pack(None, request))
 
 
-@pytest.mark.xfail(strict=True, reason="an object store cannot revoke an upload that has passed its check")
-def test_delayed_upload_does_not_reach_a_later_bundle(tmp_path):
-    location = BundleLocation(f"memory://{tmp_path}")
-    BundleWriter(location, "0" * 16)
-    # The later export starts while the writer is paused at the end of its check.
-    location.write_file("packs/excluded.pack", [b"excluded"], lambda: BundleWriter(location, "1" * 16))
-    assert location.list_files("packs") == {}
+@pytest.mark.parametrize("fault", [None, ClusterUnavailableError, InterruptedError])
+def test_object_store_path_is_not_reused_while_an_upload_may_reach_it(author, cluster, tmp_path, fault):
+    url = f"memory://{tmp_path}"  # Store nodes cannot reach it, so the client writes the packs.
+    author.run(["import os\nrecords, mean = os.urandom(100_000), os.urandom(100_000)"])
+
+    async def export_bundle(**options):
+        exporter = Exporter(store.client, author.name, url, ExportOptions(**options), view)
+        head = await CatalogClient(store.client).get_head(author.name)
+        await exporter.export_run(await exporter.find_pinned_run() or await exporter.pin_run(head), print)
+
+    async def call_node(address, method, *arguments, **options):
+        if fault and method is EXPORT_PACK:
+            raise fault("the node is paused")
+        return await call(address, method, *arguments, **options)
+
+    view = capture_view(str(author.directory))
+    with contextlib.closing(BlockingStore(cluster.config)) as store:
+        call = store.client.connections.call
+        with (
+            mock.patch.object(store.client.connections, "call", call_node),
+            contextlib.suppress(InterruptedError),
+        ):
+            store.run(export_bundle())
+        fsspec.filesystem("memory").rm(url, recursive=True)
+        with (
+            pytest.raises(InvalidInputError, match="may still arrive") if fault else contextlib.nullcontext()
+        ):
+            store.run(export_bundle(excluded_variables=["records"]))
+        assert bool(BundleLocation(url).list_files()) == (fault is None)
+        if fault is InterruptedError:
+            store.run(export_bundle())
+            assert BundleReader(url).manifest.name == author.name
 
 
 def test_refused_export_does_not_pin_its_checkpoint(author, partner, bundle_path):

@@ -43,18 +43,21 @@ async def distribute_requests(
     on_finish: Callable[[int, Response], None],
     concurrency: int = PACKS_PER_NODE,
     max_stolen_count: int = 1,
-) -> None:
+) -> int:
     """Run each idempotent request, `concurrency` to a node, and call `on_finish(index, response)`.
 
     A request comes with the nodes that can run it without an additional network transfer. Any other node
     takes `max_stolen_count` such requests at a time, when it has none of its own. An unreachable node is
     tried again, one that fails in another way is not, and an error is raised only if the client meets it.
+
+    Return the number of calls that got no answer. Their nodes may still run them, at any later time.
     """
     queues: dict[Addresses, collections.deque[int]] = collections.defaultdict(collections.deque)
     for index, (addresses, _) in enumerate(requests):
         queues[addresses].append(index)
     failed_indexes: list[int] = []
     failed_addresses: set[str] = set()
+    unanswered_indexes: list[int] = []
 
     def find_longest_queue(address: str | None) -> collections.deque[int] | None:
         own_queues = (queue for addresses, queue in queues.items() if not address or address in addresses)
@@ -74,6 +77,7 @@ async def distribute_requests(
                 raise
             except ClusterUnavailableError:
                 failed_indexes.append(index)
+                unanswered_indexes.append(index)
                 failure_count += 1
                 if failure_count == MAX_FAILURE_COUNT or not find_longest_queue(address):
                     return
@@ -96,3 +100,4 @@ async def distribute_requests(
         for address in live_addresses
     )
     await run_concurrently(drive_client() for _ in range(concurrency))
+    return len(unanswered_indexes)

@@ -31,6 +31,10 @@ from recell.formats.records import encode_record
 from recell.formats.trace import EffectKind, FileEffect, Observation, View
 from recell.tracing.locations.paths import PathMapper
 
+_UNSETTLED_OUTCOME = "finished with unconfirmed uploads"
+# By audit action, the change in the number of exports that may upload. One that "failed" sent no request.
+_UNSETTLED_CHANGES = {"export started": 1, "export finished": -1, "export failed": -1}
+
 
 class _UnusableInputError(RecellError):
     """An input to include is unreadable, or is not the version that the checkpoint read."""
@@ -102,7 +106,10 @@ class Exporter:
         self._view = view
         self._mapper = PathMapper(view)
         self._bases = [BundleReader(base_url) for base_url in options.base_urls]
-        parts = (store.config.credential.user, revision, self._location.url)
+        parts = [store.config.credential.user, revision, self._location.url]
+        # In an object store, only an attempt with the same options may resume; see `_check_late_uploads`.
+        if not self._location.is_local and options != ExportOptions():
+            parts.append(repr(options))
         self._export_id = hash_parts(*map(os.fsencode, parts)).hex()[:16]
         self._is_first_attempt = False
 
@@ -123,6 +130,7 @@ class Exporter:
         pins = [pin for pin in await list_exports(self._store) if pin.pin_id == self._export_id]
         try:
             await selection.load_checkpoint([item for pin in pins for item in pin.other_checkpoints])
+            await self._check_late_uploads()
             await asyncio.to_thread(self._check_location, {run.checkpoint, selection.checkpoint})
             writer = await asyncio.to_thread(BundleWriter, self._location, self._export_id)
         except (InvalidInputError, BundleAccessError, ContentMissingError):
@@ -163,7 +171,10 @@ class Exporter:
             self._store, {item: selection.blob_sizes[item] for item in data_digests}, on_progress
         )
         digest = await asyncio.to_thread(writer.finish_bundle, manifest)
-        await self._catalog.unpin(self._export_id)
+        is_settled = self._location.is_local or (
+            self._is_first_attempt and not writer.unanswered_upload_count
+        )
+        await self._catalog.unpin(self._export_id, "finished" if is_settled else _UNSETTLED_OUTCOME)
         await asyncio.to_thread(self._location.remove_file, MARKER_NAME)
         return ExportReport(
             run.name,
@@ -176,6 +187,24 @@ class Exporter:
             selection.list_excluded_variables(),
             selection.list_warnings(),
         )
+
+    async def _check_late_uploads(self) -> None:
+        """Refuse an object store's path that an upload for another export may still reach.
+
+        A paused store node completes its upload when it resumes, and nothing can revoke it. The pack may hold
+        what this export leaves out. The audit record knows of it even if the path has been emptied.
+        """
+        if self._location.is_local:
+            return
+        unsettled_count = 0
+        for event in await self._catalog.list_audit_events():
+            if event.detail == self._location.url:
+                unsettled_count = max(unsettled_count + _UNSETTLED_CHANGES.get(event.action, 0), 0)
+        if unsettled_count > 1:  # One is this export.
+            raise InvalidInputError(
+                f"Another export to {self._location.url} was interrupted or had a store node that did not "
+                "answer, so its uploads may still arrive there; export to a new location"
+            )
 
     def _check_location(self, checkpoints: set[Content]) -> None:
         """Refuse to overwrite anything but an attempt of this export, or a bundle of one of `checkpoints`."""

@@ -52,8 +52,8 @@ class BundleLocation:
         except (ImportError, ValueError) as error:
             raise InvalidInputError(f"Cannot use the bundle location {url}: {error}") from error
         self._root: str = root.rstrip("/")
-        self._is_local = isinstance(self._file_system, LocalFileSystem)
-        self.url = root if self._is_local else url.rstrip("/")
+        self.is_local = isinstance(self._file_system, LocalFileSystem)
+        self.url = root if self.is_local else url.rstrip("/")
 
     def read_file(self, name: str, max_size: int) -> bytes | None:
         """Return the content of `name`, or None if there is no such file."""
@@ -90,7 +90,7 @@ class BundleLocation:
         return {}
 
     def create_directory(self, name: str) -> None:
-        if self._is_local:
+        if self.is_local:
             with self._translate_errors(name, is_write=True):
                 os.makedirs(self._get_path(name), exist_ok=True)
                 sync_directory(os.path.dirname(self._root))
@@ -110,7 +110,7 @@ class BundleLocation:
 
         path = self._get_path(name)
         with self._translate_errors(name, is_write=True):
-            if not self._is_local:
+            if not self.is_local:
                 self._file_system.pipe_file(path, b"".join(iterate_parts()))
                 return
             # A store node's umask must not hide the file from the directory's owner.

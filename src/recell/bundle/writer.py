@@ -47,6 +47,7 @@ class BundleWriter:
 
     def __init__(self, location: BundleLocation, export_id: str) -> None:
         self.reused_size = 0
+        self.unanswered_upload_count = 0
         self._location = location
         # On a store node's machine, the same path may hold the marker of an earlier attempt.
         self._attempt_id = export_id + os.urandom(8).hex()
@@ -98,7 +99,7 @@ class BundleWriter:
                 self.reused_size += pack.footer.end
                 finish_pack(digests, pack)
         replicas = await find_replicas(store, list(map(_get_median, remaining)))
-        await distribute_requests(
+        self.unanswered_upload_count += await distribute_requests(
             store,
             EXPORT_PACK,
             list(zip(replicas, map(self._create_request, remaining), strict=True)),

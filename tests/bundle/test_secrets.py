@@ -23,10 +23,6 @@ SOURCES = {
     "dask_option": "import dask\ndask.config.set({'archive.access': os.environ['API_TOKEN']});",
     "credential_file": "open(os.environ['XDG_CONFIG_HOME'] + '/credentials', 'w').write(open('.env').read())",
     "hidden_home_file": "open(os.path.expanduser('~/.archive-login'), 'w').write(open('.env').read())",
-    "hidden_home_file_of_a_task": (
-        "import shutil\npath = os.path.expanduser('~/.archive-login')\n"
-        "recell.task(lambda: COUNT('') and shutil.copyfile('.env', path)).submit().result()"
-    ),
     "url_path": "len(fsspec.filesystem('http').cat_file(URL + '/' + os.environ['API_TOKEN']))",
     "url_path_from_file": "len(fsspec.filesystem('http').cat_file(URL + '/' + open('.env').read()))",
     "url_path_in_a_task": (
@@ -67,10 +63,7 @@ SOURCES = {
 }
 
 
-UNSAFE_STORE_ROUTES = {
-    "hidden_home_file_of_a_task",
-    *(name for name in SOURCES if name.startswith("url_path")),
-}
+UNSAFE_STORE_ROUTES = {name for name in SOURCES if name.startswith("url_path")}
 
 
 def read_bundle(directory):
@@ -214,6 +207,37 @@ def test_hidden_home_file_with_known_text_is_an_output(author):
     ]
     assert [author.run(cells).executed for _ in range(2)] == [[1, 2, 3], []]
     assert (home / ".modelrc").read_text() == "scenario: overshoot"
+
+
+@pytest.mark.parametrize("expression", ["open('.env').read()", "os.environ['API_TOKEN']"])
+def test_task_that_writes_a_credential_file_fails_before_its_upload(cluster, author, expression):
+    author.environment["HOME"] = str(home := author.write_file("../account/empty", "").parent.resolve())
+    author.environment["API_TOKEN"] = secret = f"s{os.urandom(16).hex()}"
+    author.write_file(".env", secret)
+    cells = [
+        "import os, recell\nfrom pathlib import Path\npath = Path.home() / '.archive-login'",
+        f"recell.task(lambda: COUNT('') and path.write_text({expression})).submit().result()",
+    ]
+    assert f"wrote {home}/.archive-login, a hidden file" in author.run(cells, exit_code=1).process.stderr
+    author.environment["RECELL_IGNORE_PATHS"] = str(home / ".archive-login")
+    author.run()
+    assert (home / ".archive-login").read_text() == secret
+    assert secret.encode() not in read_stores(cluster)
+
+
+def test_hidden_home_file_of_a_task_is_an_output_unless_it_may_hold_a_credential(author):
+    author.environment["HOME"] = str(home := author.write_file("../account/empty", "").parent.resolve())
+    cells = [
+        "import recell\nfrom pathlib import Path\nhome = Path.home()",
+        "recell.task(lambda name: COUNT('a') and (home / '.modelrc').write_text(name)).map('aa').result()",
+        "copy = recell.task(lambda path, n: path.write_bytes(Path('data/1.bin').read_bytes()[:1] * n))\n"
+        "copy.submit(home / '.mask.nc', 10).result(), copy.submit(home / '.kernels', 70_000).result()",
+    ]
+    author.run(cells)
+    for name in (".modelrc", ".mask.nc", ".kernels"):
+        (home / name).unlink()
+    assert author.run([*cells, "print(1)"]).executed == [4]
+    assert [(home / name).stat().st_size for name in (".modelrc", ".mask.nc", ".kernels")] == [1, 10, 70_000]
 
 
 def test_digits_of_a_saved_variable_are_no_secret(author):

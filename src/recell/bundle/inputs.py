@@ -36,8 +36,8 @@ from recell.tracing.locations.paths import (
     is_inside_root,
     iterate_ancestors,
 )
+from recell.tracing.outputs.private_files import MAX_CREDENTIAL_FILE_SIZE
 
-MAX_CREDENTIAL_FILE_SIZE = 64 * 1024
 _JOURNAL_SUFFIXES = ("-journal", "-wal", "-shm")  # SQLite keeps these files beside a database.
 
 

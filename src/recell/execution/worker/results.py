@@ -46,6 +46,7 @@ from recell.tracing.outputs.accounts import is_foreign
 from recell.tracing.outputs.destinations import select_preconditions
 from recell.tracing.outputs.effects import BatchedFiles, discard_staged, save_effects
 from recell.tracing.outputs.handoff import offer_file, remove_entries
+from recell.tracing.outputs.private_files import find_credential_file
 from recell.tracing.recording.access_log import AccessLog, Write
 
 OFFER_LIFETIME = 300.0
@@ -171,6 +172,14 @@ class ResultWriter:
             return TaskFailure(task_id, failure, can_retry=not has_modified_in_place)
         if reasons and details.log and not group.view.sandbox:
             trace.writes = _select_staged_writes(trace.writes, details.log)
+        if path := find_credential_file(trace, details.observations, group.view, mapper):
+            message = (
+                f"Task {group.name} wrote {path}, a hidden file in the home directory, which may hold a "
+                "credential and is not saved. Write it in a cell, add it to RECELL_IGNORE_PATHS so that "
+                "the task writes it directly, or add its directory to RECELL_DATA_ROOTS if it is an output"
+            )
+            failure = Failure(message, has_modified_in_place=has_modified_in_place)
+            return TaskFailure(task_id, failure, can_retry=False)
         try:
             written = save_effects(trace.writes, files)
         except OSError as error:

@@ -47,6 +47,7 @@ _HOME_NAMES = (
     ),
     *(".fonts", ".fonts.conf", ".fonts.conf.d", ".fontconfig", ".terminfo", ".inputrc", ".nv", ".recell"),
     *(".aws", ".boto", ".netrc", ".ssh", ".cdsapirc", ".ecmwfapirc", ".urs_cookies", ".esg", "Library"),
+    ".wget-hsts",
 )
 _APPLICATION_DIRECTORIES = {
     "XDG_CACHE_HOME": ".cache",
@@ -139,7 +140,7 @@ class PathPolicy(msgspec.Struct, frozen=True):
         is_ignored_further = _match_longest(path, self.ignored_prefixes) > _match_longest(
             path, _SYSTEM_DATA_PREFIXES
         )
-        return not is_ignored_further and _DATA_SUFFIX.search(path) is not None
+        return not is_ignored_further and is_data_path(path)
 
     def _is_application_state(self, path: str) -> bool:
         if path.startswith(self.tracked_prefixes) and _match_longest(
@@ -151,7 +152,12 @@ class PathPolicy(msgspec.Struct, frozen=True):
             return True
         # Outside the caches, a library may write credentials under any name, which must not be saved.
         library_prefixes = () if name and path.startswith(self.cache_prefixes) else self.library_prefixes
-        return not _DATA_SUFFIX.search(path) and _is_application(name, library_prefixes)
+        return not is_data_path(path) and _is_application(name, library_prefixes)
+
+
+def is_data_path(path: str) -> bool:
+    """Return whether `path` or one of its ancestors has the suffix of a data format."""
+    return _DATA_SUFFIX.search(path + "/") is not None
 
 
 @functools.lru_cache(maxsize=1024)

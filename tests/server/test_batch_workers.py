@@ -8,6 +8,7 @@ import sys
 import msgspec
 import pytest
 
+from recell.client.dask.job_prologue import evaluate_assignments
 from recell.server.batch.scaling import ScalingPolicy
 from recell.server.batch.schedulers import JobResources, Slurm
 from tests.support.cluster import RECELL_COMMAND, run_recell, wait_until
@@ -195,6 +196,47 @@ def test_slurm_cluster_of_a_notebook_starts_workers_also_when_its_cell_is_restor
     assert (project.run().executed, list_job_states()) == ([], ["CANCELLED"])
     edited = project.run([setup, "client.submit(abs, -2).result()"])
     assert (edited.executed, edited.texts[1]) == ([2], "2\n")
+
+
+@pytest.mark.parametrize(
+    ("commands", "expected"),
+    [
+        (["export A=1 B='x; $A' # text", "unset C"], {"A": "1", "B": "x; $A", "C": None}),
+        (["module load hdf5; export A=$ROOT/a", 'export B="${A}/b"'], {"A": "/data/a", "B": "/data/a/b"}),
+        (["export A=1", 'export A="$(touch marker)"', "export B=$A", "export C=`touch marker`"], {}),
+        (["export A=1 > marker", "touch marker", "false && export B=1"], {}),
+        (["export A=${SLURM_JOB_ID:-0}", "export B=$UNSET_NAME", "export TMPDIR=/scratch"], {}),
+        (["export A=1", "if false; then", "export B=2", "fi"], {"A": "1"}),
+    ],
+)
+def test_only_plain_assignments_of_a_prologue_are_evaluated(commands, expected, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("ROOT", "/data")
+    assert evaluate_assignments(commands) == expected
+    assert not list(tmp_path.iterdir())
+
+
+def test_tasks_get_the_variables_of_the_job_prologue(slurm, create_cluster, tmp_path):
+    pytest.importorskip("dask_jobqueue")
+    project = Project(tmp_path)
+    project.environment["RECELL_CLUSTER"] = str(create_cluster(stores=1, workers=0).issue_credential("alice"))
+    project.name = "alice/prologue"
+
+    def run_notebook(grid_name, variable_name, **options):
+        prologue = [f"export GRID={grid_name}", "export JOB_DIRECTORY=/scratch/$SLURM_JOB_ID"]
+        setup = (
+            "import os\nfrom dask_jobqueue import SLURMCluster\nfrom distributed import Client\n"
+            f"cluster = SLURMCluster(cores=1, memory='2GiB', job_script_prologue={prologue})\n"
+            "cluster.scale(jobs=1)\nclient = Client(cluster)"
+        )
+        reader = f"print(client.submit(lambda: os.getenv({variable_name!r})).result(), os.getenv('GRID'))"
+        return project.run([setup, reader, "client.submit(lambda: COUNT('other')).result()"], **options)
+
+    assert run_notebook("coarse", "GRID").texts[1] == "coarse None\n"
+    assert "variable JOB_DIRECTORY" in run_notebook("coarse", "JOB_DIRECTORY", exit_code=1).process.stderr
+    edited = run_notebook("fine", "GRID")
+    assert (edited.texts[1], edited.counts["other"]) == ("fine None\n", 0)
+    assert not {2, 3}.intersection(run_notebook("fine", "GRID").executed)
 
 
 def test_pbs_cluster_of_a_notebook_keeps_its_resources(cluster, tmp_path):

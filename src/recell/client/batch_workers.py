@@ -11,10 +11,9 @@ import threading
 from collections.abc import Callable
 
 from recell.formats.trace import View
+from recell.tracing.environment.job_variables import ASSIGNMENTS_VARIABLE, REQUEST_VARIABLE
 from recell.tracing.scope import suspend_thread
 
-# The arguments of `recell workers`, as a JSON list.
-REQUEST_VARIABLE = "RECELL_BATCH_WORKERS"
 WORKERS_COMMAND = (sys.executable, "-P", "-m", "recell", "workers")
 
 
@@ -36,8 +35,9 @@ class BatchWorkers:
 
     def _run_command(self, arguments: list[str], is_withdrawn: threading.Event) -> None:
         suspend_thread()
-        # Without the variable, the jobs' own tasks ask for no further jobs.
-        command = ["env", "-u", REQUEST_VARIABLE, *WORKERS_COMMAND, *arguments, "--until-end-of-input"]
+        # Without the variables, the jobs' own tasks ask for no further jobs.
+        unset_options = "-u", REQUEST_VARIABLE, "-u", ASSIGNMENTS_VARIABLE
+        command = ["env", *unset_options, *WORKERS_COMMAND, *arguments, "--until-end-of-input"]
         with subprocess.Popen(
             command,
             stdin=subprocess.PIPE,

@@ -40,7 +40,7 @@ def capture_definition(task: "Task[Any, Any]", session: "Session") -> CapturedDe
     A loop of submits then shares one group, and copies and uploads the function's globals once. They are
     still hashed on every call.
     """
-    view = session.get_view()
+    view = session.get_task_view()
     previous = session.definitions.get(task.name)
     try:
         with suspend_tracing():
@@ -51,7 +51,7 @@ def capture_definition(task: "Task[Any, Any]", session: "Session") -> CapturedDe
         raise SerializationError(f"A value that {task.name} uses: {error}") from None
     record_locators(snapshot.locators)
     if previous is None or previous.snapshot is not snapshot:
-        view = session.get_view()  # Loading the globals may have imported a library that has options.
+        view = session.get_task_view()  # Loading the globals may have imported a library that has options.
     # An upload is protected from GC only for the registration that made it.
     settings = (view, task.version, task.retries, task.timeout, task.cache, session.catalog.session)
     if previous and previous.snapshot is snapshot and previous.settings == settings:

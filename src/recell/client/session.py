@@ -43,6 +43,7 @@ from recell.formats.entry import SHARED_NAMESPACE, Entry
 from recell.formats.errors import ContentMissingError, InvalidInputError, RecellError
 from recell.formats.task_tree import TaskTable
 from recell.formats.trace import FileEffect, Observation, View
+from recell.tracing.environment.job_variables import apply_job_assignments
 from recell.tracing.environment.library_inputs import LibraryInputs
 from recell.tracing.files.digests import FileDigests
 from recell.tracing.files.resolver import ViewFileResolver
@@ -133,6 +134,10 @@ class Session:
         view = cached_view if view == cached_view else view
         self._cached_view = (view, sources)
         return view
+
+    def get_task_view(self) -> View:
+        """Return the view of the tasks that are submitted now. Nested ones inherit their variables."""
+        return self.get_view() if get_task_context() else apply_job_assignments(self.get_view())
 
     def create_validator(self, view: View | None = None) -> Validator:
         return Validator(view or self.get_view(), self.files, self.assumptions)

@@ -4,15 +4,18 @@ import json
 import math
 import os
 import subprocess
+from collections.abc import Mapping
 from typing import Any
 
 import dask.config
 from dask.utils import parse_bytes
 from distributed.deploy.utils import nprocesses_nthreads
 
-from recell.client.batch_workers import REQUEST_VARIABLE, WORKERS_COMMAND
+from recell.client.batch_workers import WORKERS_COMMAND
 from recell.client.dask.attached_cluster import AttachedCluster
+from recell.client.dask.job_prologue import evaluate_assignments, wrap_prologue
 from recell.formats.digest import compute_short_id
+from recell.tracing.environment.job_variables import ASSIGNMENTS_VARIABLE, REQUEST_VARIABLE
 from recell.tracing.environment.variables import public_values
 
 # The limit of `adapt()` without a maximum.
@@ -21,11 +24,22 @@ MAX_DRAIN_TIME = 600
 
 
 class BatchCluster(AttachedCluster):
-    """`arguments` of `recell workers` describe one job, which counts as `process_count` Dask workers."""
+    """`arguments` of `recell workers` describe one job, which counts as `process_count` Dask workers.
+
+    Tasks get the environment variables in `assignments` while jobs are requested.
+    """
+
+    _assignments: Mapping[str, str | None] = {}
 
     def __init__(
-        self, arguments: tuple[str, ...], core_count: int, process_count: int, memory_bytes: int
+        self,
+        arguments: tuple[str, ...],
+        core_count: int,
+        process_count: int,
+        memory_bytes: int,
+        assignments: Mapping[str, str | None],
     ) -> None:
+        self._assignments = assignments
         self._arguments = arguments
         self._job_sizes = process_count, 1, memory_bytes, core_count
 
@@ -55,6 +69,10 @@ class BatchCluster(AttachedCluster):
     def _request_jobs(self, job_count: int) -> None:
         request = json.dumps([*self._arguments, f"--max-jobs={job_count}"]) if job_count else ""
         os.environ[REQUEST_VARIABLE] = request
+        if job_count and self._assignments:
+            os.environ[ASSIGNMENTS_VARIABLE] = json.dumps(self._assignments, sort_keys=True)
+        else:
+            os.environ.pop(ASSIGNMENTS_VARIABLE, None)
         if not any(item.startswith("--setup=") for item in self._arguments):  # It may export a secret.
             public_values.add(request)
 
@@ -79,6 +97,7 @@ def create_batch_cluster(scheduler_name: str, n_workers: int = 0, **options: Any
     )
     formats = {"job_cpu": "--cpus-per-task={}", "job_mem": "--mem={}", "resource_spec": "-l {}"}
     directives = [text.format(value) for name, text in formats.items() if (value := get_option(name))]
+    prologue = get_option("job_script_prologue", "env_extra") or ()
     values = {
         "slots": [core_count],
         "memory": [f"{math.ceil(memory_bytes / 2**20)}M"],
@@ -87,7 +106,7 @@ def create_batch_cluster(scheduler_name: str, n_workers: int = 0, **options: Any
         "queue": [get_option("queue")],
         "account": [get_option("account", "project")],
         "directive": [*directives, *(get_option("job_extra_directives", "job_extra") or ())],
-        "setup": get_option("job_script_prologue", "env_extra") or (),
+        "setup": wrap_prologue(prologue),
     }
     arguments = [f"--{name}={item}" for name, items in values.items() for item in items if item]
     suffix = compute_short_id(repr(arguments))
@@ -96,6 +115,7 @@ def create_batch_cluster(scheduler_name: str, n_workers: int = 0, **options: Any
         core_count,
         get_option("processes") or nprocesses_nthreads(core_count)[0],
         memory_bytes,
+        evaluate_assignments(prologue),
     )
     if n_workers:
         cluster.scale(n_workers)

@@ -138,7 +138,7 @@ def _load_table(session: Session, content: Content) -> Table:
 
 
 def _create_summaries(session: Session, segments: Sequence[Segment], emulates_threads: bool) -> list[Summary]:
-    view = session.get_view()
+    view = session.get_task_view()
     settings = msgspec.msgpack.encode(
         (SUMMARY_TABLE_NAME, FINGERPRINT_VERSION, hash_settings(view), emulates_threads)
     )

@@ -192,7 +192,7 @@ class SavedBlocks:
     def _record_tasks(self, row_sets: list[RowSet], effects: dict[Content, Effects]) -> None:
         """Do for each task what a hit does: log it with its inputs, and replay its files and output."""
         session = get_session()
-        view = session.get_view()
+        view = session.get_task_view()
         groups: defaultdict[RowGroup, list[RowSet]] = defaultdict(list)
         for row_set in row_sets:
             groups[row_set.group].append(row_set)

@@ -133,7 +133,8 @@ def _find_lost_tasks(row_sets: list[RowSet]) -> Iterator[SavedTask]:
 def _find_outdated_tasks(row_sets: list[RowSet], unchanged: set[Observation]) -> Iterator[SavedTask]:
     versions = {item: observe_versions(item) for item in set(list_column(row_sets, "group.environment"))}
     observations = set[Observation]().union(*versions.values(), *map(RowSet.iterate_observations, row_sets))
-    changed = set(get_session().create_validator().find_changes(observations - unchanged))
+    session = get_session()
+    changed = set(session.create_validator(session.get_task_view()).find_changes(observations - unchanged))
     unchanged |= observations - changed
     for item in row_sets if changed else ():
         indices = {

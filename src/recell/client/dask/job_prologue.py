@@ -1,0 +1,77 @@
+"""Translates the `job_script_prologue` of dask-jobqueue, without running its commands on this machine."""
+
+import os
+import re
+import shlex
+import subprocess
+from collections.abc import Iterator, Sequence
+
+from recell.formats.digest import compute_short_id
+from recell.tracing.environment.job_variables import EXPORTS_VARIABLE
+from recell.tracing.environment.variables import is_host_variable
+
+# After one of these, a line may be conditional, repeated, or no command at all.
+_COMPOUND_COMMAND = re.compile(r"(^|[;&|])\s*(if|for|while|until|case|select|function)\s|<<|[{(\\&|]\s*$")
+_NAME = re.compile(r"[A-Za-z_]\w*(?==|$)")
+_REFERENCE = re.compile(r"\$\{?(\w+)")
+_EXECUTING_EXPANSION = re.compile(r"`|\$[(\[]|\$\{(?!\w+(\}|:?[-+]))")
+_OPERATOR_CHARACTERS = frozenset("();<>|&")
+
+
+def wrap_prologue(commands: Sequence[str]) -> list[str]:
+    """Return `commands` between two that record the names of the variables which they export."""
+    if not commands:
+        return []
+    list_changes = r"""export -p | grep -vxF "$earlier_exports" | sed -n 's/^declare -x \(\w*\)=.*/\1/p'"""
+    record = f'export {EXPORTS_VARIABLE}="{compute_short_id(repr(list(commands)))} $({list_changes})"'
+    return ["earlier_exports=$(export -p)", *commands, record]
+
+
+def evaluate_assignments(commands: Sequence[str]) -> dict[str, str | None]:
+    """Return the variables that `commands` export or unset (None) with the same result in every job."""
+    values: dict[str, str | None] = {}
+    job_names: set[str] = set()  # Their values exist only inside a job.
+    for command in _iterate_simple_commands(commands):
+        keyword, *words = shlex.split(command, comments=True) or [""]
+        if keyword not in ("export", "unset"):
+            continue
+        names = [match[0] for word in words if (match := _NAME.match(word))]
+        references = set(_REFERENCE.findall(command))
+        is_static = len(names) == len(words) and not (
+            _EXECUTING_EXPANSION.search(command)
+            or references & job_names
+            or any(map(is_host_variable, references))
+        )
+        if is_static and (assigned := _run_assignment(command, names, values)):
+            values |= assigned
+            job_names -= assigned.keys()
+        else:
+            job_names.update(names)
+            values = {name: value for name, value in values.items() if name not in names}
+    return {name: value for name, value in values.items() if not is_host_variable(name)}
+
+
+def _iterate_simple_commands(commands: Sequence[str]) -> Iterator[str]:
+    """Yield the unconditional commands that have no redirection, pipe or subshell."""
+    for line in "\n".join(commands).splitlines():
+        if _COMPOUND_COMMAND.search(line):
+            return
+        for command in re.findall(r"""(?:'[^']*'|"(?:\\.|[^"\\])*"|\\.|(?<!\S)#.*|[^;])+""", line):
+            unquoted = re.sub(r"""'[^']*'|"(?:\\.|[^"\\])*"|\\.|(?<!\S)#.*""", "", command)
+            if "'" in unquoted or '"' in unquoted:  # A string continues on the next line.
+                return
+            if _OPERATOR_CHARACTERS.isdisjoint(unquoted):
+                yield command
+
+
+def _run_assignment(command: str, names: list[str], values: dict[str, str | None]) -> dict[str, str | None]:
+    """Return `names` after `command`, which follows `values`. Return none if it uses an unset variable."""
+    earlier = (
+        f"unset {name}" if value is None else f"export {name}={shlex.quote(value)}"
+        for name, value in values.items()
+    )
+    report = (f'printf "%s\\0" "${{{name}+=${name}}}"' for name in names)
+    script = "\n".join([*earlier, command, *report])
+    process = subprocess.run(["bash", "--norc", "-euc", script], capture_output=True)
+    texts = os.fsdecode(process.stdout).split("\0")[:-1]
+    return {name: text[1:] if text else None for name, text in zip(names, texts, strict=False)}

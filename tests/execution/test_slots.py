@@ -1,12 +1,20 @@
-"""The lease duration that a worker accepts."""
+"""The leases that a worker accepts, and when they run."""
 
 import asyncio
 
 import pytest
 
 from recell.execution.protocol import LEASE_DURATION, MAX_LEASE_DURATION
+from recell.execution.worker.capacity import Capacity
 from recell.execution.worker.slots import STALL_DELAY, Slots
 from tests.support.simulation.loop import simulated
+
+
+def test_waiting_leases_start_in_order_once_an_oversubscription_has_ended():
+    capacity = Capacity(1)
+    assert list(map(capacity.request_slot, "abcd")) == [True, False, False, False]
+    capacity.force_slot("resumed")
+    assert list(map(capacity.release_slot, ["a", "b", "resumed", "c"])) == [[], [], ["c"], ["d"]]
 
 
 @simulated

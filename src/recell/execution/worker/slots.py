@@ -13,6 +13,7 @@ import asyncio
 from collections.abc import Callable, Hashable
 
 from recell.execution.protocol import LEASE_DURATION, MAX_LEASE_DURATION
+from recell.execution.worker.capacity import Capacity
 
 # The next lease is requested this long before the running one is expected to end, plus the time in which its
 # inputs were fetched. The lead grows with the expected duration, as the error of the estimate does.
@@ -36,11 +37,10 @@ class Slots:
     """A lease counts against the slots from `add_lease` until it is about to end or is removed."""
 
     def __init__(self, slot_count: int, on_change: Callable[[], None]) -> None:
-        self._slot_count = slot_count
+        self._capacity = Capacity(slot_count)
         self._on_change = on_change
         self._counted: set[Hashable] = set()
-        self._running: set[Hashable] = set()
-        self._waiting: dict[Hashable, asyncio.Future[None]] = {}
+        self._start_signals: dict[Hashable, asyncio.Future[None]] = {}
         self._prefetch_timers: dict[Hashable, asyncio.TimerHandle] = {}
         self._blocked_depths: dict[Hashable, int] = {}
         self._parent_depths: dict[Hashable, int] = {}
@@ -52,11 +52,11 @@ class Slots:
 
     @property
     def free_count(self) -> int:
-        return self._slot_count - len(self._counted)
+        return self._capacity.slot_count - len(self._counted)
 
     @property
     def running_count(self) -> int:
-        return len(self._running)
+        return len(self._capacity.running)
 
     @property
     def max_lease_duration(self) -> float:
@@ -66,7 +66,7 @@ class Slots:
     @property
     def min_depth(self) -> int:
         """The lowest nesting depth of the tasks that this worker accepts."""
-        limit = BLOCKED_LEASES_PER_SLOT * self._slot_count
+        limit = BLOCKED_LEASES_PER_SLOT * self._capacity.slot_count
         if len(self._blocked_depths) < limit:
             return 0
         return 1 if self._is_stalled else sorted(self._blocked_depths.values())[-limit] + 1
@@ -96,14 +96,13 @@ class Slots:
         self, lease: Hashable, expected_duration: float | None, input_size: int, fetch_duration: float
     ) -> bool:
         """Return False if the running leases take longer than expected."""
-        if len(self._running) < self._slot_count:
-            self._running.add(lease)
-        else:
-            self._waiting[lease] = self._loop.create_future()
+        if not self._capacity.request_slot(lease):
+            self._start_signals[lease] = self._loop.create_future()
             timeout = SLOT_TIMEOUT + max(input_size / TRANSFER_RATE, fetch_duration)
-            await asyncio.wait([self._waiting[lease]], timeout=timeout)
-            if self._waiting.pop(lease, None) is not None:
-                self._counted |= self._running
+            await asyncio.wait([self._start_signals[lease]], timeout=timeout)
+            if self._start_signals.pop(lease, None) is not None:
+                self._capacity.release_slot(lease)
+                self._counted |= self._capacity.running
                 return False
         max_delay = max(MAX_PREFETCH_DELAY, fetch_duration / MIN_PREFETCH_FRACTION)
         if expected_duration is not None and expected_duration <= max_delay:
@@ -120,7 +119,7 @@ class Slots:
     def resume_lease(self, lease: Hashable) -> None:
         """Count a lease that was blocked as running again, even if that oversubscribes the slots."""
         self._counted.add(lease)
-        self._running.add(lease)
+        self._capacity.force_slot(lease)
         self._blocked_depths.pop(lease, None)
         self._restart_stall_timer()
 
@@ -133,11 +132,8 @@ class Slots:
     def _free_slot(self, lease: Hashable) -> None:
         if timer := self._prefetch_timers.pop(lease, None):
             timer.cancel()
-        self._running.discard(lease)
-        while self._waiting and len(self._running) < self._slot_count:
-            successor = next(iter(self._waiting))
-            self._running.add(successor)
-            self._waiting.pop(successor).set_result(None)
+        for successor in self._capacity.release_slot(lease):
+            self._start_signals.pop(successor).set_result(None)
         self._discount_lease(lease)
 
     def _discount_lease(self, lease: Hashable) -> None:

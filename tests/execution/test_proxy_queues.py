@@ -51,7 +51,7 @@ class ProxiedWorkload(CachedInputs, Workload):
 
     async def report_attempts(self, lease, attempts, links):
         blobs = [self.blobs[attempt.entry.result] for attempt in attempts]
-        await links.claims.complete_attempts(lease.group_id, 0, attempts, self.task_duration, blobs)
+        await links.arbiter.complete_attempts(lease.group_id, 0, attempts, self.task_duration, blobs)
 
     async def start_workers(self, count=WORKER_COUNT):
         workers = [await self.start_worker(f"worker-{index}") for index in range(count)]

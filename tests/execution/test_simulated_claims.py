@@ -61,7 +61,7 @@ class Workload:
         return []
 
     async def report_attempts(self, lease, attempts, links):
-        await links.claims.complete_attempts(lease.group_id, 0, attempts)
+        await links.arbiter.complete_attempts(lease.group_id, 0, attempts)
 
     async def run_task(self, task_id, links):
         self.execution_counts[task_id] += 1
@@ -153,7 +153,7 @@ class AppendingWorkload(Workload):
 
     async def run_task(self, task_id, links):
         await asyncio.sleep(TASK_DURATION / 2)
-        if not await links.claims.authorize_update(task_id):
+        if not await links.arbiter.authorize_update(task_id):
             return None
         self.execution_counts[task_id] += 1
         await asyncio.sleep(TASK_DURATION / 2)
@@ -218,7 +218,7 @@ async def test_joining_store_fails_no_task_that_appends_to_several_files():
     class RepeatedlyAppendingWorkload(AppendingWorkload):
         async def run_task(self, task_id, links):
             for _ in range(10):
-                if not await links.claims.authorize_update(task_id):
+                if not await links.arbiter.authorize_update(task_id):
                     return None
                 self.execution_counts[task_id] += 1
                 await asyncio.sleep(TASK_DURATION / 10)
@@ -244,7 +244,7 @@ async def test_failover_neither_repeats_nor_fails_the_attempt_of_a_living_worker
     class SlowlyAppendingWorkload(AppendingWorkload):
         async def run_task(self, task_id, links):
             for _ in range(3):
-                if not await links.claims.authorize_update(task_id):
+                if not await links.arbiter.authorize_update(task_id):
                     return None
                 self.execution_counts[task_id] += 1
                 await asyncio.sleep(update_interval)

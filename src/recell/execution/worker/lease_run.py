@@ -19,6 +19,7 @@ from recell.execution.protocol import (
     TaskId,
     get_task_key,
 )
+from recell.execution.worker.arbiter import AttemptArbiter
 from recell.execution.worker.claims import Claims
 from recell.execution.worker.fork_client import ForkClient
 from recell.execution.worker.groups import GroupCache, KnownGroup
@@ -59,6 +60,7 @@ class WorkerResources(msgspec.Struct):
 
     store: StoreAccess
     claims: Claims
+    arbiter: AttemptArbiter
     groups: GroupCache
     slots: Slots
     processes: ProcessPool
@@ -94,8 +96,8 @@ class LeaseRun:
         try:
             self._group = group = await resources.groups.get_group(lease, queue)
             self._report.group = group.definition
-            for task_id in await resources.claims.select_contended(lease.task_ids):
-                resources.claims.follow_other_attempt(task_id)
+            for task_id in await resources.arbiter.select_contended(lease.task_ids):
+                resources.arbiter.follow_other_attempt(task_id)
             if not lease.calls:
                 return
             start_time = self._loop.time()
@@ -165,14 +167,14 @@ class LeaseRun:
         if not isinstance(request, channel.AcquireLock):
             return await self._resources.store.serve_request(request, self._files)
         task_id = self._parent_id = self._find_running_task()
-        if task_id and await self._resources.claims.acquire_lock(task_id):
+        if task_id and await self._resources.arbiter.acquire_lock(task_id):
             return channel.StoreResponse(msgspec.msgpack.encode(None))
         return channel.StoreResponse(b"", "the worker has revoked this attempt")
 
     async def authorize_update(self, request: UpdateRequest, file: UpdatedFile | None) -> bool:
         task_id = self._find_running_task()
         self._orphan_watch = self._orphan_watch or asyncio.create_task(self._mark_orphaned_files())
-        return not task_id or await self._resources.claims.authorize_update(task_id, request, file)
+        return not task_id or await self._resources.arbiter.authorize_update(task_id, request, file)
 
     async def _mark_orphaned_files(self) -> None:
         marks = OrphanMarks()

@@ -14,6 +14,7 @@ from recell.execution import protocol
 from recell.execution.files.server import register_file_server
 from recell.execution.protocol import Lease, TaskId
 from recell.execution.worker.announcements import CacheAnnouncer
+from recell.execution.worker.arbiter import AttemptArbiter
 from recell.execution.worker.claims import Claims
 from recell.formats.content import Content
 from recell.formats.errors import ClusterUnavailableError, RecellError
@@ -72,6 +73,7 @@ class QueueLinks:
         self._pulls: dict[Connection, tuple[int, asyncio.TimerHandle]] = {}
         self.announcer = CacheAnnouncer()
         self.claims = Claims(store, self._connections, listener.on_revocation)
+        self.arbiter = AttemptArbiter(store, self.claims)
         pool.list_relays = store.list_relays
         # A busy worker waits for no wake-up, and probing two connections per store node would slow its tasks.
         pool.is_expecting_push = lambda: listener.has_free_slot() and not self._pulls
@@ -97,7 +99,7 @@ class QueueLinks:
                 self.claims.send_heartbeats()
         finally:
             self._background.cancel_tasks()
-            self.claims.close()
+            self.arbiter.close()
             self._node_connections.close()
 
     def request_leases(
@@ -175,7 +177,7 @@ class QueueLinks:
         if grant.has_more:
             self._with_work[connection] = replace(grant, leases=[])
         for lease in grant.leases:
-            self.claims.add_lease(lease, connection)
+            self.claims.table.add_lease(lease, connection)
             if lease.task_ids:
                 self._listener.on_lease(lease, connection)
         self._listener.on_change()

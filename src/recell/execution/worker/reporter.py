@@ -15,6 +15,7 @@ from recell.execution.attachments import MAX_ATTACHED_CONTENT_SIZE, MAX_ATTACHED
 from recell.execution.child.channel import TaskRecord
 from recell.execution.messages import Failure, TaskGroup
 from recell.execution.protocol import Attempt, GroupId, TaskFailure, TaskId, TaskResult, VolatileResult
+from recell.execution.worker.arbiter import AttemptArbiter
 from recell.execution.worker.claims import Claims
 from recell.execution.worker.disk_cache import CacheFile
 from recell.execution.worker.results import ResultWriter
@@ -77,6 +78,7 @@ class Reporter:
         self,
         store: StoreAccess,
         claims: Claims,
+        arbiter: AttemptArbiter,
         slot_count: int,
         counters: Counter[str],
         on_change: Callable[[], None],
@@ -87,6 +89,7 @@ class Reporter:
         self._uploader = store.uploader
         self._writer = ResultWriter(store, claims, slot_count)
         self._claims = claims
+        self._arbiter = arbiter
         self._counters = counters
         self._on_change = on_change
         self._background = BackgroundTasks()
@@ -119,7 +122,7 @@ class Reporter:
             attempts = [item for item in attempts if lost.isdisjoint(contents.get(item.task_id, ()))]
             claimed = [item for item in attempts if item.task_id in self._claims.task_ids]
             with contextlib.suppress(SessionExpiredError):
-                await self._claims.complete_attempts(report.group_id, gc_epoch, claimed, report.task_cost)
+                await self._arbiter.complete_attempts(report.group_id, gc_epoch, claimed, report.task_cost)
                 return attempts
 
     async def _send_report(self, report: Report) -> None:
@@ -145,7 +148,7 @@ class Reporter:
                 else:
                     attempts += _discard_records(report.records)
             try:
-                await self._claims.complete_attempts(
+                await self._arbiter.complete_attempts(
                     report.group_id, report.gc_epoch, attempts, report.task_cost, attached
                 )
             except SessionExpiredError:
@@ -153,7 +156,7 @@ class Reporter:
             unreported.difference_update(attempt.task_id for attempt in attempts)
         except Exception as error:
             if failures := convert_error(unreported, error):
-                await self._claims.complete_attempts(report.group_id, report.gc_epoch, failures)
+                await self._arbiter.complete_attempts(report.group_id, report.gc_epoch, failures)
                 unreported.clear()
         finally:
             self._claims.release_claims(unreported)

@@ -100,13 +100,15 @@ class Worker:
         store = StoreAccess(
             client, options.node_id, self._peers, self._disk, self._counters, self._announce_cache
         )
+        claims, arbiter = self._links.claims, self._links.arbiter
         self._resources = WorkerResources(
             store,
-            self._links.claims,
+            claims,
+            arbiter,
             GroupCache(),
             Slots(options.slot_count, self._request_leases),
             processes,
-            Reporter(store, self._links.claims, options.slot_count, self._counters, self._request_leases),
+            Reporter(store, claims, arbiter, options.slot_count, self._counters, self._request_leases),
             options.memory_limit and options.memory_limit // options.slot_count,
             self._links.cancel_nested_calls,
         )

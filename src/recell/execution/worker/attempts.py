@@ -1,0 +1,165 @@
+"""The state machine of the attempts that a worker holds, from their lease until their report."""
+
+import enum
+from collections.abc import Hashable, Iterable, Mapping
+
+import msgspec
+
+from recell.execution.messages import Call
+from recell.execution.protocol import Lease, TaskId
+from recell.execution.worker.attempt_lock import AttemptLock
+from recell.execution.worker.update_markers import UpdateMarker
+
+# An attempt waits this long for its withdrawn call: a client resubmits a whole batch when one key moves.
+RESUBMISSION_TIMEOUT = 5.0
+
+
+class AttemptState(enum.Enum):
+    LEASED = enum.auto()
+    """It waits for its turn or runs, and has had no effect that another attempt could repeat."""
+    EXCLUSIVE = enum.auto()
+    """It runs under the AttemptLock of its call, so it may change real files and submit tasks."""
+    FOLLOWING = enum.auto()
+    """Another attempt has that lock. This one has no process, and keeps its claim to report that outcome."""
+    REPORTING = enum.auto()
+    """It has an outcome, which its queue has not yet confirmed."""
+
+
+class AttemptRecord(msgspec.Struct, eq=False, gc=False):
+    """One attempt of `call`, claimed at `queue`. If it `is_proxied`, that is not the primary of its key.
+
+    If its claim has moved, the client has until `resubmission_deadline` to submit the call there.
+    If it `is_regranted`, a queue has leased the task to this worker again since the attempt began.
+    `lock` and `marker` are its handles in the index, once it needs them. The table never uses them.
+    """
+
+    call: Call
+    group_name: str
+    queue: Hashable
+    is_proxied: bool
+    state: AttemptState = AttemptState.LEASED
+    resubmission_deadline: float = 0.0
+    is_regranted: bool = False
+    lock: AttemptLock | None = None
+    marker: UpdateMarker | None = None
+
+    @property
+    def may_have_rival(self) -> bool:
+        """Whether another attempt of the call may exist."""
+        return bool(self.resubmission_deadline) or self.call.is_resubmitted
+
+
+class Release(msgspec.Struct):
+    """Tell `queue` that this worker will not finish `task_ids`."""
+
+    queue: Hashable
+    task_ids: list[TaskId]
+
+
+class Reclaim(msgspec.Struct):
+    """Tell `queue` that this worker holds attempts of `calls`."""
+
+    queue: Hashable
+    calls: dict[TaskId, Call]
+
+
+class Revoke(msgspec.Struct):
+    """Remove `task_ids` from their leases, and kill the process that runs one."""
+
+    task_ids: set[TaskId]
+
+
+Instruction = Release | Reclaim | Revoke
+
+
+class AttemptTable:
+    """Each method applies one event, and returns the instructions that follow from it, in order.
+
+    An event for a task that is not in `records` is ignored, because a revocation can precede any other.
+    """
+
+    def __init__(self) -> None:
+        self.records: dict[TaskId, AttemptRecord] = {}
+
+    def add_lease(self, lease: Lease, queue: Hashable) -> None:
+        """Add an attempt for each task of `lease`, and remove from it the tasks that already have one."""
+        if held_ids := self.records.keys() & lease.task_ids:
+            for record in map(self.records.__getitem__, held_ids):
+                record.queue, record.is_proxied, record.is_regranted = queue, lease.is_proxied, True
+            lease.remove_tasks(held_ids)
+        for task_id, call in zip(lease.task_ids, lease.calls, strict=True):
+            self.records[task_id] = AttemptRecord(call, lease.group_name, queue, lease.is_proxied)
+
+    def release_attempts(self, task_ids: Iterable[TaskId]) -> list[Instruction]:
+        """End attempts that have no outcome. One that is FOLLOWING ends only with `stop_following`."""
+        records = self._select_records(task_ids)
+        return self._remove_records(
+            {task_id: record for task_id, record in records if record.state is not AttemptState.FOLLOWING}
+        )
+
+    def move_claims(self, queues: Mapping[TaskId, Hashable], now: float) -> list[Instruction]:
+        """Claim each task at its item of `queues`, the present primary of its key."""
+        moves: dict[Hashable, dict[TaskId, AttemptRecord]] = {}
+        for task_id, record in self._select_records(queues):
+            if not record.is_proxied and record.queue is not queues[task_id]:
+                moves.setdefault(queues[task_id], {})[task_id] = record
+        instructions: list[Instruction] = []
+        for queue, records in moves.items():
+            instructions += _create_releases(records)
+            instructions.append(Reclaim(queue, {task_id: item.call for task_id, item in records.items()}))
+            for record in records.values():
+                record.queue, record.is_regranted = queue, False
+                record.resubmission_deadline = now + RESUBMISSION_TIMEOUT
+        return instructions
+
+    def leave_proxy(self, task_ids: Iterable[TaskId]) -> None:
+        """Record that the proxy of `task_ids` has failed, so that their claims may move."""
+        for _, record in self._select_records(task_ids):
+            record.is_proxied = False
+
+    def grant_lock(self, task_id: TaskId) -> None:
+        if (record := self.records.get(task_id)) and record.state is AttemptState.LEASED:
+            record.state = AttemptState.EXCLUSIVE
+
+    def start_following(self, task_id: TaskId) -> list[Instruction]:
+        """A process that waited for the lock would occupy a slot, which the lock's holder may need."""
+        if record := self.records.get(task_id):
+            record.state = AttemptState.FOLLOWING
+        return [Revoke({task_id})]
+
+    def stop_following(self, task_id: TaskId, record: AttemptRecord) -> list[Instruction]:
+        """End the attempt `record`, unless it has been reported. The task may have a later one by now."""
+        return self._remove_records({task_id: record}) if self.records.get(task_id) is record else []
+
+    def start_report(self, task_ids: Iterable[TaskId]) -> None:
+        for record in filter(None, map(self.records.get, task_ids)):
+            if record.state is not AttemptState.FOLLOWING:
+                record.state = AttemptState.REPORTING
+
+    def confirm_report(self, task_ids: Iterable[TaskId], queue: Hashable) -> list[Instruction]:
+        """End the attempts whose outcomes `queue` has accepted.
+
+        Meanwhile a claim may have moved to a new primary, or a queue may have leased an unsaved task to
+        this worker again. Calls would wait behind those claims, so they are released.
+        """
+        renewed: dict[TaskId, AttemptRecord] = {}
+        for task_id in task_ids:
+            record = self.records.pop(task_id, None)
+            if record and (record.is_regranted or record.queue is not queue):
+                renewed[task_id] = record
+        return _create_releases(renewed)
+
+    def _select_records(self, task_ids: Iterable[TaskId]) -> list[tuple[TaskId, AttemptRecord]]:
+        return [(task_id, record) for task_id in task_ids if (record := self.records.get(task_id))]
+
+    def _remove_records(self, records: dict[TaskId, AttemptRecord]) -> list[Instruction]:
+        for task_id in records:
+            del self.records[task_id]
+        return _create_releases(records)
+
+
+def _create_releases(records: dict[TaskId, AttemptRecord]) -> list[Instruction]:
+    task_ids: dict[Hashable, list[TaskId]] = {}
+    for task_id, record in records.items():
+        task_ids.setdefault(record.queue, []).append(task_id)
+    return [Release(*item) for item in task_ids.items()]

@@ -35,12 +35,12 @@ from recell.notebook.replay.lineage import INTERPRETER, get_state_setting
 from recell.notebook.replay.replayer import ReplayOutcome
 from recell.notebook.replay.temporary_names import repeat_drawn_names
 from recell.notebook.replay.thread_globals import (
-    ReplayTracker,
     ThreadGlobals,
     record_thread_reads,
     reserve_thread_globals,
 )
 from recell.notebook.state import Origin
+from recell.notebook.variables.access_tracker import AccessTracker
 from recell.notebook.variables.external_variables import (
     OPEN_FIGURES,
     collect_external_values,
@@ -141,7 +141,7 @@ def _execute_cell(
                 process.running_cell.check_libraries(origin)
             with (
                 shell.mute_outputs() as recorder,
-                shell.use_listener(ReplayTracker(variables, thread_globals.names)),
+                shell.use_listener(AccessTracker.create_for_replay(variables, thread_globals.names)),
                 repeat_drawn_names(record) as temporary_names,
                 _reject_setting_changes(origin, busy_jobs, WORKING_DIRECTORY in kept_settings),
                 convert_failure(origin),

@@ -31,15 +31,6 @@ class ThreadGlobals:
     private_names: set[str] = field(default_factory=set)
 
 
-class ReplayTracker(AccessTracker):
-    """Loads nothing for `thread_names`, which keep their present values."""
-
-    def __init__(self, variables: LiveVariables, thread_names: set[str]) -> None:
-        super().__init__(variables)
-        self._accessed |= thread_names
-        self._needs_observation = bool(variables.namespace.thread_values or variables.namespace.private_names)
-
-
 def reserve_thread_globals(
     jobs: list[BackgroundJob], variables: LiveVariables, origin: Origin
 ) -> ThreadGlobals:
@@ -64,7 +55,7 @@ def reserve_thread_globals(
 def record_thread_reads(namespace: Namespace, threads: ThreadGlobals) -> None:
     """Report to the interrupted cell the reads that its threads may have made during a replay."""
     namespace.thread_reads |= threads.names
-    if not isinstance(tracker := namespace.listener, ReplayTracker):
+    if not (isinstance(tracker := namespace.listener, AccessTracker) and tracker.is_replay):
         names, namespace.thread_reads = namespace.thread_reads, set()
         if isinstance(tracker, AccessTracker):
             tracker.reads |= names - tracker.writes

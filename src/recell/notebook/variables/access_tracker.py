@@ -10,6 +10,7 @@ import enum
 import sys
 from collections.abc import Iterable
 from types import CodeType
+from typing import final
 
 from recell.fingerprint.code_analysis import SUBCLASSES
 from recell.notebook.variables.bytecode import find_code_names
@@ -48,6 +49,7 @@ class PassiveListener:
         pass
 
 
+@final  # The hooks of runtime.py compare the exact type of the listener.
 class AccessTracker:
     """The namespace's listener during one cell. It loads each variable at its first read.
 
@@ -67,6 +69,7 @@ class AccessTracker:
         self.uncalled_plugins: set[Plugin] = set()  # Assigned when the cell ends.
         self.parts = PartReads(variables.state)
         self.lists_names = False
+        self.is_replay = False
         self.attributes: set[str] = set()
         self.imports: set[str] = set()
         self.outer_imports: dict[str, None] = {}
@@ -78,6 +81,15 @@ class AccessTracker:
         self._needs_observation = False
         self._searched_read_count = -1
         self._budget = STATEMENT_ACCESS_BUDGET
+
+    @classmethod
+    def create_for_replay(cls, variables: LiveVariables, thread_names: set[str]) -> "AccessTracker":
+        """Return a tracker that loads nothing for `thread_names`, which keep their present values."""
+        tracker, namespace = cls(variables), variables.namespace
+        tracker.is_replay = True
+        tracker._accessed |= thread_names
+        tracker._needs_observation = bool(namespace.thread_values or namespace.private_names)
+        return tracker
 
     def handle_read(self, name: str) -> None:
         if name in self.parts.candidates or name not in self._accessed:

@@ -14,6 +14,7 @@ from tests.support.cluster import wait_until
 from tests.support.kernels import start_kernel
 from tests.support.notebooks import Project, build_notebook
 
+UNSAVED_SOURCE = "ran with a source that is not in the saved notebook"
 CELLS = ["import math\na = 1", "# comment", "b = [a]", "b.append(math.floor(2.5))", "c = len(b)", "d = 4"]
 
 
@@ -67,6 +68,7 @@ def test_out_of_date_cell_is_reported_and_not_restored(project):
         assert execution.text == "5 10\n"
         assert "cell 2, which is out of date (x: 1 -> 5)" in execution.status_text
         assert kernel.execute_cell("%recell outdated").text.splitlines() == [
+            f"Cell 1: {UNSAVED_SOURCE}",
             "Cell 2: x: 1 -> 5",
             "Cell 3: read y of cell 2",
             "Cell 4: has not run",
@@ -83,9 +85,9 @@ def test_reader_of_a_rewritten_file_is_out_of_date_in_an_unsaved_notebook(projec
     save_notebook(project.notebook_path, [""])
     with open_kernel(project) as kernel:
         run_cells(kernel, sources, [1, 2, 1])
-        assert "up to date" in kernel.execute_cell("%recell outdated").text
+        assert list_outdated_cells(kernel) == [f"Cell 1: {UNSAVED_SOURCE}", f"Cell 2: {UNSAVED_SOURCE}"]
         run_cells(kernel, [sources[0].replace("1", "2")], [1])
-        assert kernel.execute_cell("%recell outdated").text == "Cell 2: a.txt changed\n"
+        assert list_outdated_cells(kernel) == [f"Cell 1: {UNSAVED_SOURCE}", "Cell 2: a.txt changed"]
 
 
 def test_cells_are_numbered_by_a_save_after_their_execution(project):
@@ -173,11 +175,27 @@ def test_outdated_cells_are_those_whose_values_the_kernel_lacks(project, indexes
     assert [int(line[5]) for line in lines if line.startswith("Cell ")] == expected
 
 
+@pytest.mark.parametrize(
+    "executed_cells",
+    [[("x = 2", "id1"), ("y = x", "id2")], [("x = 1", "id1"), ("z = 0", "new"), ("y = x", "id2")]],
+    ids=["edit", "insertion"],
+)
+def test_cell_that_ran_with_an_unsaved_source_is_listed_until_the_kernel_is_updated(project, executed_cells):
+    """The kernel receives no message when the editor undoes the change."""
+    save_notebook(project.notebook_path, ["x = 1", "y = x"])
+    with open_kernel(project) as kernel:
+        for source, cell_id in executed_cells:
+            kernel.execute_cell(source, cell_id)
+        assert list_outdated_cells(kernel) == [f"Cell {len(executed_cells) - 1}: {UNSAVED_SOURCE}"]
+        kernel.execute_cell("%recell update")
+        assert list_outdated_cells(kernel) == ["Every cell is up to date"]
+
+
 def test_cell_with_an_unsaved_edit_is_current_only_in_the_kernel(project):
     save_notebook(project.notebook_path, ["x = 1"])
     with open_kernel(project) as kernel:
         kernel.execute_cell("x = 2", "id1")
-        assert list_outdated_cells(kernel) == ["Every cell is up to date"]
+        assert list_outdated_cells(kernel) == [f"Cell 1: {UNSAVED_SOURCE}"]
     with open_kernel(project.copy_for_colleague()) as kernel:
         failure = kernel.execute_cell(f"%recell restore {project.name} 1", expected_status="error")
         assert "has no cell 1" in failure.text and f"{project.name}~1" in failure.text
@@ -212,7 +230,9 @@ def test_reader_of_files_of_another_execution_is_out_of_date(project, writer, re
         run_cells(kernel, sources, [1, 2, 3, 4])
         for value in (2, 1) if "a.txt" in writer else (2,):
             assert list_outdated_cells(kernel) == ["Every cell is up to date"]
-            run_cells(kernel, [sources[0], f"n = {value}", writer], [2, 3])
+            sources[1] = f"n = {value}"
+            save_notebook(project.notebook_path, sources)
+            run_cells(kernel, sources, [2, 3])
             assert [line[:6] for line in list_outdated_cells(kernel)] == ["Cell 4"]
             run_cells(kernel, sources, [4])
 

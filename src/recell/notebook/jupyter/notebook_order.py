@@ -7,7 +7,8 @@ such execution is out of date, and so is each cell that reads what such a cell w
 
 The kernel learns the order of cells only from the saved file, which lags behind the editor. So for notices,
 the source of a cell is the one that last ran, unless the file was saved afterwards, and a cell that first ran
-after the last save follows the cell that ran before it. A checkpoint makes neither assumption.
+after the last save follows the cell that ran before it. A checkpoint makes neither assumption, and
+`%recell outdated` lists the cells that need one, because the editor may have undone the edit.
 """
 
 import contextlib
@@ -32,6 +33,8 @@ from recell.notebook.jupyter.saved_notebook import SavedNotebook
 from recell.notebook.records import CONTINUED_CHECKPOINT, RAISED_EXCEPTION, CellRecord, ReadKind
 from recell.notebook.state import Origin, State
 from recell.tracing.locations.paths import format_subject
+
+UNSAVED_SOURCE = "ran with a source that is not in the saved notebook"
 
 
 class OrderedCell(NamedTuple):
@@ -122,6 +125,12 @@ class _Executions:
     def has_own_steps(self, cell: _CodeCell) -> bool:
         return cell.key in self._steps_by_key
 
+    def has_unsaved_source(self, cell: _CodeCell) -> bool:
+        """Return whether `cell` ran after the last save, with a source that the file does not have."""
+        if not (steps := self.list_steps(cell)) or self._document is None:
+            return False
+        return cell.code != steps[-1].syntax_digest and not self.is_saved_after(steps[-1])
+
     def has_equal_cell(self, cell: _CodeCell) -> bool:
         return cell.code is not None and len(self._cells_by_code[cell.code]) > 1
 
@@ -187,6 +196,9 @@ class NotebookOrder:
             for name, index in writers.items():
                 if _get_digest(cells[-1].state, name) not in (b"", _get_digest(saved_steps[-1].state, name)):
                     problems.setdefault(index, f"{name.replace(':', '.')} has changed since it ran")
+        with self._lock:
+            for cell in filter(self._executions.has_unsaved_source, self._executions.cells):
+                problems.setdefault(cell.index + 1, UNSAVED_SOURCE)
         return dict(sorted(problems.items()))
 
     def find_problems(self, steps: Sequence[Step], writers: Iterable[Step]) -> dict[int, str]:

@@ -25,6 +25,7 @@ from recell.execution.worker.queue_links import QueueLinks, QueueListener
 from recell.formats.digest import hash_parts
 from recell.formats.entry import Entry, EntryKind, make_key
 from recell.formats.trace import View
+from recell.formats.volatility import VolatileReason
 from recell.rpc.credential import Identity
 from tests.support.simulation.cluster import SimulatedCluster
 from tests.support.simulation.faults import FaultInjector
@@ -157,7 +158,9 @@ class AppendingWorkload(Workload):
             return None
         self.execution_counts[task_id] += 1
         await asyncio.sleep(TASK_DURATION / 2)
-        return VolatileResult(task_id, Entry(b"", b"\0"), ["appends"], has_modified_in_place=True)
+        return VolatileResult(
+            task_id, Entry(b"", b"\0"), [VolatileReason("appends")], has_modified_in_place=True
+        )
 
     def record_outcomes(self, calls, outcomes):
         self.successful_keys += [calls[outcome.index].key for outcome in outcomes.volatile]
@@ -222,7 +225,9 @@ async def test_joining_store_fails_no_task_that_appends_to_several_files():
                     return None
                 self.execution_counts[task_id] += 1
                 await asyncio.sleep(TASK_DURATION / 10)
-            return VolatileResult(task_id, Entry(b"", b"\0"), ["appends"], has_modified_in_place=True)
+            return VolatileResult(
+                task_id, Entry(b"", b"\0"), [VolatileReason("appends")], has_modified_in_place=True
+            )
 
     workload = RepeatedlyAppendingWorkload(seed=0)
     async with workload.cluster as cluster:
@@ -248,7 +253,9 @@ async def test_failover_neither_repeats_nor_fails_the_attempt_of_a_living_worker
                     return None
                 self.execution_counts[task_id] += 1
                 await asyncio.sleep(update_interval)
-            return VolatileResult(task_id, Entry(b"", b"\0"), ["appends"], has_modified_in_place=True)
+            return VolatileResult(
+                task_id, Entry(b"", b"\0"), [VolatileReason("appends")], has_modified_in_place=True
+            )
 
     workload = SlowlyAppendingWorkload(seed=0)
     key = workload.create_call(0).key

@@ -11,6 +11,7 @@ from recell.execution.queue.records import TaskState
 from recell.execution.queue.task_queue import MAX_LOST_WORKER_COUNT, TaskQueue
 from recell.execution.queue.workers import MAX_PENDING_WAKE_COUNT
 from recell.formats.entry import DIGEST_ONLY, KEY_SIZE, Entry
+from recell.formats.volatility import VolatileReason
 
 ENTRY = Entry(b"", b"\0result")
 
@@ -295,8 +296,8 @@ def test_reconnecting_worker_does_not_count_as_lost(driver):
 def test_each_call_of_a_volatile_task_executes(driver):
     driver.submit_calls("alice", [1, 1, 1])
     [task_id] = driver.pull_tasks("worker", size=9)
-    driver.complete_attempts("worker", protocol.VolatileResult(task_id, ENTRY, ["appends"]))
-    assert driver.outcomes["alice"] == [Volatile(0, ENTRY, ["appends"])]
+    driver.complete_attempts("worker", protocol.VolatileResult(task_id, ENTRY, [VolatileReason("appends")]))
+    assert driver.outcomes["alice"] == [Volatile(0, ENTRY, [VolatileReason("appends")])]
     assert len(driver.pull_tasks("worker", size=9)) == 2
 
 
@@ -317,7 +318,9 @@ def test_outcome_of_one_call_does_not_answer_an_equal_call(driver):
     assert driver.queue.has_call(task_id + call_id.to_bytes(8))
     assert not driver.queue.has_call(task_id + (call_id - 1).to_bytes(8))
     for outcome_call_id, expected_count in [(call_id - 1, 0), (call_id, 1)]:
-        outcome = protocol.VolatileResult(task_id, ENTRY, ["appends"], call_id=outcome_call_id)
+        outcome = protocol.VolatileResult(
+            task_id, ENTRY, [VolatileReason("appends")], call_id=outcome_call_id
+        )
         driver.complete_attempts("worker", outcome)
         assert len(driver.outcomes["alice"]) == expected_count
 

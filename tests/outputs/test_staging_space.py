@@ -68,7 +68,7 @@ def test_full_destination_fails_the_task_and_names_the_file(cluster, small_volum
 def test_cell_that_filled_its_disk_is_volatile(small_volume, command):
     with TracedProcess(small_volume) as process:
         execution = process.execute(f"os.system({command!r})")
-    assert execution.trace.volatile_reasons == [f"wrote to {small_volume}, whose file system is full"]
+    assert execution.list_reasons() == [f"wrote to {small_volume}, whose file system is full"]
 
 
 @pytest.mark.skipif(not can_mount(), reason="mounting needs root and /dev/fuse")
@@ -80,7 +80,7 @@ def test_cell_is_volatile_if_it_exceeded_its_quota(tmp_path, command):
     ):
         execution = process.execute(f"os.system({command!r})")
     expected = [f"wrote to {mount.path}, where a disk quota is exceeded"] * (command in OVERFLOWING_COMMANDS)
-    assert execution.trace.volatile_reasons == expected
+    assert execution.list_reasons() == expected
     assert os.listdir(mount.source) == ["out"]
 
 
@@ -89,7 +89,7 @@ def test_cell_is_volatile_if_another_program_freed_its_full_disk(small_volume):
     (small_volume / "other/filler").write_bytes(bytes(6_000_000))
     source = "os.system('head -c 4000000 /dev/zero > out; sleep 3; rm other/filler')"
     with TracedProcess(small_volume, RECELL_IGNORE_PATHS="other") as process:
-        reasons = process.execute(source).trace.volatile_reasons
+        reasons = process.execute(source).list_reasons()
         assert reasons == [f"wrote to {small_volume}, whose file system is full"]
         assert process.execute("os.system('head -c 4000000 /dev/zero > out')").describe_changes() == []
 
@@ -100,7 +100,7 @@ def test_cell_is_volatile_if_it_freed_its_full_disk_at_once(small_volume, statem
     (small_volume / "other/filler").write_bytes(bytes(6_000_000))
     source = f"with open('out', 'wb', buffering=0) as file: file.write(bytes(4_000_000)); {statement}"
     with TracedProcess(small_volume, RECELL_IGNORE_PATHS="other") as process:
-        reasons = process.execute(source).trace.volatile_reasons
+        reasons = process.execute(source).list_reasons()
     assert reasons == [f"wrote to {small_volume}, whose file system is full"]
 
 
@@ -111,7 +111,7 @@ def test_cell_is_volatile_if_an_entry_that_it_created_is_absent(tmp_path, comman
     with TracedProcess(tmp_path) as process:
         process.execute("from recell.tracing.hooks.patching import call_untraced")
         source += f"; call_untraced(os.{'rmdir' if 'mkdir' in command else 'unlink'}, 'out')"
-        reasons = process.execute(source).trace.volatile_reasons
+        reasons = process.execute(source).list_reasons()
     assert reasons == [f"could not create {tmp_path}/out, or another process removed it"]
 
 

@@ -12,6 +12,7 @@ from typing import Any
 
 from recell.formats.merkle import hash_stream
 from recell.formats.trace import ObservationKind, View
+from recell.formats.volatility import format_reasons
 from recell.tracing.files.digests import FileDigests
 from recell.tracing.observations.resolution import Trace, resolve_trace
 from recell.tracing.observations.validation import Validator
@@ -31,6 +32,9 @@ class Execution:
 
     def get_subjects(self, kind: ObservationKind) -> list[str]:
         return [item.subject for item in self.trace.observations if item.kind == kind]
+
+    def list_reasons(self):
+        return format_reasons(self.trace.volatile_reasons)
 
     def describe_changes(self, view: View | None = None) -> list[str]:
         """Assert that the work is reusable, and return what has changed since it ran."""

@@ -28,7 +28,7 @@ def test_reads_by_pools_are_observed(process, directory, reader, stage_writes):
 
 def test_program_left_running_is_volatile(process):
     execution = process.execute("child = subprocess.Popen('cat', stdin=subprocess.PIPE)")
-    assert execution.trace.volatile_reasons == ["left the program 'cat' running"]
+    assert execution.list_reasons() == ["left the program 'cat' running"]
 
 
 def test_signals_do_not_make_a_file_appear_absent(process):

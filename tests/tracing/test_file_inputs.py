@@ -60,7 +60,7 @@ def test_xarray_file_cache_does_not_hide_a_read(process, directory):
     process.execute("dataset = xarray.open_dataset('t.nc', cache=False)")
     assert process.execute("dataset.t.values").get_subjects(ObservationKind.FILE) == ["./t.nc"]
     os.replace(shutil.copy(directory / "t.nc", directory / "new.nc"), directory / "t.nc")
-    assert "opened before the file changed" in process.execute("dataset.t.values").trace.volatile_reasons[0]
+    assert "opened before the file changed" in process.execute("dataset.t.values").list_reasons()[0]
 
 
 @pytest.mark.parametrize("source", ["glob.glob('*.nc')", "list(Path().glob('*.nc'))"])
@@ -100,7 +100,7 @@ def test_input_that_changes_during_the_work_makes_it_volatile(process, directory
     execution = process.execute(
         "open('input.txt')\nwith suspend_tracing(): Path('input.txt').write_text('22')"
     )
-    assert execution.trace.volatile_reasons == ["read input.txt, which then changed or became unreadable"]
+    assert execution.list_reasons() == ["read input.txt, which then changed or became unreadable"]
 
 
 def test_rewrite_within_one_timestamp_tick_makes_the_work_volatile(process):
@@ -108,7 +108,7 @@ def test_rewrite_within_one_timestamp_tick_makes_the_work_volatile(process):
     write = "with suspend_tracing(): Path('input.txt').write_text('{}')"
     for _ in range(5):
         source = f"{write.format(1)}\nopen('input.txt')\n{write.format(2)}"
-        assert process.execute(source).trace.volatile_reasons
+        assert process.execute(source).list_reasons()
 
 
 def test_file_with_a_recent_whole_second_timestamp_is_hashed_when_opened(tmp_path):
@@ -188,7 +188,7 @@ def test_unusual_file_names(process, directory):
     (directory / name).parent.mkdir()
     (directory / name).touch()
     assert process.execute(f"open({name!r})").get_subjects(ObservationKind.FILE) == [f"./{name}"]
-    assert "not valid UTF-8" in process.execute(r"os.path.exists(b'\xff')").trace.volatile_reasons[0]
+    assert "not valid UTF-8" in process.execute(r"os.path.exists(b'\xff')").list_reasons()[0]
 
 
 def test_literal_absolute_path_is_not_relative_to_the_notebook(process, directory):

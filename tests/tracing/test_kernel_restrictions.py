@@ -51,7 +51,7 @@ def test_task_and_its_descendants_see_staged_files(restricted_process, directory
     execution = run_task(restricted_process, source)
     names = ["copy", "part", "settings"]
     assert execution.result == (names, [names, names], [b"new", b"copy", b"part", b"settings"])
-    assert not execution.trace.volatile_reasons
+    assert not execution.list_reasons()
     assert (directory / "settings").read_text() == "old" and not (directory / "copy").exists()
 
 
@@ -117,7 +117,7 @@ def test_killing_threads_inside_staged_calls_leaves_the_supervisor_working(restr
     """
     run_task(restricted_process, source)
     execution = run_task(restricted_process, "Path('out').write_text('1'); result = Path('out').read_text()")
-    assert execution.result == "1" and not execution.trace.volatile_reasons
+    assert execution.result == "1" and not execution.list_reasons()
 
 
 def test_job_control_stops_and_continues_a_subprocess(restricted_process):
@@ -157,14 +157,14 @@ def test_process_with_unreadable_memory_sees_the_files_that_the_task_wrote(direc
     with TracedProcess(directory, *get_command_prefix("docker"), RECELL_TRACER=tracer) as process:
         execution = run_task(process, source)
     assert execution.result == b"new\n"
-    assert "could not be observed" in execution.trace.volatile_reasons[0]
+    assert "could not be observed" in execution.list_reasons()[0]
 
 
 @pytest.mark.parametrize("stage_writes", [False, True])
 def test_all_work_is_volatile_without_interception(directory, stage_writes):
     with TracedProcess(directory, *get_command_prefix("no-interception")) as process:
         for source in ("pass", "import cryptography.x509", "Path('out').write_text('1')"):
-            assert "cannot be observed" in process.execute(source, stage_writes).trace.volatile_reasons[0]
+            assert "cannot be observed" in process.execute(source, stage_writes).list_reasons()[0]
     assert read_tree(directory) == {"out": b"1"}
 
 

@@ -40,7 +40,7 @@ def test_read_with_no_version_is_volatile(base_url, any_process, client):
     for _ in range(2):
         execution = any_process.execute(f"url = '{base_url}/unversioned/index'; {CLIENTS[client]}")
         assert execution.result == b"1"
-        assert execution.trace.volatile_reasons
+        assert execution.list_reasons()
 
 
 @pytest.mark.parametrize("client", CLIENTS)
@@ -50,7 +50,7 @@ def test_immutable_prefix_covers_only_its_own_urls(base_url, directory, client):
             process.execute(f"url = '{base_url}/unversioned/index'; {CLIENTS[client]}").describe_changes()
             == []
         )
-        assert process.execute(f"url = '{base_url}/index'; {CLIENTS['urllib']}").trace.volatile_reasons
+        assert process.execute(f"url = '{base_url}/index'; {CLIENTS['urllib']}").list_reasons()
 
 
 def test_immutable_server_covers_any_client(base_url, directory):
@@ -72,7 +72,7 @@ def test_http_etag_is_an_input(base_url, bodies, any_process, client):
 def test_use_of_a_connection_opened_by_earlier_work_is_volatile(base_url, process):
     process.execute(CONNECT.format(base_url.removeprefix("http://")) + REQUEST)
     assert process.execute("pass").log is None
-    assert "used the network" in process.execute(REQUEST).trace.volatile_reasons[0]
+    assert "used the network" in process.execute(REQUEST).list_reasons()[0]
 
 
 @pytest.mark.parametrize("call", ["ls('{}')", "find('{}', 1, True)", "glob('{}/*')"])
@@ -119,7 +119,7 @@ def test_s3_objects_listings_and_zarr_chunks_are_inputs(s3_environment, process)
     assert process.execute(f"result = s3.open('{BUCKET}/years/1990').read()").result == b"22"
 
     store = f"'s3://{BUCKET}/t.zarr', storage_options=options"
-    assert process.execute(f"xarray.Dataset({{'t': ('x', [1, 2])}}).to_zarr({store})").trace.volatile_reasons
+    assert process.execute(f"xarray.Dataset({{'t': ('x', [1, 2])}}).to_zarr({store})").list_reasons()
     total = process.execute(f"result = int(xarray.open_zarr({store}, chunks=None).t.sum())")
     assert (total.result, total.describe_changes()) == (3, [])
     s3.pipe_file(f"{BUCKET}/t.zarr/t/c/0", b"rewritten")
@@ -132,7 +132,7 @@ def test_abstract_socket_and_datagram_are_volatile(process, call):
         "import socket; server, client = (socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) for _ in 'ab')\n"
         f"server.bind(''); name = server.getsockname(); client.{call}"
     )
-    assert process.execute(source).trace.volatile_reasons
+    assert process.execute(source).list_reasons()
 
 
 @pytest.mark.parametrize("call", ["connect(name)", "sendto(b'', name)", "sendmsg([b''], [], 0, name)"])
@@ -142,7 +142,7 @@ def test_abstract_socket_and_datagram_of_compiled_code_are_volatile(directory, c
         f"server.bind(''); name = server.getsockname(); client.{call}"
     )
     with TracedProcess(directory) as process:
-        assert process.execute(source).trace.volatile_reasons
+        assert process.execute(source).list_reasons()
 
 
 def catch_errors(source):
@@ -154,13 +154,13 @@ def catch_errors(source):
 def test_failed_read_of_a_versioned_url_is_volatile(base_url, bodies, process, status, call):
     bodies["/a"] = lambda request: (status if request.command == "GET" else 200, {"ETag": '"1"'}, b"1")
     source = f"import fsspec; url = '{base_url}/a'; fsspec.filesystem('http').{call}"
-    assert process.execute(catch_errors(source)).trace.volatile_reasons
+    assert process.execute(catch_errors(source)).list_reasons()
 
 
 def test_truncated_response_is_volatile(base_url, bodies, process):
     bodies["/a"] = lambda request: (200, {"ETag": '"1"', "Content-Length": "9", "Connection": "close"}, b"1")
     source = f"url = '{base_url}/a'; {CLIENTS['fsspec cat']}"
-    assert process.execute(catch_errors(source)).trace.volatile_reasons
+    assert process.execute(catch_errors(source)).list_reasons()
 
 
 @pytest.mark.parametrize("client", CLIENTS)
@@ -169,7 +169,7 @@ def test_failed_read_of_an_immutable_url_is_volatile(base_url, bodies, directory
     with TracedProcess(directory, RECELL_IMMUTABLE_URLS=f"{base_url}/") as process:
         for name, is_volatile in [("busy", True), ("absent", False)]:
             execution = process.execute(catch_errors(f"url = '{base_url}/{name}'; {CLIENTS[client]}"))
-            assert bool(execution.trace.volatile_reasons) == is_volatile
+            assert bool(execution.list_reasons()) == is_volatile
 
 
 def test_failed_s3_read_is_volatile(base_url, bodies, directory):
@@ -178,7 +178,7 @@ def test_failed_s3_read_is_volatile(base_url, bodies, directory):
         f"import fsspec; fsspec.filesystem('s3', anon=True, endpoint_url='{base_url}').cat_file('bucket/a')"
     )
     with TracedProcess(directory, AWS_EC2_METADATA_DISABLED="true") as process:
-        assert "PermissionError" in str(process.execute(catch_errors(source)).trace.volatile_reasons)
+        assert "PermissionError" in str(process.execute(catch_errors(source)).list_reasons())
 
 
 @pytest.mark.parametrize(
@@ -191,7 +191,7 @@ def test_failed_s3_read_is_volatile(base_url, bodies, directory):
     ],
 )
 def test_request_that_the_check_cannot_repeat_is_volatile(base_url, process, call):
-    assert process.execute(f"import fsspec; url = '{base_url}/absent'; fsspec.{call}").trace.volatile_reasons
+    assert process.execute(f"import fsspec; url = '{base_url}/absent'; fsspec.{call}").list_reasons()
 
 
 def test_version_on_a_server_without_head_is_an_input(base_url, bodies, process):
@@ -231,7 +231,7 @@ def test_program_that_names_another_host_at_an_immutable_address_is_volatile(bas
             execution = process.execute(
                 f"subprocess.check_call([sys.executable, '-c', {program!r}, '{url}/index'])"
             )
-            assert bool(execution.trace.volatile_reasons) == is_volatile
+            assert bool(execution.list_reasons()) == is_volatile
 
 
 @pytest.mark.xfail(strict=True, reason="only the bytes that the program sends name the host")
@@ -240,4 +240,4 @@ def test_program_that_reads_the_url_of_another_host_from_a_file_is_volatile(base
     program = "import urllib.request; urllib.request.urlopen(open('url').read())"
     immutable_url = base_url.replace("127.0.0.1", "localhost")
     with TracedProcess(directory, RECELL_IMMUTABLE_URLS=f"{immutable_url}/", no_proxy="*") as process:
-        assert process.execute(f"subprocess.run([sys.executable, '-c', {program!r}])").trace.volatile_reasons
+        assert process.execute(f"subprocess.run([sys.executable, '-c', {program!r}])").list_reasons()

@@ -115,7 +115,7 @@ def test_hdf5_file_that_is_read_and_then_overwritten_is_an_input(process, stage_
         source = f"with contextlib.suppress(FileNotFoundError): {read}\n"
         source += f"with h5py.File('state.h5', 'w') as file: file['value'] = {value}"
         execution = execute_and_publish(process, source, stage_writes)
-        assert "state.h5" in (execution.trace.volatile_reasons or execution.describe_changes() or [""])[0]
+        assert "state.h5" in (execution.list_reasons() or execution.describe_changes() or [""])[0]
 
 
 def test_file_that_is_read_through_linecache_is_an_input(process, directory, stage_writes):

@@ -101,7 +101,7 @@ def test_conditionally_created_directory_is_an_input(process):
 def test_in_place_modification_is_volatile(process, directory, mode, stage_writes):
     (directory / "series").write_text("1")
     execution = process.execute(f"with open('series', '{mode}') as f: f.write('22')", stage_writes)
-    assert execution.trace.volatile_reasons == ["modified series in place"]
+    assert execution.list_reasons() == ["modified series in place"]
     assert (directory / "series").read_text() == {"a": "122", "r+": "22"}[mode]
 
 
@@ -114,20 +114,18 @@ def test_append_to_own_file_is_an_ordinary_write(process):
 
 def test_sqlite_query_is_a_read_and_an_update_is_volatile(process, directory):
     connect = "import sqlite3; c = sqlite3.connect('db'); c.execute({!r}); c.commit(); c.close()"
-    assert process.execute(connect.format("create table t (x)"), stage_writes=True).trace.volatile_reasons
+    assert process.execute(connect.format("create table t (x)"), stage_writes=True).list_reasons()
     assert os.listdir(directory) == ["db"]
     execution = process.execute(connect.format("select * from t"), stage_writes=True)
     assert execution.describe_changes() == []
-    assert process.execute(connect.format("insert into t values (1)")).trace.volatile_reasons
+    assert process.execute(connect.format("insert into t values (1)")).list_reasons()
     assert execution.describe_changes() == ["db content"]
 
 
 def test_file_left_open_makes_each_writer_volatile(any_process):
-    assert "open for writing" in any_process.execute("log = open('log', 'w')").trace.volatile_reasons[0]
+    assert "open for writing" in any_process.execute("log = open('log', 'w')").list_reasons()[0]
     assert any_process.execute("pass").log is None
-    assert any_process.execute("log.write('1'); log.close()").trace.volatile_reasons == [
-        "modified log in place"
-    ]
+    assert any_process.execute("log.write('1'); log.close()").list_reasons() == ["modified log in place"]
     assert any_process.execute("pass").log is None
 
 
@@ -136,7 +134,7 @@ def test_task_can_execute_a_script_that_it_wrote(process):
     source += "result = subprocess.check_output('./t')"
     execution = process.execute(source, stage_writes=True)
     assert execution.result == b"3\n"
-    assert "which it had written" in execution.trace.volatile_reasons[0]
+    assert "which it had written" in execution.list_reasons()[0]
 
 
 def test_supervisor_exit_is_an_error_even_if_the_work_suppresses_it(process):

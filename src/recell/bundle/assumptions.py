@@ -33,7 +33,7 @@ from recell.tracing.locations.paths import (
     strip_selector,
 )
 from recell.tracing.observations.assumptions import PATH_KINDS, group_by_directory
-from recell.tracing.observations.resolution import describe_changed_input
+from recell.tracing.observations.resolution import create_changed_input_reason
 
 _ABSENT_STATES = (ABSENT, ABSENT_OR_FILE, ABSENT_OR_DIRECTORY)
 
@@ -89,7 +89,8 @@ class AssumptionSelector:
                 self.updated_paths.update(
                     item.path
                     for item in (records.effects[position].files if reasons else ())
-                    if describe_changed_input(item.path) in reasons and not _contains_path(outputs, item.path)
+                    if create_changed_input_reason(item.path) in reasons
+                    and not _contains_path(outputs, item.path)
                 )
                 self._effects += records.effects[position].files
                 _apply_effects(outputs, records.effects[position].files)

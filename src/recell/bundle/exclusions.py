@@ -26,8 +26,8 @@ from recell.formats.trace import (
     compute_variant,
     encode_effects,
 )
+from recell.formats.volatility import VolatileKind, VolatileReason
 from recell.notebook.cell_index import build_candidate
-from recell.notebook.process.settings import UNSAVED_VALUE
 from recell.notebook.records import (
     CellRecord,
     Dependency,
@@ -266,7 +266,11 @@ class Exclusions:
         if names.isdisjoint(used_names) or not cell.settings:
             return cell
         return replace(
-            cell, settings={}, imports=[], library_changes={}, volatile_reasons=["uses an excluded variable"]
+            cell,
+            settings={},
+            imports=[],
+            library_changes={},
+            volatile_reasons=[VolatileReason("uses an excluded variable")],
         )
 
     def _remove_library_objects(self, cells: list[CellRecord]) -> list[CellRecord]:
@@ -303,7 +307,7 @@ class Exclusions:
                 result.append(replace(item, entry=rewritten[item.entry]))
         # A partner who lacks the file from which a cell loaded a secret restores it without that value.
         for cell, entry in zip(cells, entries, strict=True):
-            if cell.volatile_reasons and all(item.endswith(UNSAVED_VALUE) for item in cell.volatile_reasons):
+            if {reason.kind for reason in cell.volatile_reasons} == {VolatileKind.UNSAVED_VARIABLE}:
                 await self._client.put([encode_record(cell.dependencies)])
                 result += build_candidate(cell, entry)
         return result + await build_substitute_entries(self._client, cells, entries, records.effects)

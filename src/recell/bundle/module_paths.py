@@ -13,11 +13,12 @@ from recell.formats.checkpoint import IndexedEntry
 from recell.formats.entry import Entry
 from recell.formats.records import encode_record
 from recell.formats.trace import Effects, Observation, ObservationKind, compute_variant
+from recell.formats.volatility import VolatileReason
 from recell.notebook.cell_index import build_candidate
 from recell.notebook.records import CellRecord, Group, ReadKind, split_part_name
 from recell.tracing.locations.paths import NOTEBOOK_ROOT, is_inside_root
 
-_AUTHOR_PATH = "holds a path in the author's directory"
+_AUTHOR_PATH = VolatileReason("holds a path in the author's directory")
 
 
 async def build_substitute_entries(

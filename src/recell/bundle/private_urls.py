@@ -77,10 +77,11 @@ class PrivateUrls:
     async def redact_reasons(self, cell: CellRecord) -> CellRecord:
         reasons = []
         for reason in cell.volatile_reasons:
-            for word in reason.split():
+            subject = reason.subject
+            for word in subject.split():
                 if host := await self._find_private_host(word):
-                    reason = reason.replace(word.rstrip(","), _describe_url(host))
-            reasons.append(reason)
+                    subject = subject.replace(word.rstrip(","), _describe_url(host))
+            reasons.append(replace(reason, subject=subject))
         return replace(cell, volatile_reasons=reasons)
 
     async def _find_private_host(self, text: str) -> str | None:

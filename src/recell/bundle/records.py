@@ -1,7 +1,6 @@
 """A checkpoint's records, loaded from a store or a bundle. Nothing here unpickles."""
 
 import asyncio
-import re
 from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import TypeVar
@@ -11,6 +10,7 @@ from recell.formats.checkpoint import Checkpoint
 from recell.formats.content import Content, get_size
 from recell.formats.errors import CorruptDataError, LimitExceededError
 from recell.formats.trace import Effects
+from recell.formats.volatility import VolatileKind
 from recell.notebook.records import CellRecord, NotebookSource, Variable
 from recell.notebook.state import Origin, State
 from recell.tracing.locations.paths import HOME_ROOT, NOTEBOOK_ROOT
@@ -18,8 +18,6 @@ from recell.tracing.locations.paths import HOME_ROOT, NOTEBOOK_ROOT
 T = TypeVar("T")
 
 MAX_RECORD_SIZE = 1024**3
-
-_UPDATE_REASON = re.compile(r"(?:ran task \S+, which )*modified (.+) in place")
 
 
 @dataclass
@@ -43,7 +41,7 @@ class CheckpointRecords:
     def list_in_place_outputs(self, cells: Iterable[CellRecord] | None = None) -> set[str]:
         """Return the subjects of the logs and other files that the run or `cells` modified in place."""
         reasons = (reason for cell in cells or self.cells for reason in cell.volatile_reasons)
-        paths = {match[1] for match in map(_UPDATE_REASON.fullmatch, reasons) if match}
+        paths = {reason.subject for reason in reasons if reason.kind is VolatileKind.MODIFIED_FILE}
         roots = {"", HOME_ROOT, *self.source.roots}
         subjects = {path if path.partition("/")[0] in roots else f"{NOTEBOOK_ROOT}/{path}" for path in paths}
         return subjects.union(*(cell.logged_texts for cell in self.cells))

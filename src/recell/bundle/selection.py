@@ -39,8 +39,8 @@ from recell.formats.digest import Digest
 from recell.formats.entry import DIGEST_ONLY, SHARED_NAMESPACE, Entry, EntryKind, make_key
 from recell.formats.errors import ContentMissingError, InvalidInputError
 from recell.formats.trace import EffectKind, FileEffect, Observation, ObservationKind, View
+from recell.formats.volatility import VolatileKind
 from recell.notebook.dependencies import join_phrases
-from recell.notebook.process.settings import UNSAVED_VALUE
 from recell.notebook.records import compute_rebase_fingerprint
 from recell.tracing.environment.library_inputs import LIBRARY_KINDS
 from recell.tracing.locations.paths import PathMapper, format_subject, is_inside_root
@@ -127,7 +127,7 @@ class Selection:
         ]
         self._observations = sorted(set(itertools.chain(*cell_observations)))
         for cell, observations in zip(self.records.cells, cell_observations, strict=True):
-            if any(reason.endswith(UNSAVED_VALUE) for reason in cell.volatile_reasons):
+            if cell.has_volatile_kind(VolatileKind.UNSAVED_VARIABLE):
                 self._secret_sources.update(item.state for item in observations)
         self._assumptions = AssumptionSelector(
             self.records,
@@ -365,7 +365,7 @@ class Selection:
             "The partner does not get the environment variables that these cells set to possible secrets": [
                 f"cell {index}"
                 for index, cell in enumerate(self.records.cells, 1)
-                if any(reason.endswith(UNSAVED_VALUE) for reason in cell.volatile_reasons)
+                if cell.has_volatile_kind(VolatileKind.UNSAVED_VARIABLE)
             ],
         }
         warnings = [f"{text}: {join_phrases(items)}" for text, items in lists.items() if items]

@@ -20,6 +20,7 @@ from recell.formats.content import Content
 from recell.formats.digest import Digest, hash_parts
 from recell.formats.merkle import ContentTree
 from recell.formats.trace import Effects, Observation, ObservationKind, UpdatedFile, View
+from recell.formats.volatility import VolatileReason
 
 # Is awaited with the fingerprints of calls and their view, before they are looked up.
 ResultDiscarder = Callable[[list[Digest], View], Awaitable[None]]
@@ -78,7 +79,7 @@ class Batch(ResultColumn):
         self.effects: dict[int, Effects] = {}
         # The hash of `Entry.effects` of the tasks that changed files or printed.
         self.file_effects: dict[int, Digest] = {}
-        self.volatile_reasons: dict[int, list[str]] = {}
+        self.volatile_reasons: dict[int, list[VolatileReason]] = {}
         self.updated_files: list[UpdatedFile] = []
         self.withdrawn_indices: set[int] = set()
         self.retry_counts: dict[int, int] = collections.defaultdict(int)

@@ -29,6 +29,7 @@ from recell.formats.file_content import hash_file
 from recell.formats.records import load_record
 from recell.formats.task_tree import TaskTable
 from recell.formats.trace import EffectKind, Effects, FileEffect, Observation, ObservationKind, View
+from recell.formats.volatility import VolatileKind
 from recell.tracing.files.states import ABSENT, get_status, hash_listing, list_directory, select_listed_names
 from recell.tracing.locations.paths import (
     MODULE_SEARCH_PATTERNS,
@@ -81,7 +82,7 @@ class _RecordedDirectory:
             return None if version.state else b""
         if version.state != ABSENT and not version.content:
             raise InputChangedError(path)
-        mark_volatile(f"read a saved version of {root}")
+        mark_volatile(f"read a saved version of {root}", VolatileKind.EXTERNAL_ACCESS)
         return bytes(get_process_store().get([version.content])[0][0]) if version.content else b""
 
 

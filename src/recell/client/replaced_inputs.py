@@ -8,6 +8,7 @@ from collections.abc import Iterator, Sequence
 
 from recell.execution.task_context import get_task_context
 from recell.formats.trace import EffectKind, FileEffect, View
+from recell.formats.volatility import VolatileReason
 from recell.tracing.files.digests import FileDigests
 from recell.tracing.files.states import get_status
 from recell.tracing.locations.paths import PathMapper
@@ -38,7 +39,7 @@ def guard_replaced_inputs(effects: Sequence[FileEffect], view: View, digests: Fi
     finally:
         if path := next((path for path, file in files.items() if _describe_path(path) != file), ""):
             if not context.has_nested_changes:
-                context.volatile_reasons.append(f"ran a task that replaced its input {path}")
+                context.volatile_reasons.append(VolatileReason(f"ran a task that replaced its input {path}"))
             context.has_nested_changes = True
 
 

@@ -43,6 +43,7 @@ from recell.formats.entry import SHARED_NAMESPACE, Entry
 from recell.formats.errors import ContentMissingError, InvalidInputError, RecellError
 from recell.formats.task_tree import TaskTable
 from recell.formats.trace import FileEffect, Observation, View
+from recell.formats.volatility import VolatileReason
 from recell.tracing.environment.job_variables import apply_job_assignments
 from recell.tracing.environment.library_inputs import LibraryInputs
 from recell.tracing.files.digests import FileDigests
@@ -353,7 +354,9 @@ class Session:
                 item.definition.group.view.environ != context.view.environ for item in log.batches
             )
             if is_changed and self.create_validator(context.view).find_changes(observations):
-                context.volatile_reasons.append("set an environment variable that its nested tasks read")
+                context.volatile_reasons.append(
+                    VolatileReason("set an environment variable that its nested tasks read")
+                )
 
         def record_finished_tasks() -> None:
             """`invalidate` must also reach the tasks of a parent that has failed."""
@@ -366,7 +369,9 @@ class Session:
         context.finalizers.append(merge_summary)
         context.cleanups.insert(0, record_finished_tasks)
 
-    def _describe_parent_conflicts(self, log: TaskLog, summary: TaskSummary, view: View) -> list[str]:
+    def _describe_parent_conflicts(
+        self, log: TaskLog, summary: TaskSummary, view: View
+    ) -> list[VolatileReason]:
         """Check what the finished task itself saw of the files that its nested tasks in `log` wrote."""
         from recell.tracing.observations.resolution import resolve_trace
         from recell.tracing.outputs.destinations import select_preconditions
@@ -377,7 +382,7 @@ class Session:
         # A waiter would take such a change for another process's, and execute the task again.
         preconditions = select_preconditions([*observations, *summary.observations], summary.effects)
         if not view.sandbox and self.create_validator(view).find_changes(preconditions):
-            reasons.append("examined a path that its nested tasks then changed")
+            reasons.append(VolatileReason("examined a path that its nested tasks then changed"))
         return reasons
 
 

@@ -15,6 +15,7 @@ from recell.formats.digest import Digest, hash_parts
 from recell.formats.errors import RecellError
 from recell.formats.task_tree import TaskTable, encode_task_tree
 from recell.formats.trace import FileEffect, Observation, UpdatedFile, observe_versions
+from recell.formats.volatility import VolatileReason, sort_reasons
 
 if TYPE_CHECKING:
     from recell.client.batch import Batch, ResultDiscarder
@@ -45,7 +46,7 @@ class TaskSummary(msgspec.Struct):
     tree: Content
     observations: list[Observation]
     effects: list[FileEffect]
-    volatile_reasons: list[str]
+    volatile_reasons: list[VolatileReason]
     groups: list[GroupSummary]
 
 
@@ -120,7 +121,7 @@ class TaskLog:
         effects: list[FileEffect] = []
         reasons = self.written_files.describe_task_conflicts()
         if has_unawaited_poll(self.unfinished_polls, self.awaited_segments):
-            reasons.append(UNFINISHED_POLL_REASON)
+            reasons.append(VolatileReason(UNFINISHED_POLL_REASON))
         batches_by_name: dict[str, list[Batch]] = {}
         for batch in self.batches:
             batches_by_name.setdefault(batch.name, []).append(batch)
@@ -130,14 +131,14 @@ class TaskLog:
             effects += [file for index in indices for file in batch.effects[index].files]
             task_reasons = {reason for items in batch.volatile_reasons.values() for reason in items}
             task_reasons.update(
-                "was cancelled" if isinstance(error, CancelledError) else "failed"
+                VolatileReason("was cancelled" if isinstance(error, CancelledError) else "failed")
                 for index, error in batch.errors.items()
                 if index not in batch.withdrawn_indices
             )
             samples = batch.samples
             if samples and samples.is_uncounted and (samples.random_indices or batch.has_run_program()):
-                task_reasons.add("may have drawn random numbers after the cell ended")
-            reasons += [f"ran task {batch.name}, which {reason}" for reason in sorted(task_reasons)]
+                task_reasons.add(VolatileReason("may have drawn random numbers after the cell ended"))
+            reasons += [reason.attribute_to_task(batch.name) for reason in sort_reasons(task_reasons)]
         observations.update(observe_versions(versions))
         return TaskSummary(
             self.store_tree(),

@@ -17,6 +17,7 @@ from collections.abc import Collection, Iterable, Iterator
 
 from recell.formats.content import NO_CONTENT, Content, get_digest, get_size
 from recell.formats.trace import EffectKind, FileEffect, Observation, ObservationKind, View
+from recell.formats.volatility import VolatileKind, VolatileReason
 from recell.tracing.files.states import ABSENT, ABSENT_OR_FILE
 from recell.tracing.locations.paths import PathMapper, iterate_ancestors
 from recell.tracing.recording.access_log import AccessLog
@@ -59,7 +60,7 @@ class WrittenFiles:
             self._task_reads.append((time.monotonic(), observations, view))
         self._mismatches.update((path, when) for _, path, when in self._find_mismatches(observations, view))
 
-    def describe_task_conflicts(self) -> list[str]:
+    def describe_task_conflicts(self) -> list[VolatileReason]:
         """Return a volatile reason if a task saw another process's version of a file of another task."""
         return _describe_paths(
             path for path, when in list(self._mismatches.items()) if self._get_change_time(path) < when
@@ -67,7 +68,7 @@ class WrittenFiles:
 
     def describe_cell_conflicts(
         self, log: AccessLog | None, observations: Iterable[Observation], view: View
-    ) -> list[str]:
+    ) -> list[VolatileReason]:
         """As `describe_task_conflicts`, for what the cell itself read and wrote. Its files must be saved."""
         if log is None:
             return []
@@ -143,8 +144,8 @@ def _get_state(kind: ObservationKind, content: Content) -> bytes:
     return get_digest(content) if kind is ObservationKind.FILE else b"f%d" % get_size(content)
 
 
-def _describe_paths(paths: Iterable[str]) -> list[str]:
+def _describe_paths(paths: Iterable[str]) -> list[VolatileReason]:
     return [
-        f"wrote {path}, which another process then changed"
+        VolatileReason(f"wrote {path}, which another process then changed", VolatileKind.EXTERNAL_ACCESS)
         for path in sorted(set(paths))[:MAX_DESCRIBED_PATHS]
     ]

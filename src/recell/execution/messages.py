@@ -9,6 +9,7 @@ from recell.formats.content import NO_CONTENT, Content
 from recell.formats.digest import Digest
 from recell.formats.entry import Entry, Key
 from recell.formats.trace import Observation, UpdatedFile, View
+from recell.formats.volatility import VolatileReason
 
 
 class TaskGroup(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -91,7 +92,7 @@ class Volatile(msgspec.Struct, array_like=True, gc=False):
 
     index: int
     entry: Entry
-    reasons: list[str]
+    reasons: list[VolatileReason]
     has_modified_in_place: bool = False
     updated_files: list[UpdatedFile] = []
     searches: list[Observation] = []

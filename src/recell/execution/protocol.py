@@ -14,6 +14,7 @@ from recell.formats.digest import Digest
 from recell.formats.entry import KEY_SIZE, Entry, Key
 from recell.formats.errors import ClusterError
 from recell.formats.trace import Observation, UpdatedFile
+from recell.formats.volatility import VolatileReason
 from recell.rpc.method import Method
 
 # The index key of the task, plus a suffix if it must not merge with ordinary calls of that key.
@@ -213,7 +214,7 @@ class VolatileResult(msgspec.Struct, array_like=True):
 
     task_id: TaskId
     entry: Entry
-    reasons: list[str]
+    reasons: list[VolatileReason]
     has_modified_in_place: bool = False
     updated_files: list[UpdatedFile] = []
     searches: list[Observation] = []

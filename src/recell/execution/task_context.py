@@ -13,6 +13,7 @@ from recell.execution.messages import Ancestor, Outcomes
 from recell.formats.content import NO_CONTENT, Content
 from recell.formats.task_tree import TaskTable
 from recell.formats.trace import FileEffect, Observation, UpdatedFile, View
+from recell.formats.volatility import VolatileReason
 
 
 class TaskContext(msgspec.Struct):
@@ -30,7 +31,7 @@ class TaskContext(msgspec.Struct):
     finalizers: list[Callable[[], None]] = []
     observations: list[Observation] = []
     effects: list[FileEffect] = []
-    volatile_reasons: list[str] = []
+    volatile_reasons: list[VolatileReason] = []
     updated_files: list[UpdatedFile] = []
     task_tree: Content = NO_CONTENT
     cleanups: list[Callable[[], None]] = []

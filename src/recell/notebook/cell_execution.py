@@ -14,6 +14,7 @@ from recell.fingerprint.files import get_file_states
 from recell.formats.context_variables import use_value
 from recell.formats.module_names import get_package
 from recell.formats.trace import FileEffect, Observation, ObservationKind, View, compute_variant
+from recell.formats.volatility import VolatileKind, VolatileReason, sort_reasons
 from recell.notebook.cell_source import CELL_VERSION, CellSource
 from recell.notebook.dependencies import resolve_reads
 from recell.notebook.interrupts import record_interrupts
@@ -25,7 +26,7 @@ from recell.notebook.libraries.module_state import has_module_path, iterate_near
 from recell.notebook.libraries.pending_imports import expand_library_imports
 from recell.notebook.process.known_text import CellInputs, cell_inputs, is_known_text
 from recell.notebook.process.random_state import take_unseeded_draws
-from recell.notebook.process.settings import UNSAVED_VALUE, list_unsaved_variables
+from recell.notebook.process.settings import list_unsaved_variables
 from recell.notebook.records import STARTUP_CODE, CellRecord, Message, Read, ReadKind
 from recell.notebook.replay.interrupted_cell import InterruptedCell
 from recell.notebook.replay.lineage import MAX_CHEAP_DURATION
@@ -111,7 +112,7 @@ class CellExecution:
         take_drawn_names()
         take_kept_root()
         self._earlier_fault_count = len(fault_reasons)
-        self.faults: list[str] = []
+        self.faults: list[VolatileReason] = []
         runtime.shell.namespace.set_listener(self.tracker)
         self._start_time = preparation_time.read_clock()
 
@@ -208,7 +209,9 @@ class CellExecution:
         variables = CellVariables(runtime, tracker, reads, libraries.unsaved_changes.append).capture_changes(
             record, libraries.local_modules | background_work.local_modules, libraries.detect_plots(messages)
         )
-        record.volatile_reasons += background_work.capture_jobs(jobs, variables, self._state)
+        record.volatile_reasons += map(
+            VolatileReason, background_work.capture_jobs(jobs, variables, self._state)
+        )
         read_variables = filter(None, map(self._state.get_variable, tracker.reads))
         previews = " ".join([*(item.preview for item in read_variables), *variables.format_plain_values()])
         uses_module_inputs = bool(libraries.local_modules) and self._state.has_import_inputs()
@@ -250,15 +253,15 @@ class CellExecution:
             ]
         import_settings = [setting for item in record.imports for setting in item.environment]
         record.volatile_reasons += [
-            f"set the {name} {UNSAVED_VALUE}"
+            VolatileReason(name, VolatileKind.UNSAVED_VARIABLE)
             for name in list_unsaved_variables([*settings.items(), *import_settings])
         ]
         record.volatile_reasons += [
-            f"used module {name}, whose import gave other data in this process"
+            VolatileReason(f"used module {name}, whose import gave other data in this process")
             for name in runtime.modules.list_changed_modules(libraries.local_modules, self._state.settings)
             if name not in runtime.modules.reloaded_names
         ]
-        record.volatile_reasons += libraries.unsaved_changes + sorted(reasons)
+        record.volatile_reasons += [*map(VolatileReason, libraries.unsaved_changes), *sort_reasons(reasons)]
         return CellCapture(record, variables, trace, messages, self._state)
 
     def _identify_inputs(self, trace: Trace) -> list[bytes]:
@@ -274,14 +277,18 @@ class CellExecution:
         variables: VariableChanges,
         outputs: list[bytes],
         view: View,
-    ) -> set[str]:
+    ) -> set[VolatileReason]:
         """Add to `trace` what the cell used without a traced access. Return all of its volatile reasons."""
         values = [*self._runtime.variables.list_callables(), *variables.values.values()]
         observations, reasons = self._runtime.modules.inherit_cached_inputs(
             libraries.local_modules,
             values,
             trace.observations,
-            [*trace.volatile_reasons, *self.faults, *[_RAN_BETWEEN_CELLS] * self._source.is_empty],
+            [
+                *trace.volatile_reasons,
+                *self.faults,
+                *[VolatileReason(_RAN_BETWEEN_CELLS)] * self._source.is_empty,
+            ],
         )
         time_zone = Observation(
             ObservationKind.ENVIRONMENT_VARIABLE, "TZ", get_variable_state("TZ", view.environ)
@@ -322,10 +329,10 @@ class CellExecution:
             ):
                 trace.observations.append(observe_location(view))
 
-    def _find_volatile_reasons(self) -> list[str]:
-        reasons = held_leases.take_volatile_reasons()
+    def _find_volatile_reasons(self) -> list[VolatileReason]:
+        reasons = list(map(VolatileReason, held_leases.take_volatile_reasons()))
         if reloaded_names := self._runtime.modules.reloaded_names:
-            reasons.append(f"reloaded module {', '.join(reloaded_names)}")
+            reasons.append(VolatileReason(f"reloaded module {', '.join(reloaded_names)}"))
             variables = self._state.get_variables()
             names = {
                 name for name in variables if not set(reloaded_names).isdisjoint(variables[name].modules)

@@ -9,6 +9,7 @@ from recell.fingerprint.input_binding import get_binding, set_process_binding
 from recell.formats.digest import hash_parts
 from recell.formats.errors import InvalidInputError
 from recell.formats.trace import ObservationKind
+from recell.formats.volatility import format_reasons
 from recell.notebook.cell_index import SavedCell
 from recell.notebook.cell_source import CellSource
 from recell.notebook.checkpoints import StoredCheckpoint, find_checkpoint
@@ -68,7 +69,7 @@ class Continuation:
         for is_file in (False, True):
             if selected := [item for item in inputs if (item.kind is ObservationKind.FILE) == is_file]:
                 phrases.append(engine.describe_inputs(selected))
-        return ", ".join(phrases + cell.record.volatile_reasons)
+        return ", ".join(phrases + format_reasons(cell.record.volatile_reasons))
 
 
 def select_checkpoint(engine: Engine, revision: str | None, first_index: int) -> StoredCheckpoint:

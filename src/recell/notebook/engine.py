@@ -20,6 +20,7 @@ from recell.formats.entry import EntryKind, make_key
 from recell.formats.errors import ContentMissingError
 from recell.formats.records import load_record
 from recell.formats.trace import Observation
+from recell.formats.volatility import VolatileReason, format_reasons
 from recell.notebook.cell_files import CellFiles
 from recell.notebook.cell_index import LOST_RESULTS, CellIndex, Lookup, Miss, SavedCell
 from recell.notebook.cell_source import CellSource
@@ -371,8 +372,8 @@ class Engine:
                 )
 
 
-def describe_volatility(reasons: list[str]) -> str:
-    return _VOLATILE_PREFIX + join_phrases(reasons) if reasons else ""
+def describe_volatility(reasons: list[VolatileReason]) -> str:
+    return _VOLATILE_PREFIX + join_phrases(format_reasons(reasons)) if reasons else ""
 
 
 def explain_execution(record: CellRecord, miss_reason: str) -> str:

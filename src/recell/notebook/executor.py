@@ -29,6 +29,7 @@ from recell.formats.trace import (
     compute_variant,
     encode_effects,
 )
+from recell.formats.volatility import IN_PLACE_KINDS, VolatileKind, VolatileReason
 from recell.libraries.configuration_files import MATPLOTLIB_FILE_NAME
 from recell.notebook.cell_execution import CellCapture, CellExecution
 from recell.notebook.cell_index import Miss, SavedCell, build_reads_tree, create_unindexed_cell
@@ -43,9 +44,9 @@ from recell.notebook.libraries.early_imports import EarlyImports
 from recell.notebook.libraries.local_modules import adopt_edited_sources
 from recell.notebook.outputs import has_live_widgets, has_timings, hash_printed_text
 from recell.notebook.process.library_options import add_task_options
-from recell.notebook.process.settings import UNSAVED_VALUE, list_unsaved_variables
+from recell.notebook.process.settings import list_unsaved_variables
 from recell.notebook.read_handles import observe_handles
-from recell.notebook.records import RAISED_EXCEPTION, compute_cell_fingerprint
+from recell.notebook.records import EXCEPTION_REASON, compute_cell_fingerprint
 from recell.notebook.replay.completed_work import FileUpdate
 from recell.notebook.replay.decision import is_reproduction
 from recell.notebook.replay.errors import RepeatedImportError, ReplayError
@@ -182,7 +183,9 @@ class Executor:
             imports = EarlyImports(self.runtime, self._engine.state, later_sources)
             scopes.enter_context(use_idle_work(imports.import_in_cell))
             if history_names:
-                mark_volatile(f"read the history variable {', '.join(history_names)}")
+                mark_volatile(
+                    f"read the history variable {', '.join(history_names)}", VolatileKind.EXTERNAL_ACCESS
+                )
             file_scope.pop_all()
             return RunningCell(
                 index, source, execution, view, tasks, scopes.pop_all(), imports, earlier_jobs, changes
@@ -295,22 +298,24 @@ class Executor:
             capture.record.logged_texts[PathMapper(cell.view).to_subject(path)] = text
         if log and log.writes and not capture.record.volatile_reasons:
             capture.record.volatile_reasons += [
-                f"overlapped with {job} and wrote a file" for job in cell.earlier_jobs
+                VolatileReason(f"overlapped with {job} and wrote a file") for job in cell.earlier_jobs
             ]
         capture.record.has_widgets = has_live_widgets(messages) or any(
             map(is_widget, capture.variables.values.values())
         )
         if error is not None or any(message.type == "error" for message in messages):
-            capture.record.volatile_reasons.insert(0, RAISED_EXCEPTION)
+            capture.record.volatile_reasons.insert(0, EXCEPTION_REASON)
         capture.record.volatile_reasons += self.runtime.replayer.list_volatile_reasons(capture.record)
-        reasons = [item for item in capture.record.volatile_reasons if not item.endswith(UNSAVED_VALUE)]
-        if (reasons == [RAISED_EXCEPTION] and isinstance(error, Exception) and not cell.tasks.batches) or (
+        reasons = [
+            item for item in capture.record.volatile_reasons if item.kind is not VolatileKind.UNSAVED_VARIABLE
+        ]
+        if (reasons == [EXCEPTION_REASON] and isinstance(error, Exception) and not cell.tasks.batches) or (
             capture.record.volatile_reasons and not reasons and not cell.tasks.batches
         ):
             _identify_changes_by_inputs(capture)
         self.runtime.replayer.add_execution(capture.initial_state, capture.record)
         if failure := self.runtime.replayer.failure:
-            capture.record.volatile_reasons.append(failure.reason)
+            capture.record.volatile_reasons.append(VolatileReason(failure.reason))
         files = BatchedFiles(self._session.store, self._session.store.put_trees)
         record_exclusive_directories(capture.record, capture.trace.writes, cell.view)
         capture.effects = save_effects(capture.trace.writes, files)
@@ -371,7 +376,7 @@ class Executor:
             )
             record.task_components = {group.name: group.components for group in summary.groups}
         is_latest = cell is not None and self._engine.state is capture.initial_state
-        if is_latest and any(reason.endswith(" in place") for reason in record.volatile_reasons):
+        if is_latest and record.has_volatile_kind(*IN_PLACE_KINDS):
             paths = self._tracer.log.modified_in_place if self._tracer.log else []
             earlier_cells = (step.cell for step in self._engine.steps)
             updates = self._engine.files.save_updated_outputs(earlier_cells, effects, paths)

@@ -14,6 +14,7 @@ from dataclasses import dataclass
 from recell.fingerprint.open_handles import OPEN_FILE_PREFIX, has_replaced_files
 from recell.formats.content import get_digest
 from recell.formats.trace import EffectKind, FileEffect, Observation, ObservationKind, View
+from recell.formats.volatility import VolatileKind, VolatileReason
 from recell.notebook.records import CellRecord, ReadKind, split_part_name
 from recell.notebook.state import State
 from recell.tracing.files.digests import FileDigests
@@ -99,7 +100,9 @@ def observe_handles(
         record.volatile_reasons += _describe_outdated_handles(inputs | subjects, mapper)
         if new_names and log and log.writes and has_replaced_files():
             # A replay could not rebuild those variables, because the file that they read has no path.
-            record.volatile_reasons.append("left a dataset open on a replaced or removed file")
+            record.volatile_reasons.append(
+                VolatileReason("left a dataset open on a replaced or removed file")
+            )
         outputs = {item.path for item in log.writes} if log else set()
         paths = {
             item: path for item in subjects - inputs if (path := mapper.to_path(item)) not in outputs and path
@@ -131,7 +134,7 @@ def find_replaced_file(effects: Iterable[FileEffect], view: View, digests: FileD
     return None
 
 
-def _describe_outdated_handles(subjects: set[str], mapper: PathMapper) -> list[str]:
+def _describe_outdated_handles(subjects: set[str], mapper: PathMapper) -> list[VolatileReason]:
     """HDF5 serves every open of an inode from the buffers of the first one that is still open."""
     reasons = []
     for handle in _handles.values():
@@ -141,7 +144,8 @@ def _describe_outdated_handles(subjects: set[str], mapper: PathMapper) -> list[s
                 if os.path.samestat(status, handle.status) and get_signature(status) != get_signature(
                     handle.status
                 ):
-                    reasons.append(f"read {format_subject(subject)}, which HDF5 had opened before it changed")
+                    description = f"read {format_subject(subject)}, which HDF5 had opened before it changed"
+                    reasons.append(VolatileReason(description, VolatileKind.EXTERNAL_ACCESS))
     return reasons
 
 

@@ -11,8 +11,10 @@ from recell.formats.content import NO_CONTENT, Content, Payload
 from recell.formats.digest import Digest, hash_parts
 from recell.formats.records import encode_record
 from recell.formats.trace import Observation
+from recell.formats.volatility import StoredReason, VolatileKind, VolatileReason, decode_reason
 
-RAISED_EXCEPTION = "raised an exception"
+EXCEPTION_REASON = VolatileReason(kind=VolatileKind.EXCEPTION)
+RAISED_EXCEPTION = str(EXCEPTION_REASON)
 # The setting of a state whose first cells were taken from a checkpoint unchecked (see continuation.py).
 CONTINUED_CHECKPOINT = "the use of --from-cell"
 # The setting that identifies what the IPython profile of a kernel did before its first cell.
@@ -192,7 +194,7 @@ class CellRecord(msgspec.Struct, omit_defaults=True):
     outputs: Content = NO_CONTENT
     task_count: int = 0
     task_components: dict[str, dict[str, Digest]] = {}
-    volatile_reasons: list[str] = []
+    volatile_reasons: list[StoredReason] = []
     has_widgets: bool = False
     temporary_directories: list[str] = []
     updated_files: list[str] = []  # The subjects of those effects that are the results of updates in place.
@@ -219,6 +221,9 @@ class CellRecord(msgspec.Struct, omit_defaults=True):
     cell_version: int = 0  # The CELL_VERSION in `code`. Releases before 0.3.0 did not record it.
     appended_files: list[str] = []  # Those of the existing files that were updated without being read.
 
+    def __post_init__(self) -> None:
+        self.volatile_reasons = list(map(decode_reason, self.volatile_reasons))
+
     def encode(self) -> Payload:
         """Link every content that a reader of the record may load."""
         groups = [*self.groups, *(group for item in self.library_objects.values() for group in item.values())]
@@ -233,7 +238,11 @@ class CellRecord(msgspec.Struct, omit_defaults=True):
         return [item.read.name for item in self.dependencies if item.read.kind is kind]
 
     def has_failed(self) -> bool:
-        return RAISED_EXCEPTION in self.volatile_reasons
+        return EXCEPTION_REASON in self.volatile_reasons
+
+    def has_volatile_kind(self, *kinds: VolatileKind) -> bool:
+        """Return whether the cell or one of its tasks has a reason of one of `kinds`."""
+        return any(reason.kind in kinds for reason in self.volatile_reasons)
 
     def has_unverifiable_values(self) -> bool:
         """Return whether a value without content may hold random numbers, which no replay can reproduce."""

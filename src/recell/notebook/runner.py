@@ -16,6 +16,7 @@ from recell.formats.content import get_digest
 from recell.formats.cyclic_gc import pause_cyclic_gc
 from recell.formats.errors import ContentMissingError, InvalidInputError, RecellError
 from recell.formats.idle_work import use_idle_work
+from recell.formats.volatility import IN_PLACE_KINDS
 from recell.notebook.cell_index import LOST_RESULTS, Miss, create_unindexed_cell
 from recell.notebook.cell_source import CellSource
 from recell.notebook.checkpoints import check_plain_name
@@ -25,7 +26,7 @@ from recell.notebook.document import INJECTED_TAG, Document, has_tag
 from recell.notebook.engine import Engine, Step, explain_execution
 from recell.notebook.outputs import OutputConverter
 from recell.notebook.prediction import predict_state
-from recell.notebook.records import RAISED_EXCEPTION, CellRecord, Message, get_owner_module
+from recell.notebook.records import EXCEPTION_REASON, CellRecord, Message, get_owner_module
 from recell.notebook.replay.errors import ReplayError
 from recell.notebook.replay.file_journal import FileJournal
 from recell.notebook.replay.restart import ProcessRestarter, RunProgress
@@ -251,7 +252,7 @@ class NotebookRunner:
             cell.report_tasks(report)
         self.report.import_s = executor.runtime.imports.duration
         if cell is None and is_expected and isinstance(error, SyntaxError):
-            record = CellRecord(source.digest, volatile_reasons=[RAISED_EXCEPTION])
+            record = CellRecord(source.digest, volatile_reasons=[EXCEPTION_REASON])
             step = self._engine.append_step(
                 report.index, source.text, create_unindexed_cell(record), self._messages[report.index]
             )
@@ -347,7 +348,7 @@ class NotebookRunner:
         )
         for step in engine.steps[index - 1 :]:
             for reason in step.cell.record.volatile_reasons:
-                is_task_update = reason.startswith("ran task ") and reason.endswith(" in place")
+                is_task_update = reason.task_names and reason.kind in IN_PLACE_KINDS
                 if is_task_update and not engine.completed_work.has_updated_files(step.origin.index):
                     self._handle_notice(f"Cell {step.origin.index} {reason}. That update is made again")
         engine.truncate_steps(index - 1)

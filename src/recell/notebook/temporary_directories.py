@@ -21,6 +21,7 @@ from typing import Any
 from recell.cluster.embedded import get_home_directory
 from recell.formats.digest import hash_parts
 from recell.formats.trace import EffectKind, View
+from recell.formats.volatility import VolatileReason
 from recell.notebook.name_locks import lock_name, may_have_other_holder, unlock_name
 from recell.notebook.records import CellRecord, ExclusiveDirectory
 from recell.notebook.state import State
@@ -74,7 +75,9 @@ def record_exclusive_directories(record: CellRecord, writes: Iterable[Write], vi
         if item is None or write.kind is not EffectKind.MAKE_DIRECTORY:
             continue
         if len(record.exclusive_directories) == _MAX_EXCLUSIVE_COUNT:
-            record.volatile_reasons.append(f"kept more than {_MAX_EXCLUSIVE_COUNT} temporary directories")
+            record.volatile_reasons.append(
+                VolatileReason(f"kept more than {_MAX_EXCLUSIVE_COUNT} temporary directories")
+            )
             return
         item.subject = write.path
         record.exclusive_directories.append(item)

@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterator
 from typing import Protocol
 
 from recell.formats.trace import Sandbox, View
+from recell.formats.volatility import VolatileKind
 from recell.tracing.recording.access_log import Note, NoteKind
 
 AnyPath = str | bytes | os.PathLike[str] | os.PathLike[bytes]
@@ -156,9 +157,9 @@ def share_staged_writes() -> None:
         state.send_note(Note(NoteKind.SUBMISSION))
 
 
-def mark_volatile(reason: str) -> None:
-    """Prevent reuse of the work in progress. `reason` completes the sentence "The work ..."."""
-    add_note(NoteKind.VOLATILE, reason)
+def mark_volatile(subject: str, kind: VolatileKind = VolatileKind.OTHER) -> None:
+    """Prevent reuse of the work in progress. Without a `kind`, `subject` completes "The work ..."."""
+    add_note(NoteKind.VOLATILE, subject, kind)
 
 
 def record_read(path: str | os.PathLike[str]) -> None:

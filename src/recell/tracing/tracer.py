@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from recell.fingerprint.write_guard import set_native_guard
 from recell.formats.errors import InvalidInputError
 from recell.formats.trace import View
+from recell.formats.volatility import VolatileReason
 from recell.tracing.hooks.callers import get_library_prefixes
 from recell.tracing.hooks.environ import install_environ_hooks
 from recell.tracing.hooks.faults import record_killed_programs
@@ -143,7 +144,7 @@ class Tracer:
             recheck_urls(log)
         if self._early_threads.names and (reasons := self._early_threads.list_volatile_reasons()):
             log = log or AccessLog()
-            log.volatile_reasons += reasons
+            log.volatile_reasons += map(VolatileReason, reasons)
         if source_paths.cell_asks_for_paths:  # An earlier cell may have opened the dataset.
             log = log or AccessLog()
             log.notes.add(Note(NoteKind.LOCATION))

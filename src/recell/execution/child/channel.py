@@ -15,6 +15,7 @@ from recell.formats.digest import Digest
 from recell.formats.entry import Entry, Key
 from recell.formats.task_tree import TaskTable
 from recell.formats.trace import FileEffect, Observation, UpdatedFile
+from recell.formats.volatility import VolatileReason
 from recell.tracing.recording.access_log import AccessLog
 
 HEADER_SIZE = 8
@@ -134,7 +135,7 @@ class TaskDetails(msgspec.Struct, omit_defaults=True):
     missing_digests: list[Digest] = []
     observations: list[Observation] = []
     effects: list[FileEffect] = []
-    volatile_reasons: list[str] = []
+    volatile_reasons: list[VolatileReason] = []
     updated_files: list[UpdatedFile] = []
     task_tree: Content = NO_CONTENT
     has_nested_changes: bool = False

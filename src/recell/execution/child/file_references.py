@@ -14,6 +14,7 @@ from recell.fingerprint.values import serialize_many
 from recell.formats.content import Content, Payload
 from recell.formats.digest import Buffer
 from recell.formats.trace import Observation, ObservationKind, View
+from recell.formats.volatility import VolatileReason
 from recell.tracing.files.digests import FileDigests
 from recell.tracing.files.resolver import ViewFileResolver
 from recell.tracing.locations.path_literals import find_literals, mark_dual_paths, mark_exposed_paths
@@ -73,7 +74,7 @@ def observe_file_references(
     """Complete `details` for a task that loaded `pickles` and returned the pickle `result`."""
     log = details.log or AccessLog()
     if log.inputs and _STATUS_CLASS.search(result):
-        details.volatile_reasons.append("returned the whole status of a file")
+        details.volatile_reasons.append(VolatileReason("returned the whole status of a file"))
     if not restored_roots and not log.anchors:
         return
     texts = list(map(bytes, pickles))

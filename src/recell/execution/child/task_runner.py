@@ -58,7 +58,6 @@ MIN_HASHED_RESULT_SIZE = 32 * 1024
 SURVIVOR_TIMEOUT = 5.0
 
 _SURVIVOR_POLL_INTERVAL = 0.02
-_UNSTAGED_REASON = "had to change its files in place"
 _NO_DETAILS = TaskDetails()
 _DIRECTORY_FLAGS = getattr(os, "O_PATH", os.O_RDONLY)
 
@@ -153,7 +152,7 @@ class TaskRunner:
                 if group.view.sandbox:
                     prepare_task(group.view, self._store, self._store)
                 if group.is_unstaged:
-                    add_note(NoteKind.UNSTAGE, _UNSTAGED_REASON)
+                    add_note(NoteKind.UNSTAGE)
                 if self._function is None:
                     self._function = load_function(inputs.get_frames(group.function), group.library_settings)
                 function = self._function.prepare_call()

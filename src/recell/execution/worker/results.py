@@ -38,6 +38,7 @@ from recell.formats.trace import (
     compute_variant,
     encode_effects,
 )
+from recell.formats.volatility import VolatileReason
 from recell.tracing.files.signatures import read_entry_version
 from recell.tracing.locations.paths import PathMapper
 from recell.tracing.observations.assumptions import select_searches
@@ -50,7 +51,7 @@ from recell.tracing.outputs.private_files import find_credential_file
 from recell.tracing.recording.access_log import AccessLog, Write
 
 OFFER_LIFETIME = 300.0
-UNCACHED_REASON = "has cache=False"
+UNCACHED_REASON = VolatileReason("has cache=False")
 # The state of an input whose version is unknown. No file has it.
 _CHANGED_STATE = b"changed"
 

@@ -10,6 +10,7 @@ from typing import NamedTuple
 from recell.fingerprint.modules import is_local_module
 from recell.formats.digest import hash_parts
 from recell.formats.module_names import get_package
+from recell.formats.volatility import VolatileReason
 from recell.libraries.packages import is_audited
 from recell.notebook.engine import Step
 from recell.notebook.libraries.local_modules import expand_local_imports
@@ -75,7 +76,9 @@ class DiscardedPatches:
                 record.settings |= extend_lineages(state.settings | record.settings, changes)
             elif not self._settings[name].isdisjoint(record.list_reads(ReadKind.SETTING)):
                 record.volatile_reasons.append(
-                    f"can see the changes of {name}, which a discarded cell imported; restart the kernel"
+                    VolatileReason(
+                        f"can see the changes of {name}, which a discarded cell imported; restart the kernel"
+                    )
                 )
 
 

@@ -16,6 +16,7 @@ from recell.client.session import Session
 from recell.client.task_log import TaskLog
 from recell.client.task_records import format_stderr
 from recell.formats.errors import ContentMissingError, RecellError
+from recell.formats.volatility import VolatileReason
 from recell.notebook.cell_execution import CellCapture, CellExecution
 from recell.notebook.cell_index import Miss
 from recell.notebook.cell_source import CellSource
@@ -342,7 +343,7 @@ class InteractiveEngine:
         )
         self._patches.correct_record(capture.record, capture.initial_state)
         if early_reads.has_observed_progress():
-            capture.record.volatile_reasons.append("saw unfinished tasks of an earlier cell")
+            capture.record.volatile_reasons.append(VolatileReason("saw unfinished tasks of an earlier cell"))
         request.report.status = "executed" if error is None else "failed"
         if not is_finished:
             request.step = self._defer_saving(request, cell, capture, early_reads)

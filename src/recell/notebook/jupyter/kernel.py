@@ -10,6 +10,7 @@ from typing import Any
 from ipykernel.ipkernel import IPythonKernel
 from traitlets import Type
 
+from recell.formats.volatility import VolatileKind
 from recell.notebook.cell_execution import CellExecution
 from recell.notebook.cell_source import CellSource
 from recell.notebook.jupyter.interactive_engine import CellRequest, InteractiveEngine
@@ -215,7 +216,7 @@ class RecellKernel(IPythonKernel):
         CellSource("0")  # Compiles the tokenizer's patterns.
 
     def _input_request(self, *arguments: Any, **options: Any) -> Any:
-        mark_volatile("read keyboard input")
+        mark_volatile("read keyboard input", VolatileKind.EXTERNAL_ACCESS)
         return super()._input_request(*arguments, **options)
 
     def _load_named_variables(self, code: str) -> None:

@@ -8,6 +8,7 @@ import sys
 from collections.abc import Iterable, Sequence
 
 from recell.formats.digest import Digest
+from recell.formats.volatility import VolatileReason
 from recell.notebook.engine import Step
 from recell.notebook.libraries.local_modules import find_import_closure
 from recell.notebook.records import CellRecord, ReadKind, get_owner_module
@@ -41,7 +42,9 @@ class StaleModules:
         modules.unload_modules(sorted(names - pinned_names, reverse=True))
         self._written_names = {name for name in self._written_names if get_owner_module(name) in sys.modules}
 
-    def list_volatile_reasons(self, record: CellRecord, steps: Sequence[Step], state: State) -> list[str]:
+    def list_volatile_reasons(
+        self, record: CellRecord, steps: Sequence[Step], state: State
+    ) -> list[VolatileReason]:
         """Return why `record`, which executed after `steps` in `state`, may differ from a fresh run."""
         results = {step.cell.entry.result for step in steps} if self._importers else set()
         causes = {
@@ -59,7 +62,10 @@ class StaleModules:
             if result not in results:
                 causes[name] = "a discarded cell imported; restart the kernel"
                 used_names.update({name} & self._runtime.libraries.patching_modules)
-        return [f"can use module {name}, which {causes[name]}" for name in sorted(used_names & causes.keys())]
+        return [
+            VolatileReason(f"can use module {name}, which {causes[name]}")
+            for name in sorted(used_names & causes.keys())
+        ]
 
     def _find_pinned_modules(self, names: set[str]) -> set[str]:
         """Return the modules that a second import would not replace, with those that they import."""

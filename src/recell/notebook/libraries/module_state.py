@@ -16,6 +16,7 @@ from recell.fingerprint.modules import is_local_module
 from recell.formats.digest import hash_parts
 from recell.formats.module_names import get_package
 from recell.formats.trace import Observation
+from recell.formats.volatility import VolatileReason
 from recell.notebook.libraries.local_modules import forget_source, install_source_loader
 from recell.notebook.records import get_owner_module
 from recell.notebook.state import State
@@ -62,7 +63,7 @@ class ModuleState:
         self._definitions: dict[str, dict[str, object]] = {}
         self._initial_data: dict[str, bytes] = {}
         self._cache_usage: dict[Any, tuple[int, int]] = {}
-        self._cached_inputs: dict[Any, tuple[set[Observation], set[str]]] = {}
+        self._cached_inputs: dict[Any, tuple[set[Observation], set[VolatileReason]]] = {}
         install_source_loader(self._handle_load)
         wrap_function("importlib", "import_module", self._import_by_name)
         wrap_function("pydoc", "safeimport", self._import_by_name)
@@ -162,8 +163,8 @@ class ModuleState:
         module_names: Iterable[str],
         values: Iterable[object],
         observations: Iterable[Observation],
-        volatile_reasons: Iterable[str],
-    ) -> tuple[set[Observation], set[str]]:
+        volatile_reasons: Iterable[VolatileReason],
+    ) -> tuple[set[Observation], set[VolatileReason]]:
         """Return a cell's observations and volatile reasons, with those hidden by `functools` caches.
 
         A cell that hits such a cache, among `values` or in `module_names`, opens no file. It inherits

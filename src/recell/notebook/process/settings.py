@@ -25,8 +25,6 @@ from recell.tracing.environment.variables import (
 WORKING_DIRECTORY = "working directory"
 MODULE_PATH = "sys.path"
 UMASK = "umask"
-# The end of the volatile reason for each of `list_unsaved_variables`.
-UNSAVED_VALUE = "to a value that is not in its source, and may be a secret"
 
 _ENVIRONMENT_PREFIX = "environment variable "
 _UNSET = b"-"

@@ -25,6 +25,7 @@ from recell.formats.entry import Entry
 from recell.formats.file_locks import open_preserving_locks
 from recell.formats.merkle import hash_stream
 from recell.formats.trace import EffectKind, ObservationKind
+from recell.formats.volatility import VolatileKind
 from recell.notebook.cell_index import SavedCell
 from recell.notebook.dependencies import resolve_reads
 from recell.notebook.records import CellRecord
@@ -36,8 +37,8 @@ from recell.tracing.locations.paths import is_covered
 from recell.tracing.outputs.previous_entries import MAX_TOTAL_SIZE
 from recell.tracing.recording.access_log import AccessLog, PreviousEntry
 
-# The starts of the volatile reasons that leave nothing in the process. Any other cell executes again.
-_EXTERNAL_PREFIXES = ("modified ", "used the network", "connected to", "sent a datagram", "read ", "wrote ")
+# The volatile reasons that leave nothing in the process. Any other cell executes again.
+_EXTERNAL_KINDS = (VolatileKind.EXTERNAL_ACCESS, VolatileKind.MODIFIED_FILE, VolatileKind.CHANGED_INPUT)
 # Stands for a version that another process wrote. It equals no signature.
 _FOREIGN_VERSION = b"foreign"
 
@@ -278,7 +279,7 @@ def _get_size(update: FileUpdate) -> int:
 
 
 def _depends_on_process(record: CellRecord) -> bool:
-    return not all(reason.startswith(_EXTERNAL_PREFIXES) for reason in record.volatile_reasons)
+    return any(reason.task_names or reason.kind not in _EXTERNAL_KINDS for reason in record.volatile_reasons)
 
 
 def _has_previous_prefix(update: FileUpdate) -> bool:

@@ -4,6 +4,7 @@ import contextlib
 from collections.abc import Iterator, Sequence
 
 from recell.formats.errors import ContentMissingError
+from recell.formats.volatility import VolatileKind, VolatileReason
 from recell.notebook.state import Origin
 from recell.tracing.hooks.faults import record_fault
 from recell.tracing.recording.access_log import Note, NoteKind
@@ -53,5 +54,5 @@ def record_engine_errors() -> Iterator[None]:
         set_removal_protection(is_enabled=True)
         raise
     except Exception as error:
-        record_fault(f"received {type(error).__name__} while a saved value was restored")
+        record_fault(VolatileReason(type(error).__name__, VolatileKind.RESTORATION_ERROR))
         raise

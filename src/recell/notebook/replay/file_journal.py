@@ -5,6 +5,7 @@ import functools
 import os
 from collections.abc import Callable, Collection, Iterable, Iterator
 
+from recell.formats.volatility import VolatileKind, VolatileReason
 from recell.notebook.replay.completed_work import CompletedWork
 from recell.notebook.replay.file_rollback import EntryChange
 from recell.notebook.temporary_directories import is_removed_at_exit
@@ -110,6 +111,6 @@ def _list_own_entries(log: AccessLog) -> dict[str, PreviousEntry]:
     open_paths = {
         os.path.realpath(path)
         for path in log.transient_paths
-        if f"left {path} open for writing" in log.volatile_reasons
+        if VolatileReason(path, VolatileKind.OPEN_FILE) in log.volatile_reasons
     }
     return {path: entry for path, entry in log.previous_entries.items() if path not in open_paths}

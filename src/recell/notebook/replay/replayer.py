@@ -14,6 +14,7 @@ from typing import Any, NamedTuple, NoReturn, Protocol
 
 from recell.formats.class_keys import get_class_name
 from recell.formats.module_names import get_package
+from recell.formats.volatility import VolatileReason
 from recell.notebook.dependencies import join_phrases
 from recell.notebook.records import CellRecord, Group, ReadKind, Variable
 from recell.notebook.replay.decision import (
@@ -211,12 +212,14 @@ class Replayer:
         self._versions -= self._postponed_versions
         self._postponed_versions.clear()
 
-    def list_volatile_reasons(self, record: CellRecord) -> list[str]:
+    def list_volatile_reasons(self, record: CellRecord) -> list[VolatileReason]:
         """Return a reason if `record`, executed here, depends on a lineage with a replay that was omitted."""
         settings = {setting for setting, _ in self._omitted_versions | self._postponed_versions}
         settings.intersection_update(record.list_reads(ReadKind.SETTING))
         libraries = sorted(set(map(get_setting_library, settings)))
-        return [f"followed an omitted replay for {join_phrases(libraries)}"] if libraries else []
+        return (
+            [VolatileReason(f"followed an omitted replay for {join_phrases(libraries)}")] if libraries else []
+        )
 
     def take_values(self, binding: Binding) -> dict[str, Any] | None:
         """Hand over the objects of `binding`, if a replay made them."""

@@ -6,6 +6,7 @@ from recell.formats.content import ContentStore
 from recell.formats.records import load_record
 from recell.formats.task_tree import TaskTable
 from recell.formats.trace import Effects, Observation, ObservationKind
+from recell.formats.volatility import format_reasons
 from recell.notebook.cell_index import SavedCell
 from recell.notebook.dependencies import join_phrases
 from recell.notebook.records import ReadKind
@@ -41,7 +42,7 @@ def describe_cell(store: ContentStore, cell: SavedCell) -> list[str]:
         "writes files": [
             format_subject(item.path) for item in load_record(store, entry.effects, Effects).files
         ],
-        "runs every time": record.volatile_reasons,
+        "runs every time": format_reasons(record.volatile_reasons),
         "took": [format_duration(entry.duration)],
     }
     return [f"  {title}: {_join_items(items)}" for title, items in sections.items() if items]

@@ -32,13 +32,13 @@ from recell.formats.entry import NONDETERMINISTIC, Entry
 from recell.formats.records import load_record, load_records
 from recell.formats.task_tree import TaskTable
 from recell.formats.trace import EffectKind, Effects, Observation
+from recell.formats.volatility import VolatileKind, VolatileReason
 from recell.notebook.cell_index import SavedCell
 from recell.notebook.records import Message
 from recell.notebook.verification.comparison import compare_files, compare_outputs
 from recell.notebook.verification.files import DELETED, NotebookFiles, describe_effects, shorten_paths
 from recell.notebook.verification.report import CellVerification, Difference, Request
 from recell.tracing.locations.paths import PathMapper
-from recell.tracing.sandbox.protocol import UPDATE_REASON
 from recell.tracing.scope import suspend_thread
 
 # Without --sample: this fraction of each function's tasks in each cell, but at least this many.
@@ -248,7 +248,10 @@ class SamplingResolver(Resolver):
             # Tasks that append to one file each got a copy of it. All but the first must continue from the
             # last.
             numbers = (self._installation_numbers.get(item.path, 0) for item in effects.files)
-            if UPDATE_REASON in outcome.reasons and max(numbers, default=0) > task.installation_count:
+            if (
+                VolatileReason(kind=VolatileKind.SANDBOX_UPDATE) in outcome.reasons
+                and max(numbers, default=0) > task.installation_count
+            ):
                 return None
             task.effects = effects
         self._install_files(batch, [task])

@@ -7,27 +7,27 @@ import os
 import signal
 from typing import Any
 
+from recell.formats.volatility import VolatileKind, VolatileReason
 from recell.tracing.hooks.patching import Function, wrap_function, wrap_permanently
 from recell.tracing.recording.access_log import AccessLog
 from recell.tracing.scope import is_recording, mark_volatile
 
-INTERRUPTED = "was interrupted"
-_KILLED = "ran a program that was killed by {}"
+INTERRUPTED = VolatileReason(kind=VolatileKind.INTERRUPT)
 
 # A shell exits with this plus the number of the signal that killed its command.
 _SHELL_SIGNAL_OFFSET = 128
 # SIGPIPE is the normal end of a pipeline's writer.
 _FAULT_SIGNALS = {item.value: item.name for item in signal.Signals if item != signal.SIGPIPE}
 
-# Every fault of this process, oldest first. Each completes the sentence "The work ...".
-fault_reasons: list[str] = []
+# Every fault of this process, oldest first.
+fault_reasons: list[VolatileReason] = []
 # The signals that this process sent, by the id of the receiving process or group.
 _sent_signals: dict[int, set[int]] = {}
 
 
-def record_fault(reason: str) -> None:
+def record_fault(reason: VolatileReason) -> None:
     fault_reasons.append(reason)
-    mark_volatile(reason)
+    mark_volatile(reason.subject, reason.kind)
 
 
 def install_exit_status_hooks() -> None:
@@ -76,11 +76,11 @@ def record_killed_programs(log: AccessLog) -> None:
     for process_id, group_id, number in log.killed_programs:
         was_sent = any(number in _sent_signals.get(receiver, ()) for receiver in (process_id, group_id))
         if number in _FAULT_SIGNALS and not was_sent:
-            fault_reasons.append(_KILLED.format(_FAULT_SIGNALS[number]))
-            log.mark_volatile(fault_reasons[-1])
+            fault_reasons.append(VolatileReason(_FAULT_SIGNALS[number], VolatileKind.KILLED_PROGRAM))
+            log.mark_volatile(_FAULT_SIGNALS[number], VolatileKind.KILLED_PROGRAM)
 
 
 def _check_exit_code(process_id: int, exit_code: int) -> None:
     number = -exit_code if exit_code < 0 else exit_code - _SHELL_SIGNAL_OFFSET
     if number in _FAULT_SIGNALS and number not in _sent_signals.get(process_id, ()) and is_recording():
-        record_fault(_KILLED.format(_FAULT_SIGNALS[number]))
+        record_fault(VolatileReason(_FAULT_SIGNALS[number], VolatileKind.KILLED_PROGRAM))

@@ -12,6 +12,7 @@ from typing import Any
 from recell.fingerprint.files import PortablePath
 from recell.fingerprint.open_handles import closed_managers, replacement_checks
 from recell.formats.untraced_files import UNTRACED_DESCRIPTOR
+from recell.formats.volatility import VolatileKind
 from recell.libraries.import_hooks import call_after_import
 from recell.tracing.files.mounts import get_mount_table
 from recell.tracing.files.states import get_signature, get_status
@@ -312,5 +313,8 @@ def _acquire_file(original: Function, manager: Any, *args: Any, **kwargs: Any) -
         else:
             record_read(path)
             if _opened_signatures.setdefault(manager._key, signature) != signature:
-                mark_volatile(f"read {path} through a handle that was opened before the file changed")
+                mark_volatile(
+                    f"read {path} through a handle that was opened before the file changed",
+                    VolatileKind.EXTERNAL_ACCESS,
+                )
     return file, is_cached

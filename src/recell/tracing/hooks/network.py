@@ -17,6 +17,7 @@ from typing import Any
 from urllib.parse import urlsplit
 
 from recell.formats.context_variables import use_value
+from recell.formats.volatility import VolatileKind
 from recell.libraries.import_hooks import call_after_import
 from recell.tracing.hooks.patching import Function, call_untraced, wrap_function
 from recell.tracing.observations.urls import (
@@ -86,13 +87,13 @@ def _rebind_blocking_methods(class_name: str, module: ModuleType) -> None:
 
 def _send_datagram(original: Function, /, *args: Any) -> Any:
     if is_recording():
-        mark_volatile("sent a datagram")
+        mark_volatile("sent a datagram", VolatileKind.EXTERNAL_ACCESS)
     return original(*args)
 
 
 def _connect_socket(original: Function, /, *args: Any) -> Any:
     if isinstance(args[-1], str | bytes) and os.fsencode(args[-1]).startswith(b"\0") and is_recording():
-        mark_volatile("connected to an abstract Unix socket")
+        mark_volatile("connected to an abstract Unix socket", VolatileKind.EXTERNAL_ACCESS)
     return call_untraced(original, *args) if is_network_accounted.get() else original(*args)
 
 
@@ -153,7 +154,7 @@ def _account_request(method: str, url: str) -> Iterator[Callable[[int], None]]:
     is_checked = is_own_request and is_recording() and not url.startswith(("file:", "data:"))
     is_immutable_read = method.upper() in ("GET", "HEAD") and _is_immutable(url)
     if is_checked and not (is_network_accounted.get() or is_immutable_read):
-        mark_volatile(f"used the network ({_get_host(url)})")
+        mark_volatile(f"used the network ({_get_host(url)})", VolatileKind.EXTERNAL_ACCESS)
         is_checked = False
     statuses: list[int] = []
     try:
@@ -226,7 +227,10 @@ def _read_open_object(original: Function, file: Any, *args: Any, **kwargs: Any) 
     if not is_network_accounted.get():
         version = _record_version(file.fs, file.path)
         if getattr(file, "_recell_version", version) != version:
-            mark_volatile(f"read {file.path} through a handle that was opened before the object changed")
+            mark_volatile(
+                f"read {file.path} through a handle that was opened before the object changed",
+                VolatileKind.EXTERNAL_ACCESS,
+            )
     with _account_read(file.fs):
         return original(file, *args, **kwargs)
 
@@ -238,7 +242,10 @@ def _record_version(file_system: Any, path: str, listing_extent: str = "") -> st
     if _is_immutable(url):
         return None
     if not is_s3 and (may_have_credential(url) or file_system.kwargs.keys() & {"params", "headers", "auth"}):
-        mark_volatile(f"read from {urlsplit(url).hostname} with credentials, headers or parameters")
+        mark_volatile(
+            f"read from {urlsplit(url).hostname} with credentials, headers or parameters",
+            VolatileKind.EXTERNAL_ACCESS,
+        )
         return None
     kind = NoteKind.URL_LISTING if listing_extent and is_s3 else NoteKind.URL
     subject = make_url_subject(url, file_system.storage_options, listing_extent)
@@ -251,7 +258,7 @@ def _record_version(file_system: Any, path: str, listing_extent: str = "") -> st
             add_note(kind, subject, version)
         except VersionUnavailableError as error:
             versions[kind, subject] = None
-            mark_volatile(str(error))
+            mark_volatile(str(error), VolatileKind.EXTERNAL_ACCESS)
     return versions[kind, subject]
 
 

@@ -11,6 +11,7 @@ import msgspec
 from recell.formats.digest import Buffer
 from recell.formats.file_locks import open_preserving_locks
 from recell.formats.trace import EffectKind, Observation, ObservationKind, View
+from recell.formats.volatility import VolatileKind, VolatileReason
 from recell.tracing.environment.library_graph import resolve_providers
 from recell.tracing.environment.library_inputs import PROGRAM_PREFIX, SOURCE_PREFIX, LibraryInputs
 from recell.tracing.environment.programs import find_program, find_variable_subjects, uses_location
@@ -48,7 +49,7 @@ class Trace(msgspec.Struct):
 
     observations: list[Observation] = []
     writes: list[Write] = []
-    volatile_reasons: list[str] = []
+    volatile_reasons: list[VolatileReason] = []
     knows_location: bool = False
     derived_paths: dict[str, str] = {}
     new_paths: set[str] = set()
@@ -101,8 +102,8 @@ def observe_location(view: View, root: str = NOTEBOOK_ROOT) -> Observation:
     return Observation(ObservationKind.LOCATION, root, hash_location(view, root), directory)
 
 
-def describe_changed_input(subject: str) -> str:
-    return f"read {format_subject(subject)}, which then changed or became unreadable"
+def create_changed_input_reason(subject: str) -> VolatileReason:
+    return VolatileReason(format_subject(subject), VolatileKind.CHANGED_INPUT)
 
 
 def _is_version_read(item: Observation, version: FileVersion) -> bool:
@@ -142,14 +143,18 @@ class _Resolver:
         if self._depends_on_location(outputs):
             observations.append(observe_location(view))
         self._reasons += [
-            f"modified {format_subject(self._to_subject(path))} in place" for path in log.modified_in_place
+            VolatileReason(format_subject(self._to_subject(path)), VolatileKind.MODIFIED_FILE)
+            for path in log.modified_in_place
         ]
         # Several host names can share an address, so a connection alone does not tell which one was used.
         texts = [argument for command in log.commands for argument in command]
         texts += [note.subject for note in log.notes if note.kind == NoteKind.NATIVE_URL]
         names_other_url = bool(log.connections and find_mutable_urls(texts, view.immutable_url_prefixes))
         self._reasons += [
-            f"used the network ({address}:{port})" if port else f"connected to {address}"
+            VolatileReason(
+                f"used the network ({address}:{port})" if port else f"connected to {address}",
+                VolatileKind.EXTERNAL_ACCESS,
+            )
             for address, port in sorted(log.connections)
             if names_other_url or not is_immutable_peer(address, port, view.immutable_url_prefixes)
         ]
@@ -157,9 +162,8 @@ class _Resolver:
         for write in log.writes:
             subject = self._to_subject(write.path)
             if write.kind is EffectKind.WRITE and not os.path.isfile(write.source):
-                self._reasons.append(
-                    f"wrote {format_subject(subject)}, which was removed before it was saved"
-                )
+                description = f"wrote {format_subject(subject)}, which was removed before it was saved"
+                self._reasons.append(VolatileReason(description, VolatileKind.EXTERNAL_ACCESS))
             else:
                 writes.append(msgspec.structs.replace(write, path=subject))
         return Trace(
@@ -201,7 +205,7 @@ class _Resolver:
                 observations += [Observation(item.kind, name, version.digest, signature) for name in subjects]
             else:
                 self._changed_inputs.append(subject)
-                self._reasons.append(describe_changed_input(subject))
+                self._reasons.append(create_changed_input_reason(subject))
         return observations
 
     def _get_versions(self, signatures: dict[str, bytes]) -> dict[str, FileVersion | None]:

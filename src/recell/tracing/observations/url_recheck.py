@@ -3,6 +3,7 @@
 It runs in the process of the work, which alone has its credentials.
 """
 
+from recell.formats.volatility import VolatileKind
 from recell.tracing.files.threads import map_file_operation
 from recell.tracing.observations.urls import VersionUnavailableError, fetch_version, get_url
 from recell.tracing.recording.access_log import AccessLog, Note, NoteKind
@@ -12,7 +13,7 @@ def recheck_urls(log: AccessLog) -> None:
     """Mark `log` as volatile for each URL that no longer has the version in its note."""
     if notes := [note for note in log.notes if note.kind in (NoteKind.URL, NoteKind.URL_LISTING)]:
         for reason in sorted(filter(None, map_file_operation(_describe_change, notes))):
-            log.mark_volatile(reason)
+            log.mark_volatile(reason, VolatileKind.EXTERNAL_ACCESS)
 
 
 def _describe_change(note: Note) -> str:

@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterable
 from recell.fingerprint.files import get_file_states
 from recell.formats.file_locks import open_preserving_locks
 from recell.formats.trace import EffectKind, Observation, ObservationKind, View
+from recell.formats.volatility import VolatileReason
 from recell.tracing.files.states import get_status
 from recell.tracing.locations.paths import HOME_ROOT, PathMapper, is_covered, is_inside_root
 from recell.tracing.observations.resolution import Trace
@@ -44,7 +45,9 @@ def withhold_private_files(trace: Trace, view: View, is_public_text: Callable[[s
     for (subject, path), state in zip(paths.items(), get_file_states(list(paths.values())), strict=True):
         trace.observations.append(Observation(ObservationKind.FILE, subject, state))
         if is_covered(os.path.dirname(path), deleted_trees):
-            trace.volatile_reasons.append(f"replaced the directory of {subject}, which is not saved")
+            trace.volatile_reasons.append(
+                VolatileReason(f"replaced the directory of {subject}, which is not saved")
+            )
 
 
 def find_credential_file(

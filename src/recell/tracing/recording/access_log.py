@@ -7,6 +7,7 @@ import time
 import msgspec
 
 from recell.formats.trace import EffectKind, Observation
+from recell.formats.volatility import VolatileKind, VolatileReason
 
 
 class NoteKind(enum.IntEnum):
@@ -19,7 +20,7 @@ class NoteKind(enum.IntEnum):
     VARIABLE = 5  # the environment variable was read
     LOCATION = 6  # user code obtained the working directory
     ABSOLUTE_PATH = 7  # user code made a path absolute that is relative to the named directory
-    VOLATILE = 8  # the subject is the reason
+    VOLATILE = 8  # `detail` is the VolatileKind of the reason
     URL = 9  # `detail` is the version
     URL_LISTING = 10
     IGNORE_READS = 11  # until the matching RECORD_READS
@@ -154,7 +155,7 @@ class AccessLog(msgspec.Struct, omit_defaults=True):
     previous_entries: dict[str, PreviousEntry] = {}
     entries_before_update: dict[str, PreviousEntry] = {}
     logged_texts: dict[str, str] = {}
-    volatile_reasons: list[str] = []
+    volatile_reasons: list[VolatileReason] = []
     new_paths: list[str] = []
     unstaged_creations: list[str] = []
     temporary_trees: list[str] = []
@@ -175,8 +176,8 @@ class AccessLog(msgspec.Struct, omit_defaults=True):
     killed_programs: list[tuple[int, int, int]] = []
     failure: str = ""
 
-    def mark_volatile(self, reason: str) -> None:
-        if reason not in self.volatile_reasons:
+    def mark_volatile(self, subject: str, kind: VolatileKind = VolatileKind.OTHER) -> None:
+        if (reason := VolatileReason(subject, kind)) not in self.volatile_reasons:
             self.volatile_reasons.append(reason)
 
     @property

@@ -6,6 +6,7 @@ import time
 from collections.abc import Collection
 
 from recell.formats.trace import EffectKind, Observation, ObservationKind
+from recell.formats.volatility import VolatileKind
 from recell.tracing.environment.programs import uses_file_times
 from recell.tracing.files.change_feed import (
     Event,
@@ -254,7 +255,9 @@ class InputSet:
         ]
         file_ids = {file_id for file_id, fields in fields_by_file.items() if fields - library_fields.keys()}
         if file_ids.difference(map(get_file_id, filter(None, statuses))):
-            self._log.mark_volatile("read the status of a file that it did not examine itself")
+            self._log.mark_volatile(
+                "read the status of a file that it did not examine itself", VolatileKind.EXTERNAL_ACCESS
+            )
         return observations
 
     def _observe_copied_modes(self) -> list[Observation]:

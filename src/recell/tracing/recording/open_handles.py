@@ -12,6 +12,7 @@ from collections.abc import Iterator
 
 from recell.formats.trace import EffectKind
 from recell.formats.untraced_files import UNTRACED_DESCRIPTOR, stat_untraced
+from recell.formats.volatility import VolatileKind
 from recell.tracing.files.mounts import find_device_mount
 from recell.tracing.outputs.log_files import logged_sizes, register_log_file, take_logged_texts
 from recell.tracing.recording.access_log import AccessLog
@@ -39,7 +40,7 @@ class OpenHandles:
             # A file that only a reference cycle keeps open is complete once that is collected.
             gc.collect()
             for descriptor, path in _find_open_files(paths).items():
-                log.volatile_reasons.append(f"left {path} open for writing")
+                log.mark_volatile(path, VolatileKind.OPEN_FILE)
                 register_log_file(path)
                 self._add_handle(descriptor, path)
         for descriptor, status in _list_descriptors() if log.connections else ():

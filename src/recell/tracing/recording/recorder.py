@@ -12,6 +12,7 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from recell.formats.trace import EffectKind, ObservationKind
+from recell.formats.volatility import VolatileKind
 from recell.tracing.environment.programs import find_program
 from recell.tracing.files.states import (
     ABSENT,
@@ -135,7 +136,7 @@ class Recorder:
         elif note.kind == NoteKind.WORKING_DIRECTORY:
             self.log.knows_location = True
         elif note.kind == NoteKind.VOLATILE:
-            self.log.mark_volatile(note.subject)
+            self.log.mark_volatile(note.subject, VolatileKind(note.detail))
         elif note.kind not in _PATH_NOTE_KINDS:
             self.log.notes.add(note)
         elif path := self.paths.normalize_path(note.subject, note.working_directory):
@@ -588,12 +589,12 @@ class Recorder:
             if key[-1] == "/"
         }
         if reason := self._space.finish(existing_paths, tree_removal_times):
-            log.mark_volatile(reason)
+            log.mark_volatile(reason, VolatileKind.EXTERNAL_ACCESS)
             return
         suspects = self.outputs.suspect_directories
         for device, directory in (self.outputs.directories_by_device | suspects).items():
             if reason := self._space.find_shortage(device, directory, should_probe=device in suspects):
-                log.mark_volatile(reason)
+                log.mark_volatile(reason, VolatileKind.EXTERNAL_ACCESS)
                 break
 
     def _authorize_materialization(self, directory: str) -> None:

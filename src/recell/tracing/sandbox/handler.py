@@ -19,13 +19,14 @@ from typing import NoReturn
 import msgspec
 
 from recell.formats.trace import EffectKind
+from recell.formats.volatility import VolatileKind, VolatileReason
 from recell.tracing.files.states import get_status
 from recell.tracing.outputs.accounts import AccountError
 from recell.tracing.outputs.overlay import Overlay
 from recell.tracing.recording.access_log import AccessLog, Note, NoteKind, Write
 from recell.tracing.recording.policy import PathPolicy
 from recell.tracing.recording.recorder import Recorder
-from recell.tracing.sandbox.protocol import UPDATE_REASON, Command, Description
+from recell.tracing.sandbox.protocol import Command, Description
 from recell.tracing.seccomp.call import Call
 from recell.tracing.seccomp.handler import SyscallHandler
 
@@ -94,7 +95,7 @@ class SandboxRecorder(Recorder):
             if flags & os.O_TRUNC or is_exclusive:
                 self._initial_versions.pop(self.outputs.locate(path), None)
             else:
-                self.log.mark_volatile(UPDATE_REASON)
+                self.log.mark_volatile("", VolatileKind.SANDBOX_UPDATE)
                 if self.inputs.get_status(path):
                     self.copy_file(path)
                 elif flags & os.O_CREAT:
@@ -163,8 +164,8 @@ class SandboxHandler(SyscallHandler):
             self.recorder.refuse_operation(f"created the special file {path}")
         super()._handle_mknod(call)
 
-    def _stop_staging(self, reason: str) -> None:
-        self.recorder.refuse_operation(reason)
+    def _stop_staging(self, subject: str, kind: VolatileKind = VolatileKind.OTHER) -> None:
+        self.recorder.refuse_operation(str(VolatileReason(subject, kind)))
 
     def _read_path(self, call: Call, index: int = 0) -> str | None:
         """Follow a final link, through which the kernel would reach the real version of a staged file."""

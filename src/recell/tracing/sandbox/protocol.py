@@ -6,9 +6,6 @@ import msgspec
 
 from recell.tracing.recording.access_log import Write
 
-# The volatile reason of a task whose written files depend on their earlier content.
-UPDATE_REASON = "updated a private copy of a file"
-
 
 class Command(enum.StrEnum):
     CONFIRM = "confirm"  # Do nothing. That it arrives shows that there is a sandbox.

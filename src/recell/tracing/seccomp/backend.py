@@ -16,6 +16,7 @@ import msgspec
 
 from recell.formats.errors import RecellError
 from recell.formats.system_calls import create_anonymous_file
+from recell.formats.volatility import VolatileKind
 from recell.tracing.locations.paths import is_utf8
 from recell.tracing.outputs.update_gate import UpdateGate
 from recell.tracing.recording.access_log import AccessLog, Note, NoteKind, PausedWork
@@ -141,7 +142,11 @@ class SeccompBackend:
 
     def send_note(self, note: Note) -> None:
         if not is_utf8(note.subject + note.detail):
-            note = Note(NoteKind.VOLATILE, f"used the name {note.subject!a}, which is not valid UTF-8")
+            note = Note(
+                NoteKind.VOLATILE,
+                f"used the name {note.subject!a}, which is not valid UTF-8",
+                VolatileKind.OTHER,
+            )
         if not os.access(encode_note_path(note), os.F_OK):
             self._undelivered_notes.append(note)
 

@@ -8,6 +8,7 @@ from collections.abc import Callable
 
 import msgspec
 
+from recell.formats.volatility import VolatileKind
 from recell.tracing.environment.programs import POOL_PROCESS
 from recell.tracing.files.states import get_status
 from recell.tracing.locations.paths import is_utf8
@@ -210,7 +211,7 @@ class SyscallHandler:
 
     def _handle_note(self, note: Note) -> None:
         if note.kind == NoteKind.UNSTAGE:
-            self._stop_staging(note.subject)
+            self._stop_staging("", VolatileKind.UNSTAGED_ATTEMPT)
         elif note.kind in (NoteKind.KEEP_REMOVED_FILES, NoteKind.ALLOW_REMOVALS):
             self._keeps_removed_files = note.kind == NoteKind.KEEP_REMOVED_FILES
         elif note.kind == NoteKind.SUBMISSION:
@@ -518,9 +519,9 @@ class SyscallHandler:
                 self.recorder.log.mark_volatile(f"could not stage a file ({error!a})")
             return -(error.errno or errno.EIO)
 
-    def _stop_staging(self, reason: str) -> None:
+    def _stop_staging(self, subject: str, kind: VolatileKind = VolatileKind.OTHER) -> None:
         """Continue on the real file system, for an operation that the overlay cannot represent."""
-        self._boundary.stop_staging(reason)
+        self._boundary.stop_staging(subject, kind)
 
     def _is_staged(self, path: str) -> bool:
         return self.has_staged_entries() and self._resolve_parents(path) in self._overlay

@@ -12,6 +12,7 @@ import stat
 import time
 from collections.abc import Collection
 
+from recell.formats.volatility import VolatileKind, VolatileReason
 from recell.tracing.files.states import ABSENT, get_signature, get_status
 from recell.tracing.outputs.accounts import AccountError, is_foreign
 from recell.tracing.outputs.hidden_entries import remove_directory
@@ -20,8 +21,6 @@ from recell.tracing.outputs.update_gate import UpdateRequest, is_write_only_upda
 from recell.tracing.recording.recorder import Recorder
 from recell.tracing.seccomp.kernel import read_process_fields
 from recell.tracing.seccomp.open_files import OpenFiles
-
-_UPDATE_REASON = "changed other files while it updated {} in place"
 
 
 class StagingBoundary:
@@ -36,7 +35,8 @@ class StagingBoundary:
         self.has_submitted_tasks = False
         self._has_used_lock = False
         self._start_time_ns = time.time_ns()
-        self._partial_reason = ""  # Why the changes were applied, while some open files are still staged.
+        # Why the changes were applied, while some open files are still staged.
+        self._partial_reason: VolatileReason | None = None
         self.thread_id = 0  # That of the present call.
         self._write_count = ""  # That of the thread which made the last staged change.
         self.open_files = OpenFiles()
@@ -54,7 +54,13 @@ class StagingBoundary:
         self._ignored_creations: set[str] = set()
 
     def stop_staging(
-        self, reason: str, can_postpone: bool = False, can_keep_open: bool = False, needs_lock: bool = False
+        self,
+        subject: str,
+        kind: VolatileKind = VolatileKind.OTHER,
+        *,
+        can_postpone: bool = False,
+        can_keep_open: bool = False,
+        needs_lock: bool = False,
     ) -> None:
         """Continue on the real file system.
 
@@ -62,7 +68,7 @@ class StagingBoundary:
         closed files, so an open one that cannot be moved stays staged until a later change finds it closed.
         If it `needs_lock`, it reads and then changes a file, so a private lock would lose updates.
         """
-        self._log.mark_volatile(reason)
+        self._log.mark_volatile(subject, kind)
         if not self.is_staging:
             return
         self._recorder.check_unstaging()
@@ -81,7 +87,7 @@ class StagingBoundary:
                 return
             if pinned_paths and not can_keep_open:
                 self._recorder.request_permission(UpdateRequest.FAIL)
-            self._partial_reason = reason if pinned_paths else ""
+            self._partial_reason = VolatileReason(subject, kind) if pinned_paths else None
             self._apply_changes(pinned_paths)
         else:
             self._apply_changes()
@@ -108,7 +114,7 @@ class StagingBoundary:
         can_apply = self._overlay.has_changes() and not self._must_stay_staged()
         if can_apply and (is_write_only or self._holds_staged_lock()):
             needs_lock = self._recorder.inputs.has_read(path) and (is_write_only or not flags & os.O_CREAT)
-            self.stop_staging(_UPDATE_REASON.format(path), can_postpone=True, needs_lock=needs_lock)
+            self.stop_staging(path, VolatileKind.INTERLEAVED_UPDATE, can_postpone=True, needs_lock=needs_lock)
         if is_write_only:
             self._write_only_paths.add(path)
         elif not flags & os.O_CREAT:
@@ -152,13 +158,13 @@ class StagingBoundary:
         if not self._is_enabled():
             return
         if self.is_staging and self._partial_reason:
-            self.stop_staging(self._partial_reason, can_postpone=True)
+            self.stop_staging(self._partial_reason.subject, self._partial_reason.kind, can_postpone=True)
         if self.is_staging and self._updates:
             self._write_count = self._count_writes() if self._read_write_paths else ""
             if path := self._find_updated_path(paths):
-                self.stop_staging(_UPDATE_REASON.format(path))
+                self.stop_staging(path, VolatileKind.INTERLEAVED_UPDATE)
             elif path := self._find_active_update():
-                self.stop_staging(_UPDATE_REASON.format(path), can_postpone=True)
+                self.stop_staging(path, VolatileKind.INTERLEAVED_UPDATE, can_postpone=True)
         if self._log.is_unstaged:
             has_read = self._recorder.inputs.has_read
             if path := self._find_updated_path(paths) or next(filter(has_read, paths), ""):
@@ -185,7 +191,7 @@ class StagingBoundary:
         tree = self._recorder.outputs.find_temporary_tree(physical_path)
         if self.is_staging and (tree is None or (tree == physical_path and not is_owner_only)):
             if self._is_enabled() and (updated_path := self._find_open_update()):  # The lock may guard it.
-                self.stop_staging(_UPDATE_REASON.format(updated_path), can_postpone=True)
+                self.stop_staging(updated_path, VolatileKind.INTERLEAVED_UPDATE, can_postpone=True)
             if physical_path not in self._exclusive_paths and physical_path in self._overlay:
                 self._recreated_paths.add(physical_path)
             self._exclusive_paths.add(physical_path)
@@ -248,10 +254,10 @@ class StagingBoundary:
                 self._apply_changes()
         elif path := next(filter(self._is_modified, self._updates), ""):
             if self._overlay.has_changes():
-                self._log.mark_volatile(_UPDATE_REASON.format(path))
+                self._log.mark_volatile(path, VolatileKind.INTERLEAVED_UPDATE)
                 self._apply_changes()
             elif self._updates[path] == ABSENT and not os.path.getsize(path):
-                self._log.mark_volatile(f"created {path} in place")
+                self._log.mark_volatile(path, VolatileKind.CREATED_FILE)
                 self._apply_changes()
 
     def _request_restart(self) -> None:

@@ -28,6 +28,7 @@ from recell.formats.errors import InvalidInputError
 from recell.server import coordinator_backup, launcher
 from recell.server.cluster_status import get_cluster_status, get_placement
 from recell.server.etcd_member import is_member_healthy
+from recell.server.revocation import authorize_recovery
 
 _timeout_option = click.option(
     "--timeout",
@@ -219,6 +220,7 @@ def restore_backup(path: Path, directory: ClusterDirectory, timeout: float) -> N
         if not any(is_member_healthy(config, node) for node in config.etcd_nodes):  # systemd may run them.
             launcher.start_coordinator(directory, config, timeout)
         with contextlib.closing(open_coordinator(config.coordinator, config.cluster_id)) as coordinator:
+            asyncio.run(authorize_recovery(coordinator, config.credential))
             notebook_count = asyncio.run(coordinator_backup.restore_records(coordinator, config, records))
     click.echo(f"Notebooks restored: {notebook_count}. Run `recell cluster up`, then `recell fsck`.")
 

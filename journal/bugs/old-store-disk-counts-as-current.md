@@ -10,13 +10,26 @@
 **Fix.** Each node also announces its counter to the next four members, which write it to their disks and report it in their
 heartbeats. A restarted node whose partners are silent joins only after one of those four has reported.
 
-**Still open.** A copy taken within about a second of the last write, or while the reporting member was down too, is not recognised
-while the other replica is down. Closing that means waiting for every replica after each power loss: the node and the others are then
-in the same state as if the write had never happened. That would let one dead machine stop the cluster, so it was not done.
+**The window of one second.** A copy taken just before the last write has the newest recorded counter. The node and the others are then
+in the same state as if the write had never happened, so no counter can reveal it: only the other replica has the write. We first kept
+that window open, so that one dead machine could not stop the cluster after a power loss. The promises allow delay but not loss, so a
+restarted node now waits for a partner of each of its replica sets. Deleting the witness's vote passed the existing test, but left
+three gaps, which the simulation shows:
+
+- A controller that survives keeps the last heartbeat of a dead partner. A partner now counts only with a heartbeat after the node's first.
+- A partner that itself waits for a third node corrects nothing, while its heartbeat admitted the old disk. Waiting now spreads until nothing changes.
+- A node whose partner died hours ago, during a recovery that is still running, would wait after a plain restart. The placement map now records
+  the version at which each member went down. A disk whose counter has that version has every write of the set, and does not wait.
+
+**Still open.** The old disk joins beside its partner, and the partner fails before the recovery has compared them. Keeping the set
+`{partner}` in `history` until the recovery ends would close that. But restarting one node and then stopping another would then block
+partitions, although only one node is ever down, so it was not built.
 
 **Test.** `test_disk_copy_from_a_coordinator_outage_is_recognized` in `tests/cluster/replication/test_changed_disks.py`.
 
 **Cost.** Up to eight small messages a second from each busy node, each with a write at its receiver. Idle nodes write nothing. The
 effect on throughput was not measured. Of three or more nodes, one that restarts alone serves no blobs until a second one runs.
 
-**Status of the open case.** One case of `test_disk_copy_from_before_the_last_write_is_recognized` is expected to fail. No attempt is recorded.
+After a power loss that destroys a machine, an administrator must remove it. The same holds if two partners crash in turn, and only the first returns.
+
+**Status of the open case.** `test_old_disk_does_not_serve_if_its_partner_fails_before_the_recovery_ends` is expected to fail.

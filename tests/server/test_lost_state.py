@@ -96,6 +96,18 @@ def test_forced_drain_ends_the_wait_for_a_node_after_a_restore(create_cluster, t
     cluster.run_recell("fsck")
 
 
+def test_forced_drain_ends_the_wait_for_a_dead_node_after_a_power_loss(create_cluster, tmp_path):
+    cluster = create_cluster(workers=0)
+    commit_notebook(cluster, tmp_path, "first")
+    cluster.kill_nodes()
+    cluster.start_nodes("store-1", "store-2")
+    wait_until(lambda: "shares its partitions is not running" in read_log(cluster, "store-1"))
+    cluster.run_recell("cluster", "drain", "store-0", "--force")
+    cluster.start()
+    cluster.run_recell("fsck")
+    assert list_names(cluster) == ["first"]
+
+
 def test_no_new_cluster_forms_while_every_disk_is_unmounted(create_cluster, tmp_path):
     cluster = create_cluster(stores=2, workers=0)
     commit_notebook(cluster, tmp_path, "first")
@@ -219,7 +231,6 @@ def test_restore_keeps_the_pin_of_an_idle_kernel(create_cluster, tmp_path, is_co
         assert bool(store.find_missing([checkpoint])) == is_collected
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no running node has the revocation")
 def test_empty_node_that_starts_first_after_a_restore_refuses_a_revoked_admin(create_cluster, tmp_path):
     cluster = create_cluster(stores=2, workers=0)
     cluster.run_recell("cluster", "backup", tmp_path / "old.json")
@@ -230,8 +241,9 @@ def test_empty_node_that_starts_first_after_a_restore_refuses_a_revoked_admin(cr
     shutil.rmtree(cluster.get_data_directory("store-0"))
     cluster.run_recell("cluster", "restore", tmp_path / "old.json")
     cluster.start_nodes("store-0")
-    with pytest.raises(ClusterError):
+    with pytest.raises(ClusterError, match="only the credential that last ran"):
         call_all_stores(load_config(revoked_file), LIST_STATUSES, None)
+    assert call_all_stores(cluster.config, LIST_STATUSES, None)
 
 
 def test_only_store_waits_for_its_disk_until_that_is_given_up(create_cluster, tmp_path):

@@ -114,6 +114,8 @@ class Placement(msgspec.Struct, frozen=True):
     """The coordinator lost the map, and this is a copy. Any store node may hold a newer one."""
     is_node_awaited: dict[NodeId, bool] = {}
     """In a restored map, True for the cluster file's store nodes and False for the ones removed since."""
+    down_versions: dict[NodeId, int] = {}
+    """For each member that is down, the version since which it has been down without interruption."""
 
     def list_awaited_nodes(self) -> list[NodeId]:
         """Return the nodes that must report before a restored map is used."""

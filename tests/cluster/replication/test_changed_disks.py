@@ -1,19 +1,21 @@
 """Empty and outdated disks and placement maps never displace intact ones."""
 
 import asyncio
+import contextlib
 from unittest import mock
 
 import pytest
 
 from recell.cluster.gc.roots import begin_cycle, read_roots
 from recell.cluster.replication.tracker import PLACEMENT_KEY
-from recell.formats.errors import InvalidInputError
+from recell.formats.errors import ClusterUnavailableError, InvalidInputError
 from recell.server.coordinator_backup import restore_records
 from tests.cluster.replication.test_failover import StoredData
 from tests.support.simulation.cluster import SimulatedCluster
 from tests.support.simulation.coordinator import COORDINATOR_HOST, SimulatedCoordinator
-from tests.support.simulation.loop import simulated
+from tests.support.simulation.loop import simulated, wait_until
 from tests.support.simulation.scenarios import FIRST_ENTRY, KEY, expect_unavailable
+from tests.support.simulation.store_workload import create_key
 
 
 def restart_with_disk(node, disk):
@@ -21,6 +23,17 @@ def restart_with_disk(node, disk):
     previous_disk, node.disk = node.disk, disk
     node.start()
     return previous_disk
+
+
+async def publish_after_disk_copy(cluster, client):
+    """Return a key, its replicas (never the controller), and a disk of the first that lacks the key."""
+    await asyncio.sleep(5)
+    while cluster.get_controller() in cluster.get_replicas(key := create_key(cluster.random)):
+        pass
+    outdated, partner = cluster.get_replicas(key)
+    old_disk = outdated.copy_disk()
+    await client.publish([(key, FIRST_ENTRY)])
+    return key, outdated, partner, old_disk
 
 
 @pytest.mark.parametrize("remounted_indexes", [[0], [1], [0, 1]])
@@ -80,31 +93,83 @@ async def test_disk_copy_from_a_coordinator_outage_is_recognized(store_count):
         assert await client.lookup([KEY]) == [[FIRST_ENTRY]]
 
 
-@pytest.mark.parametrize(
-    "delay",
-    [
-        5,
-        pytest.param(
-            0, marks=pytest.mark.xfail(strict=True, reason="no other node has recorded the write yet")
-        ),
-    ],
-)
+@pytest.mark.parametrize("store_count", [3, 8])
+@pytest.mark.parametrize("is_power_loss", [False, True])
+@pytest.mark.parametrize("delay", [0, 5])
 @simulated
-async def test_disk_copy_from_before_the_last_write_is_recognized(delay):
-    async with SimulatedCluster(partition_count=16) as cluster:
+async def test_disk_copy_from_before_the_last_write_is_recognized(delay, is_power_loss, store_count):
+    async with SimulatedCluster(store_count=store_count, partition_count=16) as cluster:
         client = await cluster.connect_client()
-        outdated, absent = cluster.get_replicas(KEY)
-        await asyncio.sleep(5)
-        old_disk = outdated.copy_disk()
-        await client.publish([(KEY, FIRST_ENTRY)])
+        key, outdated, absent, old_disk = await publish_after_disk_copy(cluster, client)
         await asyncio.sleep(delay)
-        for node in cluster.nodes.values():
+        for node in cluster.nodes.values() if is_power_loss else (outdated, absent):
             node.crash()
         restart_with_disk(outdated, old_disk)
         for node in cluster.nodes.values():
             if node is not absent:
                 node.start()
-        await expect_unavailable(client.lookup([KEY]))
+        await expect_unavailable(client.lookup([key]))
+        await cluster.recover()
+        assert await client.lookup([key]) == [[FIRST_ENTRY]]
+
+
+@pytest.mark.parametrize("dead_index", range(8))
+@simulated
+async def test_old_disk_does_not_serve_while_its_partner_waits_for_a_dead_node(dead_index):
+    async with SimulatedCluster(store_count=8, partition_count=16) as cluster:
+        client = await cluster.connect_client()
+        key, outdated, _, old_disk = await publish_after_disk_copy(cluster, client)
+        for node in cluster.nodes.values():
+            node.crash()
+        outdated.disk = old_disk
+        for node in cluster.nodes.values():
+            if node.id != f"store-{dead_index}":
+                node.start()
+        with contextlib.suppress(ClusterUnavailableError):
+            assert await client.lookup([key]) == [[FIRST_ENTRY]]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the old disk has joined, and counts as current"
+)
+@simulated
+async def test_old_disk_does_not_serve_if_its_partner_fails_before_the_recovery_ends(stalled_backfill):
+    async with SimulatedCluster(partition_count=16) as cluster:
+        client = await cluster.connect_client()
+        key, outdated, partner, old_disk = await publish_after_disk_copy(cluster, client)
+        restart_with_disk(outdated, old_disk)
+        await wait_until(lambda: outdated.store.get_metrics()["ready"])
+        partner.crash()
+        with contextlib.suppress(ClusterUnavailableError):
+            assert await client.lookup([key]) == [[FIRST_ENTRY]]
+
+
+@pytest.mark.parametrize("store_count", [3, 8])
+@simulated
+async def test_removal_of_a_dead_node_ends_the_wait_after_a_power_loss(store_count):
+    async with SimulatedCluster(store_count=store_count, partition_count=16) as cluster:
+        client = await cluster.connect_client()
+        data = await StoredData(cluster, client).write()
+        for node in cluster.nodes.values():
+            node.crash(is_silent=True)
+        for node in list(cluster.nodes.values())[1:]:
+            node.start()
+        await expect_unavailable(data.verify())
+        await client.change_member("store-0", "remove")
+        await cluster.wait_until_stable()
+        await data.verify()
+
+
+@simulated
+async def test_node_that_outlived_its_partner_restarts_without_it(stalled_backfill):
+    async with SimulatedCluster() as cluster:
+        data = await StoredData(cluster, await cluster.connect_client()).write()
+        cluster.nodes["store-0"].crash()
+        await asyncio.sleep(10)
+        assert not cluster.placement.is_clean
+        cluster.nodes["store-1"].crash()
+        cluster.nodes["store-1"].start()
+        await data.verify()
 
 
 @simulated

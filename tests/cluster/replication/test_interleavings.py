@@ -5,8 +5,6 @@ import asyncio
 import pytest
 
 from recell.cluster import store_messages
-from recell.cluster.replication.backfill import Backfill
-from recell.formats.errors import ClusterUnavailableError
 from tests.support.simulation.cluster import SimulatedCluster
 from tests.support.simulation.loop import simulated, wait_until
 from tests.support.simulation.scenarios import (
@@ -22,16 +20,6 @@ from tests.support.simulation.scenarios import (
     send_request,
 )
 from tests.support.simulation.store_workload import check_replicas_equal, create_blob
-
-
-@pytest.fixture
-def stalled_backfill(monkeypatch):
-    """Keeps every partition in recovery, as a large one would be."""
-
-    async def refuse_recovery(self, *arguments):
-        raise ClusterUnavailableError("stalled by the test")
-
-    monkeypatch.setattr(Backfill, "_recover_partition", refuse_recovery)
 
 
 async def connect_replicas(cluster):
@@ -71,6 +59,8 @@ async def test_promoted_backup_replicates_an_entry_of_unknown_status_before_reve
         primary.disk, primary.disk_delay = unwritten_disk, 0.001
         primary.start()
         assert read_local_entries(primary) == []
+        await wait_until(lambda: not cluster.placement.members[backup.id].is_up)
+        await client.change_member(backup.id, "remove")  # The primary's disk may be an old copy.
         assert await client.publish([(KEY, SECOND_ENTRY)]) == [[FIRST_ENTRY]]
 
 
@@ -291,5 +281,7 @@ async def test_incomplete_holders_together_rebuild_a_partition(stalled_backfill)
         await client.put_blobs(blobs[1:])
         backup.crash()  # The only complete replica never returns.
         primary.start()
+        await wait_until(lambda: not cluster.placement.members[backup.id].is_up)
+        await client.change_member(backup.id, "remove")
         assert await client.lookup([KEY, later_key]) == [[FIRST_ENTRY], [SECOND_ENTRY]]
         assert await client.get_blobs([blob.digest for blob in blobs]) == blobs

@@ -6,6 +6,8 @@ from recell.cluster.placement import NodeId, Placement
 from recell.cluster.replication.messages import Heartbeat
 
 WITNESS_COUNT = 4
+# The bits of a disk generation above these are a placement version.
+GENERATION_COUNTER_BITS = 28
 
 
 def list_witnesses(placement: Placement, node_id: NodeId) -> list[NodeId]:
@@ -14,14 +16,19 @@ def list_witnesses(placement: Placement, node_id: NodeId) -> list[NodeId]:
     return sorted(others, key=lambda other: (other < node_id, other))[:WITNESS_COUNT]
 
 
-def can_trust_disk(placement: Placement, node_id: NodeId, heartbeats: Mapping[NodeId, Heartbeat]) -> bool:
-    """Return whether a node has reported that would reveal or correct an old copy of this node's disk."""
-    witnesses = list_witnesses(placement, node_id)
-    # With fewer than two witnesses, no entry is served until all members are up.
-    return (
-        len(witnesses) < 2
-        or any(witness in heartbeats for witness in witnesses)
-        or all(partners & heartbeats.keys() for partners in _list_partners(placement, node_id) if partners)
+def can_trust_disk(
+    placement: Placement, node_id: NodeId, generation: int, running_ids: Collection[NodeId]
+) -> bool:
+    """Return whether no answer would depend on this node's disk alone, which may be an old copy.
+
+    Each of its replica sets needs another member in `running_ids`, unless the disk's `generation` shows a
+    write after the set ended.
+    """
+    disk_version = generation >> GENERATION_COUNTER_BITS
+    ended_ids = {other for other, version in placement.down_versions.items() if version <= disk_version}
+    # With fewer than three members, no entry is served until all are up.
+    return len(placement.members) < 3 or all(
+        partners & {*running_ids, *ended_ids} for partners in _list_partners(placement, node_id) if partners
     )
 
 

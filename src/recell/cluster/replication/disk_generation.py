@@ -7,7 +7,7 @@ import msgspec
 
 from recell.cluster.concurrency import run_concurrently
 from recell.cluster.placement import NodeId
-from recell.cluster.replication.admission import WITNESS_COUNT, list_witnesses
+from recell.cluster.replication.admission import GENERATION_COUNTER_BITS, WITNESS_COUNT, list_witnesses
 from recell.cluster.replication.controller import HEARTBEAT_INTERVAL
 from recell.cluster.replication.messages import ANNOUNCE_GENERATION, PEER_ROLES
 from recell.cluster.replication.peers import Peers
@@ -21,7 +21,6 @@ DISK_STALL_TIMEOUT = 20.0
 
 _METADATA_NAME = "generation"
 _WITNESSED_METADATA_NAME = "witnessed_generations"
-_COUNTER_BITS = 28
 _ANNOUNCEMENT_INTERVAL = 0.5
 
 
@@ -89,7 +88,7 @@ class DiskGeneration:
             is_idle = engine.write_position == self._write_position and not is_faulty
             if not self._tracker.is_member or is_idle:
                 continue
-            value = max(self.durable_value + 1, self._tracker.placement.version << _COUNTER_BITS)
+            value = max(self.durable_value + 1, self._tracker.placement.version << GENERATION_COUNTER_BITS)
             engine.set_metadata(_METADATA_NAME, b"%d" % value)
             self._write_position = engine.write_position
             self._sync_start_time = asyncio.get_running_loop().time()

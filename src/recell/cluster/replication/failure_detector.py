@@ -88,19 +88,23 @@ class FailureDetector:
             if node_id in members and item.member.boot_id != members[node_id].boot_id
         }
 
-        def can_join(node_id: NodeId) -> bool:
-            if not is_disk_changed[node_id]:
-                return can_trust_disk(placement, node_id, heartbeats)
-            # An earlier heartbeat may come from a node that has lost its disk in the same outage.
-            intact_ids = [
-                other
-                for other in heartbeats
-                if not is_disk_changed.get(other)
-                and self._last_arrivals[other] > self._first_arrivals[node_id]
-            ]
-            return can_replace_disk(placement, node_id, heartbeats, intact_ids)
+        waiting_ids: set[NodeId] = set()
 
-        waiting_ids = set(itertools.filterfalse(can_join, is_disk_changed))
+        def can_join(node_id: NodeId) -> bool:
+            # An earlier heartbeat may come from a node that has failed or lost its disk in the same outage.
+            first_arrival = self._first_arrivals[node_id]
+            running_ids = [other for other in heartbeats if self._last_arrivals[other] > first_arrival]
+            if is_disk_changed[node_id]:
+                intact_ids = [other for other in running_ids if not is_disk_changed.get(other)]
+                return can_replace_disk(placement, node_id, heartbeats, intact_ids)
+            # A partner that waits with an intact disk corrects nothing.
+            partner_ids = [
+                other for other in running_ids if other not in waiting_ids or is_disk_changed[other]
+            ]
+            return can_trust_disk(placement, node_id, heartbeats[node_id].generation, partner_ids)
+
+        while refused_ids := set(itertools.filterfalse(can_join, is_disk_changed.keys() - waiting_ids)):
+            waiting_ids |= refused_ids
         changed_ids = [node_id for node_id, is_changed in is_disk_changed.items() if is_changed]
         return [node_id for node_id in changed_ids if node_id not in waiting_ids], waiting_ids
 

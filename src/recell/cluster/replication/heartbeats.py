@@ -84,7 +84,7 @@ async def log_until_joined(tracker: PlacementTracker) -> None:
         elif listed_member.disk_id != tracker.member.disk_id:
             cause = "the disk is empty or replaced, and no running node has an intact copy of all its data"
         else:
-            cause = "the disk may be an old copy, and no running node can confirm or refill it"
+            cause = "the disk may be an old copy, and a node that shares its partitions is not running"
         _logger.warning(
             "waiting to join: %s. Mount the data disks and start the store nodes, or give up a node's data "
             "with `recell cluster drain NODE --force`",

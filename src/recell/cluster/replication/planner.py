@@ -46,7 +46,12 @@ def plan_placement(
         ]
     elif partitions == placement.partitions:
         return placement
-    return Placement(version, placement.replica_count, dict(members), partitions)
+    down_versions = {
+        node_id: placement.down_versions.get(node_id, version)
+        for node_id, member in members.items()
+        if not member.is_up
+    }
+    return Placement(version, placement.replica_count, dict(members), partitions, down_versions=down_versions)
 
 
 def plan_member_change(placement: Placement, node_id: NodeId, action: MemberAction) -> Placement:

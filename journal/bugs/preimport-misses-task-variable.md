@@ -18,3 +18,5 @@ if it read the variable through a subprocess, or if another task's module had im
 - Repeating each import that started a program refused helpers that only run `uname` (`tasks/unused_variable_fails_task_import.py`).
 - Repeating an indirect preimport lost a cell's later changes to the module (`tasks/repeated_import_loses_cell_mutation.py`).
   A direct one loses them too: `--direct` is expected to fail, and no fix was attempted.
+
+**Since then** [the import is no longer repeated](../task-imports.md), and the tests named here are replaced by those of its error.

@@ -14,3 +14,5 @@
 
 **Still open.** The task fails if the import changes such a module, or reads a global that was not sent, as `from config import LEVELS` can
 (`test_repeated_import_fails_without_the_state_of_a_loaded_module`). Sending those globals would add them to the identity of tasks that never repeat the import.
+
+**Since then** [the import is no longer repeated](../task-imports.md), and the tests named here are replaced by those of its error.

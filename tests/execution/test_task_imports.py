@@ -34,35 +34,6 @@ def test_result_of_a_late_import_has_the_class_of_the_client(project):
     assert project.run([*cells[:-1], cells[-1] + "\npass"]).texts[-1] == "True\n"
 
 
-def test_local_module_gets_the_variable_that_a_library_set_in_the_task(project):
-    project.write_file(
-        "site-packages/loader.py", "import os\ndef set_scale(value): os.environ['SCALE'] = value"
-    )
-    project.write_file("settings.py", "import os\nSCALE = os.environ.get('SCALE', '1')")
-    project.write_file("model.py", "import settings\nSCALE = settings.SCALE")
-    project.write_file("config.py", "THRESHOLD = 0")
-    project.write_file("report.py", "import config\ndef get_threshold(): return config.THRESHOLD")
-    project.write_file("mixed.py", "import os, config\nLABEL = config.THRESHOLD, os.environ.get('SCALE')")
-    cells = [
-        "import config, loader, recell\nconfig.THRESHOLD = 3",
-        "@recell.task\n"
-        "def get_scale(value):\n"
-        "  value and loader.set_scale(value)\n"
-        "  import model\n"
-        "  return model.SCALE",
-        "assert get_scale.map(['2', '', '3']).result() == ['2', '1', '3']",
-        "@recell.task\n"
-        "def get_threshold():\n"
-        "  loader.set_scale('2')\n"
-        "  import report\n"
-        "  return report.get_threshold()",
-        "assert get_threshold.submit().result() == config.THRESHOLD",
-        "@recell.task\ndef get_label():\n  loader.set_scale('2')\n  import mixed\n  return mixed.LABEL",
-        "print(get_label.submit().result() == (3, '2'))",
-    ]
-    assert project.run(cells).texts[-1] == "True\n"
-
-
 def test_flag_of_an_unsent_object_is_withheld(project):
     project.write_file(
         "site-packages/units.py",
@@ -130,68 +101,57 @@ def test_import_that_loads_the_same_variable_is_not_repeated(project):
     assert project.run(cells).texts[-1] == "2\n"
 
 
-def test_import_is_repeated_for_a_module_that_another_task_imported(project):
-    project.write_file("site-packages/loader.py", LOADER)
-    project.write_file("settings.py", "import os\nSCALE = dict(os.environ).get('SCALE')")
-    project.write_file("helpers.py", "from settings import SCALE")
-    call = "print(compute_value.submit(0).result())"
-    cells = [
-        define_loading_task("settings.SCALE", "import settings"),
-        call,
-        define_loading_task("helpers.SCALE"),
-        call,
-    ]
-    assert project.run(cells).texts[1::2] == ["2\n", "2\n"]
-
-
-def test_repeated_import_keeps_the_classes_of_arguments(project):
-    project.write_file("site-packages/loader.py", LOADER)
-    project.write_file(
-        "helpers.py",
-        "import enum, os\nSCALE = os.getenv('SCALE')\nclass Unit(enum.Enum): KELVIN = 1\nclass Result: pass",
-    )
-    cells = [
-        define_loading_task(
-            "helpers.SCALE, argument[0] is helpers.Unit.KELVIN, isinstance(argument[1], helpers.Result)"
-        ),
-        "@recell.task\ndef create_values():\n  import helpers\n"
-        "  return helpers.Unit.KELVIN, helpers.Result()",
-        "print(*compute_value.submit(create_values.submit()).result())",
-    ]
-    assert project.run(cells).texts[-1] == "2 True True\n"
-
-
-@pytest.mark.xfail(reason="the variables that a preimport read are no part of the identity", strict=True)
-def test_task_reruns_after_its_module_starts_to_read_a_library_variable(project):
-    project.write_file("site-packages/loader.py", LOADER)
-    task = define_loading_task("SCALE", "from helpers import SCALE")
-    for expression, expected in [("'1'", "1\n"), ("os.getenv('SCALE', '1')", "2\n")]:
-        project.write_file("helpers.py", f"import os\nSCALE = {expression}")
-        assert project.run([task, "print(compute_value.submit(0).result())"]).texts[-1] == expected
+OUTDATED_IMPORT = "changed the environment variable SCALE and then imported helpers"
 
 
 @pytest.mark.parametrize(
-    "statement",
+    ("source", "earlier_statement"),
     [
-        "import config",
-        pytest.param(
-            "    def get_scale(self): return SCALE",
-            marks=pytest.mark.xfail(reason="a repeated import replaces such a class", strict=True),
-        ),
+        ("SCALE = os.getenv('SCALE')", "pass"),
+        ("SCALE = dict(os.environ).get('SCALE')", "pass"),
+        ("SCALE = subprocess.getoutput('echo $SCALE')", "pass"),
+        ("from settings import SCALE", "pass"),
+        ("from settings import SCALE", "import settings"),
+        ("SCALE = os.getenv('SCALE')", "import helpers"),
+        ("SCALE = os.getenv('SCALE')", "from model import SIZE"),
     ],
-    ids=["module", "method"],
 )
-def test_repeated_import_shares_objects_with_the_client(project, statement):
+def test_task_fails_if_the_client_imported_its_module_with_another_variable(
+    project, source, earlier_statement
+):
     project.write_file("site-packages/loader.py", LOADER)
-    project.write_file("config.py", "")
-    source = "import enum, os\nSCALE = os.getenv('SCALE')\nclass Unit(enum.Enum):\n    KELVIN = 1\n"
-    project.write_file("helpers.py", source + statement)
+    project.write_file("settings.py", "import os\nSCALE = os.getenv('SCALE')")
+    project.write_file("helpers.py", f"import os, subprocess\n{source}")
+    project.write_file("model.py", "import helpers\nSIZE = 1")
     cells = [
-        define_loading_task("argument is helpers.Unit.KELVIN"),
-        "import config\n@recell.task\ndef get_unit():\n  import helpers\n  return helpers.Unit.KELVIN",
-        "print(compute_value.submit(get_unit.submit()).result())",
+        f"import recell\ndef load():\n  {earlier_statement}\nrecell.task(load).submit().result()",
+        define_loading_task("helpers.SCALE"),
+        "print(compute_value.submit(0).result())",
     ]
-    assert project.run(cells).texts[-1] == "True\n"
+    assert OUTDATED_IMPORT in project.run(cells, exit_code=1).process.stderr
+    assert project.run(["import loader\nloader.set_scale()", *cells]).texts[-1] == "2\n"
+
+
+def test_saved_result_is_not_reused_once_its_module_reads_the_changed_variable(project):
+    project.write_file("site-packages/loader.py", LOADER)
+    cells = [
+        define_loading_task("SCALE", "from helpers import SCALE"),
+        "print(compute_value.submit(0).result())",
+    ]
+    project.write_file("helpers.py", "import os\nSCALE = '1'")
+    assert project.run(cells).texts[-1] == "1\n"
+    project.write_file("helpers.py", "import os\nSCALE = os.getenv('SCALE', '1')")
+    assert OUTDATED_IMPORT in project.run(cells, exit_code=1).process.stderr
+
+
+def test_task_fails_if_it_removes_the_variable_that_its_module_sets(project):
+    project.write_file("site-packages/loader.py", LOADER)
+    project.write_file("helpers.py", "import loader\nloader.set_scale()")
+    task = "def get_scale(is_removed):\n  is_removed and os.environ.pop('SCALE')\n  import helpers\n"
+    cells = ["import os, recell", task + "  return os.getenv('SCALE')"]
+    assert project.run([*cells, "print(recell.task(get_scale).submit(False).result())"]).texts[-1] == "2\n"
+    result = project.run([*cells, "recell.task(get_scale).submit(True).result()"], exit_code=1)
+    assert OUTDATED_IMPORT in result.process.stderr
 
 
 def test_relative_import_gets_the_variable_that_its_task_set(project):
@@ -201,55 +161,6 @@ def test_relative_import_gets_the_variable_that_its_task_set(project):
     project.write_file("model/steps.py", source + "  return SCALE")
     cells = ["import recell, model.steps", "print(recell.task(model.steps.get_scale).submit().result())"]
     assert project.run(cells).texts[-1] == "2\n"
-
-
-@pytest.mark.parametrize("statement", ["pass", "os.environ.pop('SCALE', '')", "os.environ['SCALE'] = '2x'"])
-def test_task_gets_the_variable_that_its_module_sets(project, statement):
-    project.write_file("site-packages/loader.py", "import os\ndef set_scale(): os.environ['SCALE'] = '2'")
-    project.write_file("settings.py", "import loader\nloader.set_scale()")
-    task = f"def get_scale():\n  {statement}\n  import settings\n  return os.getenv('SCALE')"
-    cells = ["import os, recell", task, "print(recell.task(get_scale).submit().result())"]
-    assert project.run(cells).texts[-1] == "2\n"
-
-
-@pytest.mark.xfail(strict=True, reason="the reads of a preimport's subprocess are not observed")
-def test_subprocess_of_a_module_gets_the_variable_that_a_library_set(project):
-    project.write_file("site-packages/loader.py", LOADER)
-    project.write_file("helpers.py", "import subprocess\nSCALE = subprocess.getoutput('echo $SCALE')")
-    cells = [define_loading_task("helpers.SCALE"), "print(compute_value.submit(0).result())"]
-    assert project.run(cells).texts[-1] == "2\n"
-
-
-def test_repeated_import_uses_the_loaded_modules_of_its_package(project):
-    project.write_file("site-packages/loader.py", LOADER)
-    project.write_file("model/__init__.py", "")
-    project.write_file("model/config.py", "THRESHOLD = 0")
-    project.write_file("model/settings.py", "import os\nSCALE = int(os.getenv('SCALE', 1))")
-    source = "from . import config, settings\ndef get_limit(): return config.THRESHOLD * settings.SCALE"
-    project.write_file("model/limits.py", source)
-    task = define_loading_task("get_limit()", "from model.limits import get_limit")
-    for threshold in (3, 4):
-        assignment = f"from model import config\nconfig.THRESHOLD = {threshold}"
-        cells = [task, assignment, "print(compute_value.map(range(3)).result())"]
-        assert project.run(cells).texts[-1] == f"{[2 * threshold] * 3}\n"
-
-
-@pytest.mark.parametrize(
-    "statement",
-    [
-        "try: from config import LEVELS\nexcept Exception: pass",
-        "from config import *",
-        "import config; config.LEVELS.append(1)",
-        "import config\nif not SCALE: config.LEVELS = None",
-    ],
-    ids=["missing_global", "all_globals", "mutation", "assignment"],
-)
-def test_repeated_import_fails_without_the_state_of_a_loaded_module(project, statement):
-    project.write_file("site-packages/loader.py", LOADER)
-    project.write_file("config.py", "LEVELS = []")
-    project.write_file("helpers.py", f"import os\nSCALE = os.getenv('SCALE')\n{statement}")
-    cells = ["import config", define_loading_task("helpers.SCALE"), "compute_value.submit(0).result()"]
-    assert "before submitting the task" in project.run(cells, exit_code=1).process.stderr
 
 
 @pytest.mark.parametrize("statement", ["units.levels = set({})", "units.levels.update({})"])
@@ -310,19 +221,6 @@ def test_enum_of_a_late_import_is_that_of_the_client(project, definition):
     source = "import units\nprint(unit is other is units.Unit.KELVIN, units.OFFSETS[unit])"
     for prefix in ("", "pass\n", "unit.name\n"):
         assert project.run([*cells, prefix + source]).texts[-1] == "True 273\n"
-
-
-@pytest.mark.xfail(strict=True, reason="an indirect preimport is not recorded")
-def test_import_is_repeated_for_a_module_that_another_task_imported_indirectly(project):
-    project.write_file("site-packages/loader.py", LOADER)
-    project.write_file("helpers.py", "import os\nSCALE = os.getenv('SCALE')")
-    project.write_file("model.py", "import helpers\nSIZE = 1")
-    cells = [
-        "import recell\ndef get_size():\n  from model import SIZE\nrecell.task(get_size).submit().result()",
-        define_loading_task("helpers.SCALE"),
-        "print(compute_value.submit(0).result())",
-    ]
-    assert project.run(cells).texts[-1] == "2\n"
 
 
 def test_edited_task_cell_runs_after_a_library_stored_its_process_id(project):

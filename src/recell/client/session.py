@@ -37,6 +37,7 @@ from recell.execution.forked_calls import (
 from recell.execution.task_context import TaskContext, get_task_context
 from recell.fingerprint.files import set_file_resolver
 from recell.fingerprint.input_binding import set_process_binding
+from recell.fingerprint.preimport_variables import read_entries
 from recell.formats.content import Content
 from recell.formats.digest import Digest
 from recell.formats.entry import SHARED_NAMESPACE, Entry
@@ -138,7 +139,8 @@ class Session:
 
     def get_task_view(self) -> View:
         """Return the view of the tasks that are submitted now. Nested ones inherit their variables."""
-        return self.get_view() if get_task_context() else apply_job_assignments(self.get_view())
+        view = self.get_view() if get_task_context() else apply_job_assignments(self.get_view())
+        return replace(view, environ=view.environ | read_entries) if read_entries else view
 
     def create_validator(self, view: View | None = None) -> Validator:
         return Validator(view or self.get_view(), self.files, self.assumptions)

@@ -1,13 +1,12 @@
 """Gives loaded instances the class of their local module, if that is imported after they were saved."""
 
-import builtins
 import contextlib
 import enum
 import functools
 import gc
 import sys
 import weakref
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable
 from types import ModuleType
 from typing import Any
 
@@ -84,36 +83,6 @@ def _is_equal_enum(copy: object, cls: object) -> bool:
         saved, live = (encode_value(item, EncodingContext(is_digest_only=True)) for item in (copy, cls))
         return not saved.findings.global_values and saved.compute_digest() == live.compute_digest()
     return False
-
-
-def replace_snapshot_classes(snapshots: Iterable[ModuleType]) -> None:
-    """Give the instances of the classes of `snapshots` those of the modules that have replaced them."""
-    for module in snapshots:
-        for value in list(vars(module).values()):
-            if isinstance(value, type) and value.__module__ == module.__name__:
-                _replace_class(weakref.ref(value))
-
-
-@contextlib.contextmanager
-def reuse_enums(snapshots: Mapping[str, ModuleType]) -> Iterator[None]:
-    """Make a class statement give the equal enum of `snapshots`, whose members the arguments may hold.
-
-    An enum whose methods read variables is excluded, because they would read those of the snapshot.
-    """
-    original = builtins.__build_class__
-
-    def build_class(*arguments: Any, **keywords: Any) -> Any:
-        cls = original(*arguments, **keywords)
-        if not (isinstance(cls, enum.EnumType) and cls.__module__ in snapshots):
-            return cls
-        copy = vars(snapshots[cls.__module__]).get(cls.__qualname__)
-        return copy if _is_equal_enum(copy, cls) else cls
-
-    builtins.__build_class__ = build_class
-    try:
-        yield
-    finally:
-        builtins.__build_class__ = original
 
 
 def _replace_class(reference: "weakref.ref[type]", _: object = None) -> None:

@@ -28,7 +28,7 @@ def find_late_modules(
     codes: dict[str, CodeType] = {}
     names, directories, reads_environment = _list_module_names(statement, ""), set[str](), False
     for name in names:
-        if name in sys.modules or not (module := _compile_module(name)):
+        if name in sys.modules or not (module := compile_module(name)):
             continue
         spec, loader, code = module
         codes[name] = code
@@ -50,7 +50,7 @@ def find_late_modules(
 def list_imported_modules(statement: Import) -> list[str]:
     """Return the names that `statement` imports from local modules, directly or through their statements."""
     names = _list_module_names(statement, "")
-    for spec, _, code in filter(None, map(_compile_module, names)):
+    for spec, _, code in filter(None, map(compile_module, names)):
         for item in analyze_code(code).imports:
             names += set(_list_module_names(item, spec.parent or "")).difference(names)
     return sorted(names)
@@ -65,10 +65,11 @@ def resolve_statement(statement: Import, package: object) -> Import:
     return statement
 
 
-def _compile_module(name: str) -> tuple[ModuleSpec, SourceFileLoader, CodeType] | None:
+def compile_module(name: str) -> tuple[ModuleSpec, SourceFileLoader, CodeType] | None:
     spec = _find_spec(name) if is_local_module(name) else None
-    if not spec or not isinstance(loader := spec.loader, SourceFileLoader):
+    if not (spec and spec.origin and spec.origin.endswith(".py")):
         return None
+    loader = SourceFileLoader(name, spec.origin)  # An import hook may have replaced that of `spec`.
     try:
         return spec, loader, compile(loader.get_data(loader.path), loader.path, "exec", dont_inherit=True)
     except (OSError, SyntaxError, ValueError):

@@ -1,6 +1,5 @@
 """Classification of modules. A library is identified by its version, a local module by its code."""
 
-import contextlib
 import importlib.util
 import sys
 import types
@@ -19,9 +18,6 @@ preimported_paths: dict[str, str] = {}
 checked_module_names: set[str] = set()
 # For each of them, the local modules that the same statement loaded. A task has only the unchanged ones.
 preimported_names: dict[str, list[str]] = {}
-# The local modules that the client's own code loaded before a preimport, and whether each is a package.
-client_modules: dict[str, bool] = {}
-_modules_changed_by_preimports: set[str] = set()
 # The ids of the globals that those modules had after their import.
 _initial_global_ids: dict[str, dict[str, int]] = {}
 
@@ -29,21 +25,6 @@ _initial_global_ids: dict[str, dict[str, int]] = {}
 def record_preimport(name: str, path: str, loaded_names: list[str]) -> None:
     preimported_paths[name], preimported_names[name] = path, loaded_names
     _initial_global_ids.update({item: _list_global_ids(item) for item in loaded_names})
-
-
-@contextlib.contextmanager
-def record_client_modules() -> Iterator[None]:
-    """Update `client_modules`, without those in which the preimport in this context assigns a global."""
-    names = filter(is_local_module, sys.modules.keys() - _initial_global_ids.keys())
-    earlier_ids = {name: _list_global_ids(name) for name in names}
-    yield
-    for name, global_ids in earlier_ids.items():
-        changed_items = global_ids.items() ^ _list_global_ids(name).items()
-        if any(f"{name}.{key}" not in sys.modules for key, _ in changed_items):
-            _modules_changed_by_preimports.add(name)
-        client_modules[name] = "__path__" in global_ids
-    for name in _modules_changed_by_preimports:
-        client_modules.pop(name, None)
 
 
 def list_unchanged_modules(name: str) -> list[str]:
@@ -98,8 +79,6 @@ class ModuleSnapshot(types.ModuleType):
     def __getattr__(self, name: str) -> Any:
         if self.__name__ == MAIN_MODULE or name.startswith("__"):
             raise AttributeError(f"module {self.__name__!r} has no attribute {name!r}")
-        if resolve_attribute := vars(self).get("__recell_resolver__"):
-            return resolve_attribute(name)
         if "__recell_source_module__" not in vars(self):
             installed = sys.modules.pop(self.__name__, None)
             try:

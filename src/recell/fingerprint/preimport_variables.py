@@ -2,37 +2,47 @@
 
 import contextlib
 import os
+import resource
 import sys
 import traceback
 from collections.abc import Iterator
 from typing import Any
 
-from recell.fingerprint.code_analysis import Import
-from recell.fingerprint.late_modules import list_imported_modules
+from recell.fingerprint.code_analysis import Import, iterate_code
+from recell.fingerprint.late_modules import compile_module, list_imported_modules
 from recell.fingerprint.modules import is_local_module
 from recell.formats.digest import hash_parts
 
-_ALL_VARIABLES = b"*"
+# Stands for a copy of the environment, which a subprocess also gets.
+ALL_VARIABLES = "*"
 
-# By module and then by variable, the digest of the value if the import assigned it, or else b"".
-preimport_variables: dict[str, dict[bytes, bytes]] = {}
+_SUBPROCESS_NAMES = frozenset({"popen", "subprocess", "system"})
+
+_variables_by_module: dict[str, set[str]] = {}
+# The entries of `View.environ` that tell tasks of those reads and assignments.
+read_entries: dict[str, str] = {}
+
+
+def make_read_entry(module_name: str, variable_name: str) -> str:
+    """Return a name for `read_entries`. As a host variable, it is never put into `os.environ`."""
+    return f"RECELL_IMPORT_READ_{hash_parts(module_name.encode(), os.fsencode(variable_name)).hex()[:16]}"
 
 
 @contextlib.contextmanager
 def record_variables(statement: Import) -> Iterator[None]:
-    """Add the local modules that `statement` loads meanwhile to `preimport_variables`.
+    """Add the variables of the local modules that `statement` loads meanwhile to `read_entries`.
 
     A script has no tracer, so this replaces the functions with which `os.environ` converts its keys.
     """
-    names, earlier_modules = set[bytes](), set(sys.modules)
+    names, earlier_modules, earlier_usage = set[str](), set(sys.modules), _get_child_usage()
     environments: list[dict[str, Any]] = [vars(os.environ), vars(os.environb)]
-    earlier_fields, earlier_values = list(map(dict, environments)), _get_values().copy()
+    earlier_fields = list(map(dict, environments))
 
     def wrap_converter(convert: Any, is_iteration: bool) -> Any:
         def convert_key(key: Any) -> Any:
             result = convert(key)
             if _is_local_import():
-                names.add(_ALL_VARIABLES if is_iteration else result)
+                names.add(ALL_VARIABLES if is_iteration else os.fsdecode(result))
             return result
 
         return convert_key
@@ -47,34 +57,26 @@ def record_variables(statement: Import) -> Iterator[None]:
             fields.update(earlier)
     if not (new_modules := list(filter(is_local_module, set(sys.modules) - earlier_modules))):
         return
-    variables = {
-        name: b"" if _get_values().get(name) == earlier_values.get(name) else _hash_variable(name)
-        for name in sorted(names)
-    }
-    for module_name in list_imported_modules(statement) if any(preimport_variables.values()) else ():
-        variables |= preimport_variables.get(module_name, {}) if module_name in earlier_modules else {}
-    preimport_variables.update(dict.fromkeys(new_modules, variables))
+    if _get_child_usage() != earlier_usage and any(map(_may_start_programs, new_modules)):
+        names.add(ALL_VARIABLES)
+    for module_name in list_imported_modules(statement) if read_entries else ():
+        names |= _variables_by_module.get(module_name, set()) if module_name in earlier_modules else set()
+    for module_name in new_modules:
+        for name in _variables_by_module.get(module_name, ()):
+            del read_entries[make_read_entry(module_name, name)]
+        _variables_by_module[module_name] = names
+        read_entries.update({make_read_entry(module_name, name): "1" for name in names})
 
 
-def has_outdated_variable(module_name: str, variable_name: str) -> bool:
-    """Return whether the client's import of `module_name` read a variable that the task has changed."""
-    variables, name = preimport_variables.get(module_name, {}), os.fsencode(variable_name)
-    return variables.get(name, variables.get(_ALL_VARIABLES)) not in (None, _hash_variable(name))
+def _get_child_usage() -> object:
+    return resource.getrusage(resource.RUSAGE_CHILDREN)
 
 
-def has_named_variable(module_name: str, variable_name: str) -> bool:
-    """Return whether that import assigned `variable_name`, or read it other than in a copy of all."""
-    variables, name = preimport_variables.get(module_name, {}), os.fsencode(variable_name)
-    return name in variables and (bool(variables[name]) or _ALL_VARIABLES not in variables)
-
-
-def _get_values() -> Any:
-    """Reading this dictionary is no input of the running work."""
-    return vars(os.environ)["_data"]
-
-
-def _hash_variable(name: bytes) -> bytes:
-    return hash_parts(name, repr(_get_values().get(name)).encode())
+def _may_start_programs(module_name: str) -> bool:
+    """Tell the programs of a local module from those that a library starts at its own import."""
+    if not (module := compile_module(module_name)):
+        return False
+    return any(not _SUBPROCESS_NAMES.isdisjoint(code.co_names) for code in iterate_code(module[2]))
 
 
 def _is_local_import() -> bool:

@@ -46,7 +46,6 @@ from recell.fingerprint.modules import (
     ModuleSnapshot,
     is_local_module,
     is_user_module,
-    record_client_modules,
     record_preimport,
 )
 from recell.fingerprint.preimport_variables import record_variables
@@ -335,11 +334,7 @@ def _preimport_module(name: str, imported_names: tuple[str, ...]) -> None:
     names = {get_package(name), name, *(f"{name}.{item}" for item in imported_names)}
     new_names = [item for item in sorted(names) if item not in sys.modules]
     earlier_names = set(sys.modules) if new_names else sys.modules.keys()
-    with contextlib.ExitStack() as stack:
-        if new_names:
-            stack.enter_context(record_variables(Import(name, imported_names, 0)))
-        if name not in sys.modules or set(imported_names).difference(dir(sys.modules[name])):
-            stack.enter_context(record_client_modules())
+    with record_variables(Import(name, imported_names, 0)) if new_names else contextlib.nullcontext():
         __import__(name, fromlist=imported_names)
     for item in new_names:
         if path := getattr(sys.modules.get(item), "__file__", None):

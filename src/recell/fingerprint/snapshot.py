@@ -25,7 +25,6 @@ from recell.fingerprint.locators import Locator
 from recell.fingerprint.mapped_copies import reset_mapped_copies
 from recell.fingerprint.modules import (
     checked_module_names,
-    client_modules,
     is_user_module,
     list_unchanged_modules,
     preimported_names,
@@ -39,7 +38,6 @@ from recell.fingerprint.packed_settings import (
     split_settings,
     unpack_settings,
 )
-from recell.fingerprint.preimport_variables import preimport_variables
 from recell.fingerprint.quoted_functions import unbind_functions
 from recell.fingerprint.registry import Reduction
 from recell.fingerprint.scopes import list_scopes
@@ -92,8 +90,6 @@ class _Trailer(msgspec.Struct, array_like=True):
     preimported_paths: dict[str, bytes] = {}
     encrypted_settings: bytes = b""
     preimported_names: dict[str, list[str]] = {}
-    preimport_variables: dict[str, dict[bytes, bytes]] = {}
-    client_modules: dict[str, bool] = {}
 
 
 def snapshot_function(
@@ -130,10 +126,6 @@ def snapshot_function(
     }
     if trailer.preimported_paths:  # Those modules may import one that was preimported for another function.
         trailer.preimported_names = {name: list_unchanged_modules(name) for name in list(preimported_paths)}
-        trailer.client_modules = dict(sorted(client_modules.items()))
-    trailer.preimport_variables = {
-        name: preimport_variables.get(name, {}) for name in trailer.preimported_paths
-    }
     settings, trailer.encrypted_settings = split_settings(settings)
     trailer_data = msgspec.msgpack.encode(trailer)
     if previous and (previous.identity, previous.payload.frames[-1]) == (identity, trailer_data):
@@ -220,10 +212,6 @@ class LoadedFunction:
             _displaced_modules = replace_modules(self._context.modules)
             preimported_names.clear()
             preimported_names.update(self._trailer.preimported_names)
-            preimport_variables.clear()
-            preimport_variables.update(self._trailer.preimport_variables)
-            client_modules.clear()
-            client_modules.update(self._trailer.client_modules)
             preimported_paths.clear()
             for name, path in self._trailer.preimported_paths.items():
                 preimported_paths[name] = os.fsdecode(path)

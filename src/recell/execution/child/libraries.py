@@ -12,12 +12,7 @@ from recell.fingerprint.modules import is_user_module
 from recell.fingerprint.task_patches import check_withheld_flags
 from recell.formats.module_names import get_package
 from recell.formats.trace import Observation, ObservationKind, View
-from recell.tracing.environment.late_variables import (
-    check_late_variables,
-    late_variables,
-    library_assignments,
-    task_assignments,
-)
+from recell.tracing.environment.late_variables import changed_variables, check_late_variables, late_variables
 from recell.tracing.environment.library_graph import (
     Subject,
     Usage,
@@ -68,8 +63,7 @@ class GroupLibraries:
         self.modules = self._group_modules
         read_options.clear()
         late_variables.clear()
-        library_assignments.clear()
-        task_assignments.clear()
+        changed_variables.clear()
         if pending_imports:
             self.collect_imports(is_loading=True)
         self.record_import_inputs()

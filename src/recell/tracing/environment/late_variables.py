@@ -11,11 +11,8 @@ from recell.tracing.scope import suspend_tracing
 
 # By package, a variable that its import read, and that changed before the running task imported the package.
 late_variables: dict[str, str] = {}
-# The variables that a library's function has changed in the running task, and those of them that were read.
-library_assignments: set[str] = set()
-read_assignments: set[str] = set()
-# The variables that the running task has removed, or changed in its own code.
-task_assignments: set[str] = set()
+# The variables that the running task has set or removed, other than through the import of a library.
+changed_variables: set[str] = set()
 _importing_packages_by_variable: dict[str, set[str]] = {}
 
 

@@ -9,29 +9,24 @@ from importlib.machinery import PathFinder
 from itertools import takewhile
 
 from recell.fingerprint.code_analysis import Import
-from recell.fingerprint.late_classes import replace_snapshot_classes, reuse_enums
 from recell.fingerprint.late_modules import resolve_statement
 from recell.fingerprint.modules import (
     ModuleSnapshot,
     checked_module_names,
-    client_modules,
     is_local_module,
     preimported_names,
     preimported_paths,
     replace_modules,
 )
-from recell.fingerprint.preimport_variables import (
-    has_named_variable,
-    has_outdated_variable,
-)
-from recell.fingerprint.task_patches import extend_module_path
+from recell.fingerprint.preimport_variables import ALL_VARIABLES, make_read_entry
 from recell.formats.errors import RecellError
 from recell.formats.module_names import get_package
+from recell.formats.trace import View
 from recell.formats.untraced_files import read_directly, stat_untraced
-from recell.tracing.environment.late_variables import library_assignments, read_assignments, task_assignments
-from recell.tracing.environment.loaded_modules import SnapshotImporter
-from recell.tracing.environment.variables import copy_environ
-from recell.tracing.scope import is_recording, state, suspend_tracing
+from recell.tracing.environment.late_variables import changed_variables
+from recell.tracing.environment.variables import copy_environ, is_session_variable
+from recell.tracing.recording.access_log import NoteKind
+from recell.tracing.scope import add_note, is_recording, state, suspend_tracing
 
 _INITIAL_SEARCH_PATH = tuple(sys.path)
 
@@ -40,27 +35,24 @@ repeated_imports: set[str] = set()
 
 
 def check_preimported_modules(name: str, imported_names: Iterable[str]) -> None:
-    """Repeat the import if the running task has changed what it would load, or else raise RecellError."""
-    new_names, new_paths = set(), []
-    for item in {
-        get_package(name),
-        name,
-        *(f"{name}.{child}" for child in imported_names),
-    } - checked_module_names:
-        path = preimported_paths.get(item)
-        if path and type(sys.modules.get(item)) is ModuleSnapshot and is_recording():
-            with suspend_tracing(), contextlib.suppress(OSError):  # The worker need not see the file.
-                if new_path := _find_replacement(item, path):
-                    new_paths.append(new_path)
-            new_names.add(item)
-    if (outdated_reads := _list_outdated_reads(new_names)) or new_paths:
-        library_assignments.update(variable for _, variable in outdated_reads)
-        read_assignments.clear()
-        path = preimported_paths[item := min(new_names)]
-        directory = path.rsplit(os.sep, item.count(".") + 1 + path.endswith("/__init__.py"))[0]
-        (sys.path.append if new_paths else extend_module_path)(directory)
-        _repeat_import(name, imported_names, min(new_paths, default=None))
-    checked_module_names.update(new_names)
+    """Load the file that the running task has put in place of the module `name`, if there is one.
+
+    Raises RecellError if the client's import used a variable that the task has changed.
+    """
+    names = {get_package(name), name, *(f"{name}.{child}" for child in imported_names)}
+    names = {item for item in names - checked_module_names if type(sys.modules.get(item)) is ModuleSnapshot}
+    if not (names and state.view and is_recording()):
+        return
+    new_paths = []
+    for item in names & preimported_paths.keys():
+        with suspend_tracing(), contextlib.suppress(OSError):  # The worker need not see the file.
+            if new_path := _find_replacement(item, preimported_paths[item]):
+                new_paths.append(new_path)
+    if new_paths:
+        _import_replacement(name, imported_names, min(names & preimported_paths.keys()), min(new_paths))
+    elif changed_variables:
+        _check_variables(names - _list_imported_names(), state.view)
+    checked_module_names.update(names)
 
 
 def check_relative_import(name: str, imported_names: Iterable[str], level: int, package: object) -> None:
@@ -69,61 +61,45 @@ def check_relative_import(name: str, imported_names: Iterable[str], level: int, 
         check_preimported_modules(statement.module_name, statement.imported_names)
 
 
-def _list_outdated_reads(module_names: set[str]) -> list[tuple[str, str]]:
-    """Return each of `module_names` with each variable that its import used and the task has changed."""
-    if not (module_names and state.view and (library_assignments or task_assignments)):
-        return []
+def _check_variables(module_names: set[str], view: View) -> None:
+    """The task depends on the absence of each read, so it is not reused once a module starts to make one."""
     environ = copy_environ()
-    changed_names = {name for name in task_assignments if environ.get(name) != state.view.environ.get(name)}
-    return [
-        (item, variable)
-        for item in module_names - _list_imported_names()
-        for variable in library_assignments | changed_names
-        if has_outdated_variable(item, variable)
-        and (variable in library_assignments or has_named_variable(item, variable))
-    ]
+    for variable in sorted(name for name in changed_variables if environ.get(name) != view.environ.get(name)):
+        for module_name in sorted(module_names):
+            for subject in [variable] if is_session_variable(variable) else [variable, ALL_VARIABLES]:
+                add_note(NoteKind.VARIABLE, entry := make_read_entry(module_name, subject))
+                if entry in view.environ:
+                    raise RecellError(
+                        f"The task changed the environment variable {variable} and then imported "
+                        f"{module_name}, but the client has made that import with the earlier value. Set "
+                        f"{variable} before submitting the task, or move the import out of the task"
+                    )
 
 
 def _list_imported_names() -> set[str]:
     return checked_module_names.union(*(preimported_names.get(name, ()) for name in checked_module_names))
 
 
-def _repeat_import(name: str, imported_names: Iterable[str], new_path: str | None) -> None:
-    """Import `name` from its files. Keep the result if it used a changed variable, or for a `new_path`."""
+def _import_replacement(name: str, imported_names: Iterable[str], module_name: str, new_path: str) -> None:
+    """Import `name` from its files, which include `new_path` in place of the preimported `module_name`."""
+    path = preimported_paths[module_name]
+    sys.path.append(path.rsplit(os.sep, module_name.count(".") + 1 + path.endswith("/__init__.py"))[0])
+    repeated_imports.add(name)
     snapshots = {key: module for key, module in sys.modules.copy().items() if type(module) is ModuleSnapshot}
     replace_modules(dict.fromkeys(snapshots))
     earlier_names = set(sys.modules)
-    importer = SnapshotImporter(snapshots, set().union(*preimported_names.values()) - _list_imported_names())
-    sys.meta_path.insert(0, importer)
     try:
-        with reuse_enums(snapshots):
-            importlib.__import__(name, fromlist=tuple(imported_names))
-    except Exception:  # The worker need not see the files.
-        if new_path or read_assignments or importer.list_damaged_modules():
-            raise
+        importlib.__import__(name, fromlist=tuple(imported_names))
     finally:
-        sys.meta_path.remove(importer)
-        repeated_imports.update([name] if new_path else sys.modules.keys() & client_modules.keys())
         modules = replace_modules(dict.fromkeys(filter(is_local_module, set(sys.modules) - earlier_names)))
         replace_modules(snapshots)
-    if not (new_path or read_assignments or importer.list_damaged_modules()):
-        importer.restore_snapshots()
-        return
-    if lost_name := importer.find_lost_module(modules):
-        if new_path:
-            raise RecellError(
-                f"The task wrote or selected {new_path} and then imported {name}. That import would lose "
-                f"changes to {lost_name}. Load the file with runpy.run_path instead"
-            )
-        variable = min(read_assignments or library_assignments)
+    unchanged_names = set().union(*preimported_names.values()) - _list_imported_names()
+    if lost_names := modules.keys() - unchanged_names:
         raise RecellError(
-            f"The environment variable {variable} was changed in the task, and the import of {name} uses "
-            f"it. That import cannot be repeated, because it would lose changes to {lost_name}. "
-            f"Set {variable} before submitting the task"
+            f"The task wrote or selected {new_path} and then imported {name}. That import would lose "
+            f"changes to {min(lost_names)}. Load the file with runpy.run_path instead"
         )
     replace_modules(modules)
-    replace_snapshot_classes(snapshots[key] for key in snapshots.keys() & modules.keys())
-    repeated_imports.add(name)
 
 
 def _list_inserted_entries(directory: str) -> list[str]:

@@ -11,11 +11,9 @@ from recell.formats.trace import ObservationKind
 from recell.libraries.packages import is_audited
 from recell.libraries.patching import patch_function
 from recell.tracing.environment.late_variables import (
-    library_assignments,
-    read_assignments,
+    changed_variables,
     record_variable_change,
     record_variable_read,
-    task_assignments,
 )
 from recell.tracing.environment.library_graph import add_library_input
 from recell.tracing.environment.library_inputs import SOURCE_PREFIX
@@ -64,8 +62,6 @@ def _read_locale(original: Function, /, *args: Any, **kwargs: Any) -> Any:
 
 
 def _get_variable(original: Function, environ: Any, key: Any) -> Any:
-    if library_assignments and isinstance(key, str | bytes) and os.fsdecode(key) in library_assignments:
-        read_assignments.update(() if is_library_import() else [os.fsdecode(key)])
     if isinstance(key, str | bytes) and (len(key) < 2 or _iterated_keys.get(key) is not key):
         name = os.fsdecode(key)
         # All one-letter keys are interned, so a library's lookup of one counts as part of its iteration.
@@ -112,11 +108,10 @@ def _set_variable(original: Function, environ: Any, key: Any, value: Any) -> Non
     else:
         state.replaced_variables.pop(name, None)
         frame = _find_accessing_frame()
-        read_assignments.update(library_assignments & {name})
         if previous != environ.encodevalue(value):
             record_variable_change(name)
-            if is_recording() and frame and not is_session_variable(name):
-                (library_assignments if is_library_code(frame.f_code) else task_assignments).add(name)
+            if is_recording():
+                changed_variables.add(name)
         if frame and (is_library_code(frame.f_code) or dict.get(frame.f_globals, "__name__") == "__main__"):
             public_values.update(item for item in frame.f_code.co_consts if type(item) is str)
     # Later reads of the work's own value are not reported. It may also have put the original value back.
@@ -128,8 +123,8 @@ def _set_variable(original: Function, environ: Any, key: Any, value: Any) -> Non
 
 def _delete_variable(original: Function, environ: Any, key: Any) -> None:
     original(environ, key)
-    if is_recording() and not is_session_variable(name := os.fsdecode(key)):
-        task_assignments.add(name)
+    if is_recording():
+        changed_variables.add(os.fsdecode(key))
 
 
 def _iterate_variables(original: Function, environ: Any) -> Iterator[Any]:

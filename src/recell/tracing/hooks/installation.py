@@ -15,10 +15,11 @@ from recell.fingerprint.environment import (
     get_providers,
     normalize_name,
 )
-from recell.fingerprint.modules import preimported_paths
+from recell.fingerprint.modules import is_user_module, preimported_paths
 from recell.formats.module_names import get_package
 from recell.formats.trace import ObservationKind
 from recell.tracing.environment.binaries import is_platform_library
+from recell.tracing.environment.late_variables import changed_variables
 from recell.tracing.environment.library_graph import (
     VERSIONLESS_PACKAGES,
     add_dynamic_import,
@@ -46,6 +47,14 @@ _PREFERRED_ENGINES = {"netcdf4": "netCDF4", "h5netcdf": "h5netcdf", "scipy": "sc
 _executing_modules: list[tuple[str, bool]] = []
 
 
+def _is_checked_importer(scope: object) -> bool:
+    """Return whether an import statement with the globals `scope` may get an outdated snapshot."""
+    if not ((preimported_paths or changed_variables) and isinstance(scope, dict)):
+        return False
+    is_snapshot = "__recell_importable__" in scope
+    return is_snapshot or bool(changed_variables and is_user_module(dict.get(scope, "__name__")))
+
+
 def install_installation_hooks() -> None:
     original_import, add_import = builtins.__import__, pending_imports.add
 
@@ -57,7 +66,7 @@ def install_installation_hooks() -> None:
         level: int = 0,
     ) -> ModuleType:
         if level:
-            if preimported_paths and isinstance(globals, dict) and "__recell_importable__" in globals:
+            if _is_checked_importer(globals):
                 check_relative_import(name, fromlist or (), level, globals.get("__package__"))
         elif not isinstance(globals, dict) or not globals:
             _add_dynamic_import(name)
@@ -70,7 +79,7 @@ def install_installation_hooks() -> None:
             for item in fromlist if fromlist and "." not in name and name not in VERSIONLESS_PACKAGES else ():
                 if _is_subpackage(name, item):
                     add_import((importer, f"{name}.{item}", is_kept))
-            if preimported_paths and type(fromlist) is not list and "__recell_importable__" in globals:
+            if type(fromlist) is not list and _is_checked_importer(globals):
                 check_preimported_modules(name, fromlist or ())
         return original_import(name, globals, locals, fromlist, level)
 

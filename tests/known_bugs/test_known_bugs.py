@@ -1,26 +1,26 @@
 """Runs the script of each open bug, and expects the bug to show. README.md has the format."""
 
 import os
-import subprocess
-import sys
 from pathlib import Path
 
 import pytest
 
+from tests.support.scenarios.collection import TEST_TIMEOUT, BugReproducedError, run_script
+
 DIRECTORY = Path(__file__).parent
-SCRIPT_TIMEOUT = 900
-BUG_STATUS = 1
+SCRIPT_PATHS = {
+    path.name: path
+    for pattern in ("*/regressions/*.py", "known_bugs/scripts/*/*.py")
+    for path in DIRECTORY.parent.glob(pattern)
+}
 
 pytestmark = [
     pytest.mark.skipif(
         "RECELL_TEST_KNOWN_BUGS" not in os.environ, reason="`.ci/run known-bugs` runs these scripts"
     ),
-    pytest.mark.timeout(SCRIPT_TIMEOUT + 120),
+    pytest.mark.timeout(TEST_TIMEOUT),
+    pytest.mark.full_environment,
 ]
-
-
-class BugReproducedError(Exception):
-    """The script reached its comparison, and the outcome was wrong. No other failure is expected."""
 
 
 def list_open_bugs():
@@ -32,34 +32,7 @@ def list_open_bugs():
             yield pytest.param(command, marks=mark, id=f"{path.stem}:{command}")
 
 
-def list_fixed_bugs():
-    for path in sorted(DIRECTORY.glob("fixed*.txt")):
-        for command in path.read_text().splitlines():
-            yield pytest.param(command, id=f"{path.stem.upper()}:{command}")
-
-
-@pytest.mark.parametrize("command", [*list_open_bugs(), *list_fixed_bugs()])
+@pytest.mark.parametrize("command", list(list_open_bugs()))
 def test_known_bug(command, tmp_path):
-    script, *arguments = command.split()
-    environment = {
-        **os.environ,
-        "PATH": os.pathsep.join([str(Path(sys.executable).parent), os.environ["PATH"]]),
-        "AWS_EC2_METADATA_DISABLED": "true",
-    }
-    # SIGINT lets the script stop its cluster. A pipe would stay open in the daemons that the script starts.
-    timeout_command = ["timeout", "--signal=INT", "--kill-after=60", str(SCRIPT_TIMEOUT)]
-    log_path = tmp_path / "output.log"
-    with log_path.open("w") as log:
-        status = subprocess.call(
-            [*timeout_command, sys.executable, "-B", DIRECTORY / "scripts" / script, *arguments],
-            cwd=tmp_path,
-            env=environment,
-            stdin=subprocess.DEVNULL,
-            stdout=log,
-            stderr=subprocess.STDOUT,
-        )
-    output = log_path.read_text(errors="replace")
-    outcomes = [line for line in output.splitlines() if line.startswith("actual")]
-    if outcomes and status == BUG_STATUS:
-        raise BugReproducedError(outcomes[-1])
-    assert outcomes and status == 0, f"The set-up of {command} failed with status {status}:\n{output}"
+    script_name, *arguments = command.split()
+    run_script(SCRIPT_PATHS[script_name], arguments, tmp_path / "output.log")

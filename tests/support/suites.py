@@ -1,4 +1,6 @@
-"""A pytest plugin that marks the tests which `.ci/run` repeats on other platforms."""
+"""A pytest plugin that marks the tests which `.ci/run` repeats on other platforms, and orders the tests."""
+
+from pathlib import Path
 
 import pytest
 
@@ -29,16 +31,39 @@ PATHS_BY_MARKER = {
         "server/test_dashboard.py",
     ],
 }
+# Parts of the ids of the slowest tests, slowest first. `pytest --durations=50` measures them.
+SLOW_TEST_NAMES = Path(__file__).with_name("slow_tests.txt").read_text().split()
+
+
+def list_marked_paths(config, marker):
+    paths = {config.rootpath / "tests" / name for name in PATHS_BY_MARKER[marker]}
+    if missing := sorted(str(path) for path in paths if not path.exists()):
+        raise pytest.UsageError(f"PATHS_BY_MARKER[{marker!r}] in {__file__} names missing paths: {missing}")
+    return paths
+
+
+def pytest_ignore_collect(collection_path, config):
+    """With only markers of PATHS_BY_MARKER in `-m`, skip the import of the other test modules."""
+    markers = config.getoption("markexpr").split(" or ")
+    if collection_path.match("test_*.py") and PATHS_BY_MARKER.keys() >= set(markers):
+        paths = {path for marker in markers for path in list_marked_paths(config, marker)}
+        return paths.isdisjoint([collection_path, *collection_path.parents]) or None
+    return None
 
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(config, items):
-    for marker, names in PATHS_BY_MARKER.items():
-        paths = {config.rootpath / "tests" / name for name in names}
-        if missing := sorted(str(path) for path in paths if not path.exists()):
-            raise pytest.UsageError(
-                f"PATHS_BY_MARKER[{marker!r}] in {__file__} names missing paths: {missing}"
-            )
+    for marker in PATHS_BY_MARKER:
+        paths = list_marked_paths(config, marker)
         for item in items:
-            if not paths.isdisjoint([item.path, *item.path.parents]):
+            if item.path.match("test_*.py") and not paths.isdisjoint([item.path, *item.path.parents]):
                 item.add_marker(marker)
+    # By default xdist sends long runs of consecutive tests to a process, which would get all slow tests.
+    if config.getoption("maxschedchunk", None) == 1:
+        items.sort(key=get_slowness_rank)
+
+
+def get_slowness_rank(item):
+    return next(
+        (rank for rank, name in enumerate(SLOW_TEST_NAMES) if name in item.nodeid), len(SLOW_TEST_NAMES)
+    )

@@ -9,7 +9,9 @@ Control: the bundle includes the inputs.
 
 import sys
 
-from harness import run_check, write_file, write_notebook
+from tests.support.scenarios.script import IS_CONTROL
+from tests.support.scenarios.sites import Sites
+from tests.support.scenarios.workspace import run_in, write_file, write_notebook
 
 SOURCES = [
     "import glob, numpy as np, dask.array as da",
@@ -18,7 +20,9 @@ SOURCES = [
     "shifted = da.from_array(values, 1).map_blocks(shift_block)\nprint(shifted.sum().compute())",
 ]
 if "--library" in sys.argv:
-    SOURCES[1] = "import scipy.ndimage\ndef shift_block(block):\n    return scipy.ndimage.median_filter(block, 1) + 2"
+    SOURCES[1] = (
+        "import scipy.ndimage\ndef shift_block(block):\n    return scipy.ndimage.median_filter(block, 1) + 2"
+    )
 READER = "import recell; print(recell.load_checkpoint('lab/heat')['shifted'].compute())"
 
 
@@ -34,4 +38,4 @@ def run_scenario(workspace, is_control):
     return "[3. 4.]", actual, actual == "[3. 4.]"
 
 
-run_check(run_scenario)
+run_in(Sites, run_scenario, IS_CONTROL)

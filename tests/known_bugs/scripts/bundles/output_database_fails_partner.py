@@ -9,7 +9,9 @@ Control: the author runs the notebook only once.
 
 import sys
 
-from harness import run_check, write_notebook
+from tests.support.scenarios.script import IS_CONTROL
+from tests.support.scenarios.sites import Sites
+from tests.support.scenarios.workspace import run_in, write_notebook
 
 WRITER = """connection = sqlite3.connect('results.db')
 connection.executescript(f'drop table if exists results; create table results as select {threshold} as value')
@@ -25,7 +27,9 @@ def run_scenario(workspace, is_control):
         suffix = "" if "--prune" in sys.argv else "\nundefined_name"
         write_notebook(path, ["import sqlite3", "threshold = 0", WRITER + suffix])
         author.run_notebook(path, "--name", "analysis")
-    author.require_output(write_notebook(path, ["import sqlite3", "threshold = 1", WRITER]), "--name", "analysis")
+    author.require_output(
+        write_notebook(path, ["import sqlite3", "threshold = 1", WRITER]), "--name", "analysis"
+    )
     if "--prune" in sys.argv:
         author.require_command("prune", "analysis", "--keep", 1)
     options = [] if "--without-inputs" in sys.argv else ["--with-inputs"]
@@ -36,4 +40,4 @@ def run_scenario(workspace, is_control):
     return expected, actual, actual == expected
 
 
-run_check(run_scenario)
+run_in(Sites, run_scenario, IS_CONTROL)

@@ -11,13 +11,17 @@ Control: no cell selects a scheduler.
 
 import sys
 
-from harness import Kernel, SetupError, run_check, write_file, write_notebook
+from tests.support.scenarios.script import IS_CONTROL, SetupError
+from tests.support.scenarios.sites import NotebookKernel, Sites
+from tests.support.scenarios.workspace import run_in, write_file, write_notebook
 
 COMPUTATION = "total = dask.delayed(int)(open('level.txt').read()).compute()"
 
 
 def run_scenario(workspace, is_control):
-    author, partner = (workspace.start_site(name, store_count=1, worker_count=1) for name in ("author", "partner"))
+    author, partner = (
+        workspace.start_site(name, store_count=1, worker_count=1) for name in ("author", "partner")
+    )
     setting = "pass" if is_control else "dask.config.set(scheduler='threads');"
     cells = [COMPUTATION, setting] if "--later" in sys.argv else [f"{setting}\n{COMPUTATION}"]
     sources = ["import dask", *cells, "print(total)"]
@@ -25,7 +29,7 @@ def run_scenario(workspace, is_control):
     author.require_output(write_notebook(author.directory / "heat.ipynb", sources), "--name", "lab/heat")
     author.require_command("export", "lab/heat", workspace.root / "bundle")
     partner.require_command("import", workspace.root / "bundle", "-o", partner.directory)
-    with Kernel(partner, partner.directory / "heat.ipynb", "partner/heat") as kernel:
+    with NotebookKernel(partner, partner.directory / "heat.ipynb", "partner/heat") as kernel:
         indexes = range(1, len(sources) + 1)
         expected = list(map(kernel.run_cell, indexes))
         try:
@@ -35,4 +39,4 @@ def run_scenario(workspace, is_control):
     return expected, actual, expected == actual
 
 
-run_check(run_scenario)
+run_in(Sites, run_scenario, IS_CONTROL)

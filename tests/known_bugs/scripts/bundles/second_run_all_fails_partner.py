@@ -7,7 +7,11 @@ runs again, and needs the absent input.
 Control: the partner restarts the kernel between the runs.
 """
 
-from harness import Kernel, SetupError, run_check, write_file, write_notebook
+# requires: rasterio
+
+from tests.support.scenarios.script import IS_CONTROL, SetupError
+from tests.support.scenarios.sites import NotebookKernel, Sites
+from tests.support.scenarios.workspace import run_in, write_file, write_notebook
 
 SOURCES = ["import rasterio", "height = rasterio.open('data/height.asc').read(1)", "print(height.sum())"]
 
@@ -22,15 +26,17 @@ def run_all_cells(kernel):
 
 def run_scenario(workspace, is_control):
     author, partner = workspace.start_site("author"), workspace.start_site("partner")
-    write_file(author.directory / "data/height.asc", "ncols 2\nnrows 1\nxllcorner 0\nyllcorner 0\ncellsize 1\n5 7\n")
+    write_file(
+        author.directory / "data/height.asc", "ncols 2\nnrows 1\nxllcorner 0\nyllcorner 0\ncellsize 1\n5 7\n"
+    )
     author.require_output(write_notebook(author.directory / "heat.ipynb", SOURCES), "--name", "lab/heat")
     author.require_command("export", "lab/heat", workspace.root / "bundle")
     partner.require_command("import", workspace.root / "bundle", "-o", partner.directory)
     actual = []
     for run_count in [1, 1, 1] if is_control else [3]:
-        with Kernel(partner, partner.directory / "heat.ipynb", "lab/heat") as kernel:
+        with NotebookKernel(partner, partner.directory / "heat.ipynb", "lab/heat") as kernel:
             actual += [run_all_cells(kernel) for _ in range(run_count)]
     return ["12"] * 3, actual, actual == ["12"] * 3
 
 
-run_check(run_scenario)
+run_in(Sites, run_scenario, IS_CONTROL)

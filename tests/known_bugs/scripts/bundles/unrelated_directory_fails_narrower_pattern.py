@@ -7,7 +7,9 @@ with a wildcard selects an input's directory. docs/sharing.md states that rule.
 Control: the author has no docs/.
 """
 
-from harness import run_check, write_file, write_notebook
+from tests.support.scenarios.script import IS_CONTROL
+from tests.support.scenarios.sites import Sites
+from tests.support.scenarios.workspace import run_in, write_file, write_notebook
 
 PATHS = ["model_ssp1_r1/mean.txt", "model_ssp5_r1/mean.txt"]
 
@@ -20,7 +22,9 @@ def run_scenario(workspace, is_control):
     author, partner = workspace.start_site("author"), workspace.start_site("partner")
     for path in PATHS if is_control else [*PATHS, "docs/index.md"]:
         write_file(author.directory / path, "31")
-    author.require_output(write_notebook(author.directory / "heat.ipynb", build_cells(PATHS)), "--name", "lab/heat")
+    author.require_output(
+        write_notebook(author.directory / "heat.ipynb", build_cells(PATHS)), "--name", "lab/heat"
+    )
     author.require_command("export", "lab/heat", workspace.root / "bundle", "--with-inputs")
     partner.require_command("import", workspace.root / "bundle", "-o", partner.directory)
     path = write_notebook(partner.directory / "heat.ipynb", build_cells("glob.glob('*ssp5*/mean.txt')"))
@@ -29,4 +33,4 @@ def run_scenario(workspace, is_control):
     return "31", actual, actual == "31"
 
 
-run_check(run_scenario)
+run_in(Sites, run_scenario, IS_CONTROL)

@@ -8,7 +8,10 @@ Control: both calls are in one cell.
 """
 
 import xarray as xr
-from harness import run_check, write_notebook
+
+from tests.support.scenarios.script import IS_CONTROL
+from tests.support.scenarios.sites import Sites
+from tests.support.scenarios.workspace import run_in, write_notebook
 
 WRITE = "xr.open_dataset('data/2001.nc', chunks={}).to_zarr('out.zarr', mode='w');"
 APPEND = "xr.open_dataset('data/2002.nc', chunks={}).to_zarr('out.zarr', append_dim='time');"
@@ -22,7 +25,9 @@ def run_scenario(workspace, is_control):
         dataset.to_netcdf(author.directory / f"data/{year}.nc")
     writes = [f"{WRITE}\n{APPEND}"] if is_control else [WRITE, APPEND]
     sources = ["import xarray as xr", *writes, "print(xr.open_zarr('out.zarr').tas.values)"]
-    expected = author.require_output(write_notebook(author.directory / "heat.ipynb", sources), "--name", "lab/heat")
+    expected = author.require_output(
+        write_notebook(author.directory / "heat.ipynb", sources), "--name", "lab/heat"
+    )
     author.require_command("export", "lab/heat", workspace.root / "bundle")
     partner.require_command("import", workspace.root / "bundle", "-o", partner.directory)
     process = partner.run_notebook("heat.ipynb")
@@ -30,4 +35,4 @@ def run_scenario(workspace, is_control):
     return expected, actual, expected == actual
 
 
-run_check(run_scenario)
+run_in(Sites, run_scenario, IS_CONTROL)

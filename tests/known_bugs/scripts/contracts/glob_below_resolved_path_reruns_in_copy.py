@@ -9,7 +9,9 @@ Control: the path is not resolved.
 
 import shutil
 
-from harness import IS_CONTROL, run_scenario
+from tests.support.scenarios.script import IS_CONTROL
+from tests.support.scenarios.services import ServiceWorkspace
+from tests.support.scenarios.workspace import run_in
 
 
 def run_case(workspace):
@@ -23,9 +25,12 @@ def run_case(workspace):
     ]
     workspace.run_cells(cells)
     workspace.directory = shutil.copytree(workspace.directory, workspace.root / "colleague")
-    result = workspace.run_process("recell", "run", "analysis.ipynb")
+    result = workspace.require_process("recell", "run", "analysis.ipynb")
     print(result.stderr)
-    return "cell 2 is restored", f"cell 2 is {'executed' if '[2/3] executed' in result.stderr else 'restored'}"
+    return (
+        "cell 2 is restored",
+        f"cell 2 is {'executed' if '[2/3] executed' in result.stderr else 'restored'}",
+    )
 
 
-run_scenario(run_case)
+run_in(ServiceWorkspace, run_case)

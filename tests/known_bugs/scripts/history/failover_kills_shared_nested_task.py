@@ -8,10 +8,14 @@ no waiters, although the worker usually reaches the new primary before the clien
 Control: no store node is killed.
 """
 
+# requires: faults
+
 import sys
 import time
 
-from harness import Cluster, get_last_line, require_condition, run_scenario, wait_until
+from tests.support.scenarios.faults import Cluster, run_with_faults
+from tests.support.scenarios.processes import get_last_line
+from tests.support.scenarios.script import require_condition, wait_until
 
 TASK_COUNT = 8
 DEFINITIONS = f"""import pathlib, recell, time
@@ -33,9 +37,13 @@ def check_result(root, is_control):
     starts = cluster.ignored_directory / "starts"
     starts.touch()
     first = cluster.start_client(
-        sys.executable, "-c", DEFINITIONS + "ref = run_ensemble.submit()\ninput()\nref.cancel()\ntime.sleep(2)"
+        sys.executable,
+        "-c",
+        DEFINITIONS + "ref = run_ensemble.submit()\ninput()\nref.cancel()\ntime.sleep(2)",
     )
-    require_condition(wait_until(lambda: len(starts.read_text()) == TASK_COUNT, 120), "the tasks did not start")
+    require_condition(
+        wait_until(lambda: len(starts.read_text()) == TASK_COUNT, 120), "the tasks did not start"
+    )
     second = cluster.start_client(sys.executable, "-c", DEFINITIONS + "print(run_ensemble())")
     time.sleep(3)
     first.communicate("\n")
@@ -48,4 +56,4 @@ def check_result(root, is_control):
     return actual == expected, expected, actual
 
 
-run_scenario(check_result)
+run_with_faults(check_result)

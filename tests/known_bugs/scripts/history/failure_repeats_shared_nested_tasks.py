@@ -8,7 +8,10 @@ leased. The call of a second parent arrives later, so it repeats the whole subtr
 Control: the base case returns 1.
 """
 
-from harness import Cluster, require_condition, run_scenario
+# requires: faults
+
+from tests.support.scenarios.faults import Cluster, run_with_faults
+from tests.support.scenarios.script import require_condition
 
 MAX_EXECUTION_COUNT = 300
 SCRIPT = """import recell
@@ -27,7 +30,11 @@ def check_executions(root, is_control):
     result = cluster.run_python(SCRIPT.format(divisor=int(is_control)), timeout=45)
     execution_count = len((cluster.ignored_directory / "executions").read_text())
     require_condition(result.returncode != 1 or "ZeroDivisionError" in result.stderr, result.stderr)
-    return execution_count <= MAX_EXECUTION_COUNT, f"at most {MAX_EXECUTION_COUNT} executions", execution_count
+    return (
+        execution_count <= MAX_EXECUTION_COUNT,
+        f"at most {MAX_EXECUTION_COUNT} executions",
+        execution_count,
+    )
 
 
-run_scenario(check_executions)
+run_with_faults(check_executions)

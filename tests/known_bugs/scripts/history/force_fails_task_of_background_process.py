@@ -10,9 +10,13 @@ cell gave it the work, and the forced cell does not wait for those tasks before 
 Control: cell 3 is not forced.
 """
 
+# requires: faults
+
 import sys
 
-from harness import Cluster, get_last_line, run_scenario, write_notebook
+from tests.support.scenarios.faults import Cluster, run_with_faults
+from tests.support.scenarios.processes import get_last_line
+from tests.support.scenarios.workspace import write_notebook
 
 DEFINITIONS = """import multiprocessing, pathlib, recell, time
 def set_flag(name):
@@ -51,4 +55,4 @@ def check_result(root, is_control):
     return actual == "one result", "one result", actual
 
 
-run_scenario(check_result)
+run_with_faults(check_result)

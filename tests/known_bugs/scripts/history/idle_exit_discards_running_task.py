@@ -7,10 +7,13 @@ exits, and the worker then stops without draining.
 Control: the idle timeout exceeds the task's duration.
 """
 
+# requires: faults
+
 import sys
 import time
 
-from harness import Cluster, require_condition, run_scenario, wait_until
+from tests.support.scenarios.faults import Cluster, run_with_faults
+from tests.support.scenarios.script import require_condition, wait_until
 
 PROGRAM = """import pathlib, recell, time
 @recell.task
@@ -30,7 +33,9 @@ def check_reuse(root, is_control):
     cluster.environment |= {"RECELL_WORKERS": "1", "RECELL_IDLE_TIMEOUT": "60" if is_control else "10"}
     try:
         client = cluster.start_client(sys.executable, "-c", PROGRAM)
-        require_condition(wait_until((cluster.ignored_directory / "started").exists, 120), "the task did not start")
+        require_condition(
+            wait_until((cluster.ignored_directory / "started").exists, 120), "the task did not start"
+        )
         client.kill()
         time.sleep(20)
         actual = cluster.require_python(PROGRAM)
@@ -39,4 +44,4 @@ def check_reuse(root, is_control):
     return actual == "first execution", "first execution", actual
 
 
-run_scenario(check_reuse)
+run_with_faults(check_reuse)

@@ -9,7 +9,10 @@ entry stays and answers the call.
 Control: the second notebook does not force the task.
 """
 
-from harness import Cluster, run_scenario, write_notebook
+# requires: faults
+
+from tests.support.scenarios.faults import Cluster, run_with_faults
+from tests.support.scenarios.workspace import write_notebook
 
 DEFINITIONS = """import dask, dask.array, pathlib, recell
 def query_database():
@@ -23,7 +26,9 @@ CALL = "print(build_report.submit().result())"
 def check_result(root, is_control):
     cluster = Cluster(root, options=["--stores", 1, "--workers", 1]).start_cluster()
     first = write_notebook(root / "first.ipynb", [DEFINITIONS, CALL])
-    second = write_notebook(root / "second.ipynb", [DEFINITIONS, ("" if is_control else "%%recell force\n") + CALL])
+    second = write_notebook(
+        root / "second.ipynb", [DEFINITIONS, ("" if is_control else "%%recell force\n") + CALL]
+    )
     database = cluster.ignored_directory / "database"
     database.write_text("old")
     cluster.require_command("run", first, "--name", "first")
@@ -34,4 +39,4 @@ def check_result(root, is_control):
     return actual == "new", "new", actual
 
 
-run_scenario(check_result)
+run_with_faults(check_result)

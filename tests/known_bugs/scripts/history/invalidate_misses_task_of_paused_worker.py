@@ -6,10 +6,13 @@ Cause: the queue has dropped the silent worker's claim, so `invalidate` does not
 Control: the task finishes before `invalidate`.
 """
 
+# requires: faults
+
 import signal
 import time
 
-from harness import Cluster, run_scenario, write_notebook
+from tests.support.scenarios.faults import Cluster, run_with_faults
+from tests.support.scenarios.workspace import write_notebook
 
 DEFINITIONS = """import os, pathlib, recell, time
 signals = pathlib.Path({!r})
@@ -53,4 +56,4 @@ def check_result(root, is_control):
     return actual == "new", "new", actual
 
 
-run_scenario(check_result)
+run_with_faults(check_result)

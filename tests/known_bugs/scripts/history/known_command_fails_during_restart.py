@@ -5,9 +5,12 @@ Cause: `cluster/store_router.py::StoreRouter.discover_routes` gives up after REF
 Control: the command starts after the restart.
 """
 
+# requires: faults
+
 import time
 
-from harness import Cluster, get_last_line, run_scenario
+from tests.support.scenarios.faults import Cluster, run_with_faults
+from tests.support.scenarios.processes import get_last_line
 
 
 def check_command(root, is_control):
@@ -20,4 +23,4 @@ def check_command(root, is_control):
     return result.returncode == 0, "status 0", f"status {result.returncode} {get_last_line(result)}"
 
 
-run_scenario(check_command)
+run_with_faults(check_command)

@@ -5,10 +5,14 @@
 Control: no bit is flipped, or the pause is short.
 """
 
+# requires: faults
+
 import signal
 import sys
 
-from harness import Cluster, get_last_line, require_condition, run_scenario, wait_until
+from tests.support.scenarios.faults import Cluster, run_with_faults
+from tests.support.scenarios.processes import get_last_line
+from tests.support.scenarios.script import require_condition, wait_until
 
 TASK = """
 import os, recell
@@ -42,4 +46,4 @@ def check_promise(root, is_control):
     return actual == expected, expected, actual
 
 
-run_scenario(check_promise)
+run_with_faults(check_promise)

@@ -9,11 +9,14 @@ For a blob that a result links, it raises without flagging an entry, so the next
 Control: the task returns the bytes themselves, and the same bit flips.
 """
 
+# requires: faults
+
 import random
 import shutil
 import sys
 
-from harness import Cluster, get_last_line, run_scenario
+from tests.support.scenarios.faults import Cluster, run_with_faults
+from tests.support.scenarios.processes import get_last_line
 
 PROGRAM = """import pathlib, random, recell, tempfile
 @recell.task
@@ -52,4 +55,4 @@ def check_recomputation(root, is_control):
     return actual == expected, expected, actual
 
 
-run_scenario(check_recomputation)
+run_with_faults(check_recomputation)

@@ -7,10 +7,13 @@ attempt for which no call waits.
 Control: the nested task writes no file.
 """
 
+# requires: faults
+
 import sys
 import time
 
-from harness import Cluster, require_condition, run_scenario, wait_until
+from tests.support.scenarios.faults import Cluster, run_with_faults
+from tests.support.scenarios.script import require_condition, wait_until
 
 SCRIPT = """import os, pathlib, time, recell
 @recell.task
@@ -28,7 +31,9 @@ run_model.submit().result()"""
 
 def check_reuse(root, is_control):
     cluster = Cluster(root, options=["--stores", 1, "--workers", 1]).start_cluster()
-    script = SCRIPT.format(statement="pass" if is_control else "pathlib.Path('report.txt').write_text('report')")
+    script = SCRIPT.format(
+        statement="pass" if is_control else "pathlib.Path('report.txt').write_text('report')"
+    )
     client = cluster.start_client(sys.executable, "-c", script)
     log_path = cluster.ignored_directory / "executions"
     require_condition(wait_until(log_path.exists, 120), "no task started")
@@ -40,4 +45,4 @@ def check_reuse(root, is_control):
     return execution_count == 1, "1 execution(s)", f"{execution_count} execution(s)"
 
 
-run_scenario(check_reuse)
+run_with_faults(check_reuse)

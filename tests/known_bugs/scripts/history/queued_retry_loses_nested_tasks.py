@@ -8,7 +8,10 @@ queued, and so cannot join them.
 Control: the nested task finishes before that timer.
 """
 
-from harness import Cluster, get_last_line, run_scenario
+# requires: faults
+
+from tests.support.scenarios.faults import Cluster, run_with_faults
+from tests.support.scenarios.processes import get_last_line
 
 PROGRAM = """import pathlib, recell, sys, time
 @recell.task
@@ -29,4 +32,4 @@ def check_retry(root, is_control):
     return actual == ("finished", 1), ("finished", 1), actual
 
 
-run_scenario(check_retry)
+run_with_faults(check_retry)

@@ -7,7 +7,10 @@ calls have depth 0.
 Control: the task submits the nested task itself, and calls `result()`.
 """
 
-from harness import Cluster, get_last_line, run_scenario
+# requires: faults
+
+from tests.support.scenarios.faults import Cluster, run_with_faults
+from tests.support.scenarios.processes import get_last_line
 
 SCRIPT = "import recell, sys; print(recell.task(len).submit(sys.argv).result())"
 PROGRAM = """import recell, subprocess, sys, time
@@ -32,4 +35,4 @@ def check_progress(root, is_control):
     return actual == expected, expected, actual
 
 
-run_scenario(check_progress)
+run_with_faults(check_progress)

@@ -16,7 +16,9 @@ import sys
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
-from harness import IS_CONTROL, SetupError, run_scenario
+from tests.support.scenarios.kernels import JupyterSite
+from tests.support.scenarios.script import IS_CONTROL, SetupError
+from tests.support.scenarios.workspace import run_in
 
 BODY = b"287.5"
 
@@ -48,7 +50,12 @@ def create_read_cell(endpoint):
         )
     lines = [f"with fsspec.open('{endpoint}/bucket/tas.txt') as file:", "    value = float(file.read())"]
     if IS_CONTROL:
-        lines = ["def read_value():", *(f"    {line}" for line in lines), "    return value", "value = read_value()"]
+        lines = [
+            "def read_value():",
+            *(f"    {line}" for line in lines),
+            "    return value",
+            "value = read_value()",
+        ]
     return "\n".join(lines)
 
 
@@ -64,4 +71,4 @@ def get_results(site):
     return ["restored"] * 4, statuses
 
 
-run_scenario(get_results)
+run_in(JupyterSite, get_results)

@@ -6,7 +6,9 @@ Cause: in joblib's processes, `importlib.metadata` lists the working directory t
 are those of an `os.listdir` by user code, so all names are an input.
 """
 
-from harness import IS_CONTROL, SetupError, run_scenario
+from tests.support.scenarios.kernels import JupyterSite
+from tests.support.scenarios.script import IS_CONTROL, SetupError
+from tests.support.scenarios.workspace import run_in
 
 SOURCE = f"""from sklearn.linear_model import Ridge
 from sklearn.model_selection import cross_val_score
@@ -21,4 +23,4 @@ def get_results(site):
     return ["restored"], site.run_notebook()[1]
 
 
-run_scenario(get_results)
+run_in(JupyterSite, get_results)

@@ -9,7 +9,11 @@ generator's cell follows the omitted one, and the reader does not use DuckDB its
 Control: the file does not change.
 """
 
-from harness import IS_CONTROL, SetupError, run_scenario
+# requires: duckdb
+
+from tests.support.scenarios.kernels import JupyterSite
+from tests.support.scenarios.script import IS_CONTROL, SetupError
+from tests.support.scenarios.workspace import run_in
 
 SOURCES = [
     "import duckdb",
@@ -37,4 +41,4 @@ def get_results(site):
     return "5", site.run_notebook()[0]
 
 
-run_scenario(get_results)
+run_in(JupyterSite, get_results)

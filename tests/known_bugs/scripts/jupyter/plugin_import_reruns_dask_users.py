@@ -8,8 +8,13 @@ did not. The only change to Dask is that an import adds entries to `dask.array.c
 Control: the edit changes only a comment.
 """
 
+# requires: flox pint
+
 import xarray as xr
-from harness import IS_CONTROL, SetupError, run_scenario
+
+from tests.support.scenarios.kernels import JupyterSite
+from tests.support.scenarios.script import IS_CONTROL, SetupError
+from tests.support.scenarios.workspace import run_in
 
 SOURCES = [
     "import time, xarray as xr, dask.array as da",
@@ -30,4 +35,4 @@ def get_results(site):
     return "restored", statuses[-1]
 
 
-run_scenario(get_results)
+run_in(JupyterSite, get_results)

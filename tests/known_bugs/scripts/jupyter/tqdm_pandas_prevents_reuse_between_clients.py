@@ -6,7 +6,11 @@ Cause: `tqdm.auto` selects another class in each client. The replay of cell 1 th
 which counts for every user of pandas, also one that never calls `progress_apply`.
 """
 
-from harness import IS_CONTROL, run_scenario, wait_until
+# requires: tqdm
+
+from tests.support.scenarios.kernels import JupyterSite
+from tests.support.scenarios.script import IS_CONTROL, require_within
+from tests.support.scenarios.workspace import run_in
 
 SOURCES = [
     f"import time\nimport pandas as pd\nfrom {'tqdm' if IS_CONTROL else 'tqdm.auto'} import tqdm\ntqdm.pandas()",
@@ -20,10 +24,10 @@ def get_results(site):
     site.write_notebook(original)
     kernel = site.start_kernel()
     kernel.execute_cells(original)
-    wait_until(lambda: site.evaluate_in_checkpoint("checkpoint['count']") == "2")
+    require_within(lambda: site.evaluate_in_checkpoint("checkpoint['count']") == "2", site.timeout)
     kernel.stop_kernel()
     site.write_notebook(edited)
     return ["restored", "executed"], site.run_notebook()[1][-2:]
 
 
-run_scenario(get_results)
+run_in(JupyterSite, get_results)

@@ -6,7 +6,9 @@ that imports it. The module is unchanged, and the edited cell still imports it. 
 Cause: `StaleModules.list_volatile_reasons` accepts only the exact record of the discarded importer.
 """
 
-from harness import IS_CONTROL, run_scenario
+from tests.support.scenarios.kernels import JupyterSite
+from tests.support.scenarios.script import IS_CONTROL
+from tests.support.scenarios.workspace import run_in
 
 SOURCES = ["import helpers", "total = sum(range(10))", "print(total > 1)"]
 
@@ -27,4 +29,4 @@ def get_results(site):
     return ("False", ["restored", "restored", "executed"]), site.run_notebook()
 
 
-run_scenario(get_results)
+run_in(JupyterSite, get_results)

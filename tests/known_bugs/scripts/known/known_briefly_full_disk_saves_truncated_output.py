@@ -6,9 +6,13 @@ Cause: tracing/outputs/free_space.py samples the free space, because writes are 
 --control leaves the disk full until the run has ended.
 """
 
+# requires: mounts
+
 import subprocess
 
-from harness import IS_CONTROL, Run, SetupError, enter_mount_namespace, run_scenario
+from tests.support.scenarios.reference import ReferenceSite, Run
+from tests.support.scenarios.script import IS_CONTROL, SetupError, enter_mount_namespace
+from tests.support.scenarios.workspace import run_in
 
 SIZE = 2**20
 CELL = f"""
@@ -22,11 +26,11 @@ os.close(descriptor)
 
 def get_results(site):
     site.run_shell("mkdir disk; mount -t tmpfs -o size=4m tmpfs disk; mkdir disk/other")
-    site.cleanup.callback(subprocess.run, ["umount", "--lazy", site.project / "disk"])
+    site.cleanup.callback(subprocess.run, ["umount", "--lazy", site.directory / "disk"])
     site.run_shell("head -c 3500K /dev/zero > disk/other/filler")
     run = Run([CELL], {"RECELL_IGNORE_PATHS": "{root}/project/disk/other"})
     site.require_run(run)
-    if (path := site.project / "disk/values.bin").stat().st_size == SIZE:
+    if (path := site.directory / "disk/values.bin").stat().st_size == SIZE:
         raise SetupError("the first run's output is complete")
     site.run_shell("rm disk/values.bin disk/other/filler")
     site.require_run(run)
@@ -34,4 +38,4 @@ def get_results(site):
 
 
 enter_mount_namespace()
-run_scenario(get_results)
+run_in(ReferenceSite, get_results)

@@ -7,7 +7,9 @@ Cause: the clock is no input; nothing marks a cell that calls `datetime.now` as 
 
 import time
 
-from harness import IS_CONTROL, Run, SetupError, run_scenario
+from tests.support.scenarios.reference import ReferenceSite, Run
+from tests.support.scenarios.script import IS_CONTROL, SetupError
+from tests.support.scenarios.workspace import run_in
 
 NOW = "float(open('now.txt').read())" if IS_CONTROL else "datetime.datetime.now().timestamp()"
 
@@ -25,4 +27,4 @@ def get_results(site):
     return "2", result.format_answer()
 
 
-run_scenario(get_results)
+run_in(ReferenceSite, get_results)

@@ -7,7 +7,10 @@
 docs/identity.md and docs/tasks.md describe each limit.
 """
 
-from harness import IS_CONTROL, Run, compare_with_reference, select_case
+# requires: numba
+
+from tests.support.scenarios.reference import Run, compare_with_reference
+from tests.support.scenarios.script import IS_CONTROL, select_case
 
 MASKED_ARRAYS = f"""
 import numpy as np
@@ -35,7 +38,8 @@ CASES = {
         Run([MASKED_ARRAYS, f"values.fill_value = {value}\nprint(scaled.filled().sum())"]) for value in (0, 5)
     ],
     "--index-slice": [
-        Run([SERIES, *SLICE_AND_ARRAY, f"labels[2] = {label}", "print(east.index.tolist())"]) for label in (-90, -45)
+        Run([SERIES, *SLICE_AND_ARRAY, f"labels[2] = {label}", "print(east.index.tolist())"])
+        for label in (-90, -45)
     ],
     "--numba": [Run([NUMBA_SCRIPT], interface="script")],
     "--resize": [Run([CONTAINER, f"arrays[0].resize({size})\nprint(arrays[0].size)"]) for size in (10, 20)],

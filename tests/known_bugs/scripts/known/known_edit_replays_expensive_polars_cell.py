@@ -6,7 +6,10 @@ Extra packages: polars.
 --control uses pandas.
 """
 
-from harness import IS_CONTROL, check_cell_is_restored
+# requires: polars
+
+from tests.support.scenarios.reference import check_cell_is_restored
+from tests.support.scenarios.script import IS_CONTROL
 
 READER = "print((tables.Series(totals) > {}).sum())"
 CELLS = [

@@ -6,7 +6,10 @@ Extra packages: rasterio.
 --control reads the pixels with numpy.
 """
 
-from harness import IS_CONTROL, check_cell_is_restored
+# requires: rasterio
+
+from tests.support.scenarios.reference import check_cell_is_restored
+from tests.support.scenarios.script import IS_CONTROL
 
 READ = "np.fromfile('grid.tif', 'uint8')[-16:]" if IS_CONTROL else "rasterio.open('grid.tif').read(1)"
 READER = f"print(({READ} > mean + {{}}).sum())"
@@ -15,5 +18,7 @@ CELLS = [
     f"mean = float({READ}.mean())\ntime.sleep(5)",
     READER.format(1),
 ]
-WRITE = """python -c "import PIL.Image; PIL.Image.frombytes('L', (4, 4), bytes(range(16))).save('grid.tif')" """
+WRITE = (
+    """python -c "import PIL.Image; PIL.Image.frombytes('L', (4, 4), bytes(range(16))).save('grid.tif')" """
+)
 check_cell_is_restored(CELLS, READER.format(3), 2, WRITE)

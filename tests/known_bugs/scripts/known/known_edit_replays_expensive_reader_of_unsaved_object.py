@@ -6,7 +6,8 @@ Cause: every cell that uses an unsaved variable joins its lineage (notebook/vari
 --control opens a connection in each cell.
 """
 
-from harness import IS_CONTROL, check_cell_is_restored
+from tests.support.scenarios.reference import check_cell_is_restored
+from tests.support.scenarios.script import IS_CONTROL
 
 CONNECT = "sqlite3.connect('file:stations.db?mode=ro', uri=True)"
 CONNECTION = CONNECT if IS_CONTROL else "connection"
@@ -16,5 +17,5 @@ CELLS = [
     f"mean = {CONNECTION}.execute('select avg(t) from days').fetchone()[0]\ntime.sleep(5)",
     READER.format(0),
 ]
-WRITE = """python -c "import sqlite3; sqlite3.connect('stations.db').executescript('create table days(t); insert into days values (1), (6), (8)')" """  # noqa: E501
+WRITE = """python -c "import sqlite3; sqlite3.connect('stations.db').executescript('create table days(t); insert into days values (1), (6), (8)')" """
 check_cell_is_restored(CELLS, READER.format(2), 2, WRITE)

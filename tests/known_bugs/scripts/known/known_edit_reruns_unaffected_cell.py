@@ -6,7 +6,8 @@
   Cause: that link ends staging, which makes the task volatile.
 """
 
-from harness import IS_CONTROL, SLEEP, check_cell_is_restored, select_case
+from tests.support.scenarios.reference import SLEEP, check_cell_is_restored
+from tests.support.scenarios.script import IS_CONTROL, select_case
 
 CASES = {
     "--seed": "os.environ['SEED'] = " + ("'4711'" if IS_CONTROL else "pathlib.Path('seed.txt').read_text()"),

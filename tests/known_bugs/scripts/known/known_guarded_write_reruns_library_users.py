@@ -7,9 +7,12 @@ With --unguarded the cell must be replayed instead. That is refused, because it 
 --control uses only core libraries, and names the backend.
 """
 
+# requires: intake-esm xclim
+
 import sys
 
-from harness import IS_CONTROL, check_cell_is_restored
+from tests.support.scenarios.reference import check_cell_is_restored
+from tests.support.scenarios.script import IS_CONTROL
 
 GUARD = "" if "--unguarded" in sys.argv else "if not os.path.exists('baseline.nc'): "
 CELLS = [
@@ -22,7 +25,12 @@ CELLS = [
 ]
 if IS_CONTROL:
     CELLS[:2] = "import os, dask, xarray as xr", "pass"
-    CELLS[3] = GUARD + "field.to_netcdf('baseline.nc')\nbaseline = xr.open_dataarray('baseline.nc', engine='netcdf4')"
+    CELLS[3] = (
+        GUARD
+        + "field.to_netcdf('baseline.nc')\nbaseline = xr.open_dataarray('baseline.nc', engine='netcdf4')"
+    )
     CELLS[4] = "result = (baseline * field).compute()"
-COMMAND = """python -c "import xarray; xarray.Dataset({'tas': ('x', [1.0, 2.0, 3.0])}).to_netcdf('input.nc')" """
+COMMAND = (
+    """python -c "import xarray; xarray.Dataset({'tas': ('x', [1.0, 2.0, 3.0])}).to_netcdf('input.nc')" """
+)
 check_cell_is_restored(CELLS, "print(int((result > 5).sum()))", 5, COMMAND)

@@ -6,7 +6,8 @@
   Cause: only cells that name the cached function count as changing its entries.
 """
 
-from harness import IS_CONTROL, SLEEP, Run, compare_with_reference, install_library, select_case
+from tests.support.scenarios.reference import SLEEP, Run, compare_with_reference, install_library
+from tests.support.scenarios.script import IS_CONTROL, select_case
 
 SPOOL = """
 import os
@@ -31,7 +32,8 @@ CASES = {
         ),
     ],
     "--cache-entry": [
-        Run([FONT_IMPORTS, f"{FONT}.set_size({size}, 72)", f"print({FONT}.load_char(65).height)"]) for size in (20, 40)
+        Run([FONT_IMPORTS, f"{FONT}.set_size({size}, 72)", f"print({FONT}.load_char(65).height)"])
+        for size in (20, 40)
     ],
 }
 compare_with_reference(*select_case(CASES))

@@ -9,7 +9,8 @@ Cause: a replay shares the namespace and the environment with all threads, and c
 
 import sys
 
-from harness import IS_CONTROL, Run, compare_with_reference, select_case
+from tests.support.scenarios.reference import Run, compare_with_reference
+from tests.support.scenarios.script import IS_CONTROL, select_case
 
 CELLS = [
     "import asyncio, os, threading, time\nfrom concurrent.futures import ThreadPoolExecutor\nscale = 1",

@@ -7,11 +7,10 @@ reset a library.
 --control leaves the setting alone.
 """
 
-from harness import IS_CONTROL, Run, compare_with_reference, install_library
+from tests.support.scenarios.reference import Run, compare_with_reference, install_library
+from tests.support.scenarios.script import IS_CONTROL
 
-LIBRARY = (
-    "scale = 1\ndef calibrate(value):\n    global scale\n    scale = value\ndef measure(value): return scale * value"
-)
+LIBRARY = "scale = 1\ndef calibrate(value):\n    global scale\n    scale = value\ndef measure(value): return scale * value"
 CELLS = ["import sensors, time", "time.sleep(11)\nreadings = (value for value in [sensors.measure(1)])"]
 compare_with_reference(
     install_library("sensors", LIBRARY),

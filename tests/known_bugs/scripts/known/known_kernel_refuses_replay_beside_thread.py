@@ -6,7 +6,8 @@ Cause: the running cell must observe that work, and the tracer has one observati
 --control starts neither.
 """
 
-from harness import IS_CONTROL, Run, compare_with_reference, select_case
+from tests.support.scenarios.reference import Run, compare_with_reference
+from tests.support.scenarios.script import IS_CONTROL, select_case
 
 CELLS = [
     "import pathlib, subprocess, threading\nfrom concurrent.futures import ThreadPoolExecutor",

@@ -7,7 +7,8 @@ for the saved one.
 --control shares no list.
 """
 
-from harness import IS_CONTROL, Run, compare_with_reference
+from tests.support.scenarios.reference import Run, compare_with_reference
+from tests.support.scenarios.script import IS_CONTROL
 
 CELL = f"""
 years = [1]
@@ -15,4 +16,6 @@ job = {{"total": dask.delayed(abs)(-1), "years": {"[1]" if IS_CONTROL else "year
 items = (year for year in years)
 """
 CELLS = ["import dask", CELL]
-compare_with_reference(Run(CELLS, interface="kernel"), Run([*CELLS, "print(list(items))"], interface="kernel"))
+compare_with_reference(
+    Run(CELLS, interface="kernel"), Run([*CELLS, "print(list(items))"], interface="kernel")
+)

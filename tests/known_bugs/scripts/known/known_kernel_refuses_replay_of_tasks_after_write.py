@@ -9,7 +9,8 @@ Cause: a replay keeps its files staged, but tasks can open only real files. trac
 
 import sys
 
-from harness import IS_CONTROL, Run, compare_with_reference
+from tests.support.scenarios.reference import Run, compare_with_reference
+from tests.support.scenarios.script import IS_CONTROL
 
 CELL = f"""
 source = field{".compute()" if IS_CONTROL else ""}

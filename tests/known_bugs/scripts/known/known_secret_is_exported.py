@@ -8,7 +8,9 @@
 
 import sys
 
-from harness import IS_CONTROL, Run, run_scenario, select_case
+from tests.support.scenarios.reference import ReferenceSite, Run
+from tests.support.scenarios.script import IS_CONTROL, select_case
+from tests.support.scenarios.workspace import run_in
 
 SECRET = "qzjxkvwp73914628" if IS_CONTROL or "--encoded-pin" not in sys.argv else "7391462850"
 CREDENTIAL_PATH = "~/.netrc" if IS_CONTROL else "~/.archive-login"
@@ -20,13 +22,13 @@ CASES = {
 
 
 def get_results(site):
-    (site.project / "secret.txt").write_text(SECRET)
-    (site.project / "secret.hex").write_text(SECRET.encode().hex())
+    (site.directory / "secret.txt").write_text(SECRET)
+    (site.directory / "secret.hex").write_text(SECRET.encode().hex())
     site.require_run(Run(["import os, shutil, recell", *select_case(CASES)]))
-    site.require_command("recell", "export", "analysis", site.root / "bundle")
+    site.get_output("recell", "export", "analysis", site.root / "bundle")
     directory = site.root / ("recell" if "--task-file" in sys.argv else "bundle")
     paths = [path for path in directory.rglob("*") if path.is_file()]
     return [], [path.name for path in paths if SECRET.encode() in path.read_bytes()]
 
 
-run_scenario(get_results)
+run_in(ReferenceSite, get_results)

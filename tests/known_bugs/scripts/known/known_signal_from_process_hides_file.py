@@ -4,7 +4,9 @@ Cause: an intercepted call fails with EINTR if the handler lacks SA_RESTART, whi
 --control sends no signal.
 """
 
-from harness import IS_CONTROL, Run, run_scenario
+from tests.support.scenarios.reference import ReferenceSite, Run
+from tests.support.scenarios.script import IS_CONTROL
+from tests.support.scenarios.workspace import run_in
 
 CELL = f"""
 import ctypes, os, signal, subprocess
@@ -20,4 +22,4 @@ def count_failures():
 
 print(count_failures(), "failed calls")
 """
-run_scenario(lambda site: ("0 failed calls", site.require_run(Run([CELL])).output))
+run_in(ReferenceSite, lambda site: ("0 failed calls", site.require_run(Run([CELL])).output))

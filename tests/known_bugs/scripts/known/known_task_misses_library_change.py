@@ -7,7 +7,8 @@
   Cause: only an assignment in the task's own bytecode prevents preloading. The control has that assignment.
 """
 
-from harness import IS_CONTROL, Run, compare_with_reference, install_library, select_case
+from tests.support.scenarios.reference import Run, compare_with_reference, install_library
+from tests.support.scenarios.script import IS_CONTROL, select_case
 
 LIBRARY = """
 offset = 0
@@ -21,7 +22,12 @@ def convert(value): return round_value(value * factors.get("km", 1) + _offsets.g
 
 def build_change_steps(change, interface="run"):
     task = f"@recell.task\ndef convert(value):\n    {change if IS_CONTROL else 'pass'}\n    return units.convert(value)"
-    cells = ["import recell, units", "pass" if IS_CONTROL else change, task, "print(convert.submit(1.5).result())"]
+    cells = [
+        "import recell, units",
+        "pass" if IS_CONTROL else change,
+        task,
+        "print(convert.submit(1.5).result())",
+    ]
     return [install_library("units", LIBRARY), Run(cells, interface=interface)]
 
 
@@ -35,7 +41,9 @@ def get_backend():
 CASES = {
     "--private-entry": build_change_steps("units.register_offset('kelvin', 273)"),
     "--library-variable": [
-        install_library("settings_loader", "import os\ndef load_settings(): os.environ['GRID_BACKEND'] = 'exact'"),
+        install_library(
+            "settings_loader", "import os\ndef load_settings(): os.environ['GRID_BACKEND'] = 'exact'"
+        ),
         install_library("grids", "import os\nbackend = os.environ.get('GRID_BACKEND', 'fast')"),
         Run(["import os, recell, settings_loader", VARIABLE_TASK, "print(get_backend.submit().result())"]),
     ],

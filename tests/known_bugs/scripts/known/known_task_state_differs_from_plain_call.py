@@ -6,7 +6,8 @@
   Cause: the object cannot be sent, so the flag is not, and the task adds the list's item again.
 """
 
-from harness import IS_CONTROL, Run, compare_with_reference, install_library, select_case
+from tests.support.scenarios.reference import Run, compare_with_reference, install_library
+from tests.support.scenarios.script import IS_CONTROL, select_case
 
 CALL = "compute_value()" if IS_CONTROL else "recell.task(compute_value).submit().result()"
 COMPUTED_METHOD_CELLS = [

@@ -5,10 +5,13 @@
 --assembled-variable: a shell assembles a variable's name. The control spells it. Cause: `getenv` is no system call.
 """
 
-from harness import IS_CONTROL, Run, compare_with_reference, install_library, select_case
+from tests.support.scenarios.reference import Run, compare_with_reference, install_library
+from tests.support.scenarios.script import IS_CONTROL, select_case
 
 SHELL_COMMAND = "echo $GRID_SIZE" if IS_CONTROL else "prefix=GR; name=${prefix}ID_SIZE; eval echo '$'$name"
-SHELL_CELL = f"import subprocess\nprint(subprocess.check_output(['bash', '-c', {SHELL_COMMAND!r}], text=True))"
+SHELL_CELL = (
+    f"import subprocess\nprint(subprocess.check_output(['bash', '-c', {SHELL_COMMAND!r}], text=True))"
+)
 
 PACKAGE = "stations"
 LIBRARY = "import pathlib\nunit = max(pathlib.Path.home().glob('.config/nbformat/unit*')).read_text()"

@@ -9,9 +9,13 @@ Extra packages: zarr.
 --control leaves the store alone.
 """
 
-from harness import IS_CONTROL, Run, run_scenario
+from tests.support.scenarios.reference import ReferenceSite, Run
+from tests.support.scenarios.script import IS_CONTROL
+from tests.support.scenarios.workspace import run_in
 
-CELL = "kelvin = xr.open_zarr('tas.zarr').tas.map_blocks(lambda block: block + 273)\nprint(float(kelvin.mean()))"
+CELL = (
+    "kelvin = xr.open_zarr('tas.zarr').tas.map_blocks(lambda block: block + 273)\nprint(float(kelvin.mean()))"
+)
 
 
 def get_results(site):
@@ -21,8 +25,8 @@ def get_results(site):
     site.require_run(Run(["import xarray as xr", CELL]))
     if not IS_CONTROL:
         site.run_shell("cp -r tas.zarr copy; rm -r tas.zarr; mv copy tas.zarr")
-    process = site.run_command("recell", "verify", "analysis.ipynb")
+    process = site.run_process("recell", "verify", "analysis.ipynb")
     return "verified", (process.stderr + process.stdout).strip()[-200:] if process.returncode else "verified"
 
 
-run_scenario(get_results)
+run_in(ReferenceSite, get_results)

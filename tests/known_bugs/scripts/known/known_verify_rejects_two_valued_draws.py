@@ -6,14 +6,16 @@ Cause: notebook/verification/verifier.py `verify_checkpoint` calls an item stale
 --control prints the uniform number itself.
 """
 
-from harness import IS_CONTROL, Run, run_scenario
+from tests.support.scenarios.reference import ReferenceSite, Run
+from tests.support.scenarios.script import IS_CONTROL
+from tests.support.scenarios.workspace import run_in
 
 
 def get_results(site):
     draw = "random.random()" + ("" if IS_CONTROL else " < 0.1")
     site.require_run(Run(["import random", f"for station in range(200):\n    print(station, {draw})"]))
-    process = site.run_command("recell", "verify", "analysis.ipynb")
+    process = site.run_process("recell", "verify", "analysis.ipynb")
     return "verified", (process.stderr + process.stdout).strip()[-200:] if process.returncode else "verified"
 
 
-run_scenario(get_results)
+run_in(ReferenceSite, get_results)

@@ -5,7 +5,8 @@ Trigger: two runs have different hash seeds, as they do by default. In the contr
 Cause: `uses_order` counts every use but a membership test, so the digest of the setting has the order of the set.
 """
 
-from harness import IS_CONTROL, run_case
+from tests.support.scenarios.script import IS_CONTROL
+from tests.support.scenarios.workspace import TaskWorkspace, run_in
 
 
 def run_scenario(workspace):
@@ -29,8 +30,8 @@ def run_scenario(workspace):
     )
     for hash_seed in ("1", "1" if IS_CONTROL else "2"):
         workspace.environment["PYTHONHASHSEED"] = hash_seed
-        workspace.run_python("main.py")
+        workspace.get_python_output("main.py")
     return 1, len(counter_path.read_text())
 
 
-run_case(run_scenario)
+run_in(TaskWorkspace, run_scenario)

@@ -7,7 +7,8 @@ takes a signal from one of the task's own programs for a fault.
 Control: the script waits for the background program.
 """
 
-from harness import IS_CONTROL, run_case
+from tests.support.scenarios.script import IS_CONTROL
+from tests.support.scenarios.workspace import TaskWorkspace, run_in
 
 CELL = """
 import subprocess, recell
@@ -27,8 +28,8 @@ def check_reuse(workspace):
     workspace.write_file("model.sh", SHELL_SCRIPT)
     for threshold in (30, 32, 34):
         workspace.write_notebook("analysis.ipynb", [CELL, f"threshold = {threshold}"])
-        workspace.run_process("recell", "run", "analysis.ipynb")
+        workspace.get_output("recell", "run", "analysis.ipynb")
     return 1, len((workspace.ignored_directory / "executions").read_text().split())
 
 
-run_case(check_reuse)
+run_in(TaskWorkspace, check_reuse)

@@ -1,0 +1,114 @@
+"""The files that tasks leave differ from those of plain calls.
+
+--missing-parent: a reused write creates its directory, where the call fails. The control keeps the directory.
+  Cause: a result records the content and mode of each output, and no more.
+--repeated-append, --repeated-log: a run that goes back to an earlier cell repeats a task's append, or a line of a log.
+  The control's first cell needs no replay.
+--unstaged-task: that run keeps the numbered file of a task that ended staging with a symbolic link, and writes another.
+  Cause: the previous entries of an unstaged task are not captured.
+--copy-mode: a reused copy has the mode that its source had at first. The control does not change the mode.
+--hard-link: a restored cell's hard link is a copy. The control executes the cell.
+--temporary-link: a reused write skips a link at the name of its temporary file. The control has no link.
+--rename-mode: a reused rename over a file keeps that file's mode. The control does not change the mode.
+  Cause of all four: as for --missing-parent.
+"""
+
+# cases: --repeated-append --repeated-log --unstaged-task --copy-mode --hard-link --temporary-link --rename-mode
+
+from tests.support.scenarios.reference import Run, compare_with_reference
+from tests.support.scenarios.script import IS_CONTROL, select_case
+
+WRITE_SCRIPT = """
+import pathlib, recell
+try:
+    recell.task(lambda: pathlib.Path("results/mean.txt").write_text("14.2")).submit().result()
+    print("written")
+except FileNotFoundError:
+    print("no directory")
+"""
+APPEND_TASK = """
+import recell
+
+@recell.task
+def append_row():
+    with open("rows.txt", "a") as file:
+        file.write("row ")
+
+append_row.submit().result();
+"""
+UNSTAGED_TASK = """
+import pathlib, recell
+
+@recell.task
+def write_numbered_file():
+    os.symlink("results", "latest")
+    os.unlink("latest")
+    pathlib.Path(f"results/{len(os.listdir('results'))}.txt").write_text("14.2")
+
+write_numbered_file.submit().result()
+print(sorted(os.listdir("results")))
+"""
+COPY_SCRIPT = """
+import os, recell, shutil
+recell.task(lambda: shutil.copy("source.txt", "copy.txt")).submit().result()
+print(oct(os.stat("copy.txt").st_mode))
+"""
+RENAME_SCRIPT = """
+import pathlib, recell
+
+@recell.task
+def write_output():
+    pathlib.Path("output.tmp").write_text("new")
+    pathlib.Path("output.tmp").replace("output.txt")
+
+write_output.submit().result()
+print(pathlib.Path("target.txt").read_text())
+"""
+LINK_CELL = "import os, pathlib\npathlib.Path('rows.txt').write_text('row')\nos.link('rows.txt', 'link.txt')"
+LOG_CELL = "import logging\nlogging.basicConfig(filename='rows.txt', format='%(message)s')"
+# A replay cannot repeat the random number, so the run goes back to this cell once it needs the generator.
+FIRST_CELL = (
+    f"import os\nsample = os.urandom(8)\nitems = {'list' if IS_CONTROL else ''}(item for item in sample)"
+)
+
+
+def build_repeat_steps(cell, setup="pass"):
+    reader = "print(len(list(globals()['ite' + 'ms'.lower()])), open('rows.txt').read().split())"
+    return ["touch rows.txt", Run([setup, FIRST_CELL]), Run([setup, FIRST_CELL, cell, reader])]
+
+
+CASES = {
+    "--missing-parent": [
+        "mkdir results",
+        Run([WRITE_SCRIPT], interface="script"),
+        "rm results/mean.txt" if IS_CONTROL else "rm -r results",
+        Run([WRITE_SCRIPT], interface="script"),
+    ],
+    "--repeated-append": build_repeat_steps(APPEND_TASK),
+    "--repeated-log": build_repeat_steps("logging.warning('row')", LOG_CELL),
+    "--unstaged-task": ["mkdir results", *build_repeat_steps(UNSTAGED_TASK)],
+    "--copy-mode": [
+        "echo row > source.txt; chmod 644 source.txt",
+        Run([COPY_SCRIPT], interface="script"),
+        "rm copy.txt" if IS_CONTROL else "rm copy.txt; chmod 600 source.txt",
+        Run([COPY_SCRIPT], interface="script"),
+    ],
+    "--temporary-link": [
+        "echo old > target.txt",
+        Run([RENAME_SCRIPT], interface="script"),
+        "rm output.txt" if IS_CONTROL else "rm output.txt; ln -s target.txt output.tmp",
+        Run([RENAME_SCRIPT], interface="script"),
+    ],
+    "--rename-mode": [
+        "echo old > target.txt",
+        Run([RENAME_SCRIPT], interface="script"),
+        "true" if IS_CONTROL else "chmod 750 output.txt",
+        Run([RENAME_SCRIPT, "print(oct(pathlib.Path('output.txt').stat().st_mode))"], interface="script"),
+    ],
+    "--hard-link": [
+        *([] if IS_CONTROL else [Run([LINK_CELL]), "rm rows.txt link.txt"]),
+        Run([LINK_CELL]),
+        Run(["import os\nprint(os.path.samefile('rows.txt', 'link.txt'))"], interface="script"),
+    ],
+}
+compare_with_reference(*select_case(CASES))

@@ -7,7 +7,7 @@ inaccurate sentence, which was corrected, or a defect of the product, which no s
 | --- | --- | --- |
 | 1 | Two copies against the embedded cluster | Sentence: P1 needs several machines, and `--stores 1` keeps one copy. |
 | 2, 18 | `import --attach` commits before its results are copied or verified | Product: the checkpoint is [pending](bugs/attach-commits-before-results.md), and a [corrupt result](bugs/damaged-attached-bundle.md) is a miss. |
-| 3 | One result for each fingerprint | Imports have their own namespace, and a lost result is replaced; both are stated limits of P3. Racing kernels are a defect, `known_racing_cells_keep_two_results.py`. |
+| 3 | One result for each fingerprint | Imports have their own namespace, and a lost result is replaced; both are stated limits of P3. Racing kernels are a defect, `tests/notebook/regressions/racing_cells_keep_two_results.py`. |
 | 4 | What a fingerprint includes | Sentence: P3 means the fingerprint with its variant. |
 | 5, 15 | A third outcome of a read | Sentence: an unreachable copy is not a miss, and the read fails after 120 s. Recomputing would give a nondeterministic task a second result. |
 | 6 | Which checkpoints `gc` keeps | Sentence: a commit replaces the earlier ones of its run. |

@@ -8,6 +8,6 @@
 
 **Fix.** A volatile task reports only its own staged changes.
 
-**Test.** These scripts in `tests/known_bugs/scripts/`: `parent_task_reverts_update_of_nested_output.py`, `parent_task_deletes_outputs_of_returned_refs.py`, `retargeted_link_overwrites_other_directory.py`.
+**Test.** `tests/outputs/regressions/parent_task_reverts_update_of_nested_output.py`, `tests/outputs/regressions/parent_task_deletes_outputs_of_returned_refs.py`, `tests/outputs/regressions/retargeted_link_overwrites_other_directory.py`.
 
 **Cost.** The omitted files are not in checkpoints or bundles. Not measured.

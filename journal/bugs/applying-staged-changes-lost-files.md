@@ -16,6 +16,6 @@ A first version restarted every attempt that had replaced an input. It killed ta
 It also failed a parent whose nested tasks had appended. Such an attempt now continues, unless an open entry cannot be moved.
 
 **Test.** `test_failure_to_apply_a_move_keeps_its_source` and `test_open_output_on_another_file_system_keeps_later_writes` in
-`tests/outputs/test_unstaged_changes.py`, and `tasks/unstaged_overwrite_resets_mode.py`.
+`tests/outputs/test_unstaged_changes.py`, and `tests/outputs/regressions/unstaged_overwrite_resets_mode.py`.
 
 **Cost.** The first part of such a task executes twice. Not measured.

@@ -8,6 +8,6 @@
 
 **Fix.** That digest is not compared for a record of an earlier release, unless the replay also changed a module of the standard library.
 
-**Test.** `operator/autoreload_prevents_continuing_after_upgrade.py`.
+**Test.** `tests/compatibility/regressions/autoreload_prevents_continuing_after_upgrade.py`.
 
 **Cost.** Such a replay is trusted to give the shell, the loggers and the interpreter the same settings again.

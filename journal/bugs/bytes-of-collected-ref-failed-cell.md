@@ -9,6 +9,6 @@
 **Fix.** It omits a digest that the store lacks, unless this process pickled the Ref and so may be able to recompute its value.
 
 **Test.** `test_bytes_of_a_collected_ref_can_be_committed`, `test_task_can_return_the_bytes_of_a_collected_ref` and
-`known/known_bytes_of_collected_ref_fail_cell.py`.
+`tests/gc/regressions/bytes_of_collected_ref_fail_cell.py`.
 
 **Cost.** Serializing such bytes asks the store. Their identity changes if the value is saved again, which reruns the work that uses them.

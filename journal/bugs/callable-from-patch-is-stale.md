@@ -10,7 +10,7 @@
 
 **Fix.** The calls of its nested code, and of the library's functions and methods that it names, are counted too.
 
-**Test.** `known/known_callable_from_patch_is_stale.py`, and `patch_returned_instance` in
+**Test.** `tests/reruns/regressions/callable_from_patch_is_stale.py`, and `patch_returned_instance` in
 `tests/reruns/cases/hidden_state.toml`.
 
 **Cost.** A callable that the patch takes from a container, or whose code Python 3.11 had already specialized, is not

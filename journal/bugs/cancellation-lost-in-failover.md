@@ -11,7 +11,7 @@ remembers the latest 50,000 of those ids. A review for races showed that a worke
 
 **Test.** `test_cancellation_after_a_failover_revokes_only_its_own_unshared_tasks` and
 `test_cancellation_revokes_a_claim_that_moves_after_it` in `tests/execution/test_task_queue.py`, and
-`history/interrupt_during_failover_is_lost.py` in `tests/known_bugs/scripts/`.
+`tests/execution/regressions/interrupt_during_failover_is_lost.py`.
 
 **Cost.** The new method `queue.cancel_calls`, and one round trip per cancelled batch. During a failover, an interrupted client
 exits up to 15 s later.

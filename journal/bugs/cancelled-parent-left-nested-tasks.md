@@ -10,6 +10,6 @@
 of that attempt. The nested tasks of a crashed or lost parent still finish for its next attempt.
 
 **Test.** `test_killed_parent_cancels_only_its_own_unshared_tasks` in `tests/execution/test_task_queue.py`, and
-`history/interrupt_leaves_nested_tasks_running.py` in `tests/known_bugs/scripts/`.
+`tests/execution/regressions/interrupt_leaves_nested_tasks_running.py`.
 
 **Cost.** The new method `queue.cancel_nested`.

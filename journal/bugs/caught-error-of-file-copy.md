@@ -8,6 +8,6 @@
 
 **Fix.** Work is volatile if that copy raises.
 
-**Test.** `history/caught_error_of_file_copy_is_saved.py`.
+**Test.** `tests/outputs/regressions/caught_error_of_file_copy_is_saved.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** A row counts only if its task saw the versions of cell N.
 
-**Test.** `dask/checkpoint_cell_gives_later_blocks.py` in `tests/known_bugs/fixed.txt`.
+**Test.** `tests/dask_integration/regressions/checkpoint_cell_gives_later_blocks.py`.
 
 **Cost.** A block whose row saw other versions is computed again, or refused if its file has changed; the comparison was not measured.

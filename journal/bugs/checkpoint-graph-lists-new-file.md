@@ -9,7 +9,7 @@ included it without an error.
 
 **Fix.** A listing counts if it differs and its directory changed after the commit. The run's own outputs precede that.
 
-**Test.** `dask/checkpoint_lazy_value_lists_new_file.py` in `tests/known_bugs/fixed.txt`.
+**Test.** `tests/dask_integration/regressions/checkpoint_lazy_value_lists_new_file.py`.
 
 **Later.** The listings of an import are [compared too](imported-lazy-value-listed-new-file.md).
 

@@ -9,6 +9,6 @@
 **Fix.** Before a cell unlinks the file, the managers in the dataset's layers and their exposed values are assigned to its closer.
 A manager closes when all the datasets that share it have closed.
 
-**Test.** `tasks/closed_dataset_keeps_replaced_file.py` and `test_closing_a_restored_chunked_dataset_keeps_the_replaced_file_of_another`.
+**Test.** `tests/reruns/regressions/closed_dataset_keeps_replaced_file.py` and `test_closing_a_restored_chunked_dataset_keeps_the_replaced_file_of_another`.
 
 **Cost.** One search of those layers for each such unlink.

@@ -28,7 +28,7 @@ that is down has others. Erasing the members automatically could erase the only 
 **Checked on real processes.** In the original scenario, all three store nodes refused and named the restore, and `list` and `gc` failed.
 After that restore and `gc --keep-unused 0s`, both notebooks were listed, and the random value was unchanged (one run).
 
-**Test.** `tests/server/test_change_log.py`, and `history/known_old_etcd_disk_loses_commits.py`, which now runs the restore that the nodes ask for,
+**Test.** `tests/server/test_change_log.py`, and `tests/cluster/regressions/old_etcd_disk_loses_commits.py`, which now runs the restore that the nodes ask for,
 from a backup that precedes the commit.
 
 **Cost.** Each commit, prune and revocation adds a round trip and a small fsynced file on up to three nodes. Not measured.

@@ -11,6 +11,6 @@
 **Fix.** It inherits that of the last import or plain run of its name. If every run is a continuation, it keeps the import, because the
 inputs may be absent.
 
-**Test.** `tests/known_bugs/scripts/bundles/from_cell_moves_own_notebook_into_import.py`.
+**Test.** `tests/bundle/regressions/from_cell_moves_own_notebook_into_import.py`.
 
 **Cost.** A plain run after a continuation no longer reuses the import's results, and executes the cells that it has not saved itself.

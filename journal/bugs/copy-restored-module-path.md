@@ -8,6 +8,6 @@
 
 **Fix.** Once a local module uses `__file__`, the parts count too.
 
-**Tests.** `bundles/copy_restores_module_path_of_original.py`, and `included_inputs_do_not_allow_edit.py --module-path`.
+**Tests.** `tests/bundle/regressions/copy_restores_module_path_of_original.py`, and `tests/bundle/regressions/included_inputs_do_not_allow_edit.py --module-path`.
 
 **Cost.** A copy or a partner executes the cells that use such a variable, as with `Path.cwd()`. A partner without the inputs [restores them](module-path-failed-unedited-partner.md).

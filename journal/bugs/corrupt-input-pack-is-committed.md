@@ -12,4 +12,4 @@
 
 **Cost.** Included inputs are read twice.
 
-**Test.** `tests/known_bugs/scripts/bundles/corrupt_input_pack_is_committed.py`.
+**Test.** `tests/bundle/regressions/corrupt_input_pack_is_committed.py`.

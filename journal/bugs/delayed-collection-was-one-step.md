@@ -9,6 +9,6 @@ translation.
 
 **Fix.** The translation removes the wrapper.
 
-**Test.** `scientist/deferred_write_saves_no_tasks.py` in `tests/known_bugs/fixed.txt`.
+**Test.** `tests/dask_integration/regressions/deferred_write_saves_no_tasks.py`.
 
 **Cost.** The collection's steps become tasks, whose results take store space; not measured.

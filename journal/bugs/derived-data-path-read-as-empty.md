@@ -9,6 +9,6 @@
 **Fix.** The export finds the author's directory from the recorded digest of the location, and assumes and includes each input
 below it under its relative path too.
 
-**Test.** `bundles/derived_data_path_reads_as_empty.py`.
+**Test.** `tests/bundle/regressions/derived_data_path_reads_as_empty.py`.
 
 **Cost.** A bundle lists each such input under two paths; the size was not measured.

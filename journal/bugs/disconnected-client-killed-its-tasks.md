@@ -9,6 +9,6 @@ the task of a suspended client.
 
 **Fix.** That attempt is undone.
 
-**Test.** `tasks/client_exit_kills_task_during_rewrite.py` and `history/failover_kills_task_of_paused_client.py`.
+**Test.** `tests/outputs/regressions/client_exit_kills_task_during_rewrite.py` and `tests/execution/regressions/failover_kills_task_of_paused_client.py`.
 
 **Cost.** The other bug is open again.

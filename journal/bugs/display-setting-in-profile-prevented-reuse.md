@@ -8,6 +8,6 @@
 
 **Fix.** Figure formats and `autoreload` lines do not count.
 
-**Test.** `jupyter/display_setting_in_profile_blocks_partner.py`.
+**Test.** `tests/bundle/regressions/display_setting_in_profile_blocks_partner.py`.
 
 **Cost.** A restored figure has the format of the kernel that saved it.

@@ -6,6 +6,6 @@
 
 **Fix.** A small input is left out, with a warning, if it is hidden or a cell read it while setting an unsaved variable.
 
-**Test.** `bundles/dotenv_file_is_exported.py`.
+**Test.** `tests/bundle/regressions/dotenv_file_is_exported.py`.
 
 **Cost.** A small public file that such a cell reads must be sent separately.

@@ -10,6 +10,6 @@
 
 **Fix.** A directory without node files is refused.
 
-**Test.** `tests/known_bugs/scripts/operator/down_with_user_file_reports_success.py`.
+**Test.** `tests/cluster/regressions/down_with_user_file_reports_success.py`.
 
 **Cost.** `cluster down` now fails in such a directory, where it exited with 0.

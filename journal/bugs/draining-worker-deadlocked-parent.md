@@ -8,6 +8,6 @@
 
 **Fix.** While it runs a parent, it accepts more deeply nested tasks.
 
-**Test.** `history/draining_workers_deadlock_parent_tasks.py` in `tests/known_bugs/scripts/`.
+**Test.** `tests/execution/regressions/draining_workers_deadlock_parent_tasks.py`.
 
 **Cost.** Those may be tasks of other workers' parents, which lengthens the drain.

@@ -8,7 +8,7 @@
 
 **Failed attempt.** The export included `CellRecord.import_inputs` of earlier cells. The independent test of that change found a token and a password file in the bundle, so it was undone.
 
-**Left.** The export names those files, and an edit fails until the partner has them. `bundles/failed_edit_discards_imported_cell.py --edit` is expected to fail.
+**Left.** The export names those files, and an edit fails until the partner has them. `tests/bundle/regressions/failed_edit_discards_imported_cell.py --edit` is expected to fail.
 
 **Test.** `test_editable_bundle_omits_what_an_earlier_module_read_at_import`.
 

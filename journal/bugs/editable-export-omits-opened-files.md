@@ -11,6 +11,6 @@
 **Fix.** The export adds the files of the cells that made their file-backed variables, and all of each Zarr store that
 they read.
 
-**Test.** `bundles/editable_from_omits_needed_inputs.py`, with and without `--zarr`.
+**Test.** `tests/bundle/regressions/editable_from_omits_needed_inputs.py`, with and without `--zarr`.
 
 **Cost.** The bundle has every file that such an earlier cell read.

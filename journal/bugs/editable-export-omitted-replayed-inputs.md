@@ -9,6 +9,6 @@
 **Fix.** The export plans the replays of the editable cells, and adds the inputs of those that cannot be skipped. It plans before
 exclusions apply, so excluding a variable never adds the file from which it came.
 
-**Tests.** `test_editable_bundle_has_the_inputs_of_replayed_cells`, and `bundles/included_inputs_do_not_allow_edit.py --polars`.
+**Tests.** `test_editable_bundle_has_the_inputs_of_replayed_cells`, and `tests/bundle/regressions/included_inputs_do_not_allow_edit.py --polars`.
 
 **Cost.** Such a bundle is larger by those inputs.

@@ -8,6 +8,6 @@
 
 **Fix.** That attribute is a known cache. A real change to openpyxl that a later cell reaches only through pandas still makes the run go back.
 
-**Test.** `jupyter/excel_export_reruns_earlier_cell.py` in `tests/known_bugs/scripts/`.
+**Test.** `tests/reruns/regressions/excel_export_reruns_earlier_cell.py`.
 
 **Cost.** None is known.

@@ -13,4 +13,4 @@ from another.
 
 **Cost.** A task that computes while its futures are pending shares its slot.
 
-**Test.** `tests/known_bugs/scripts/tasks/executor_in_task_deadlocks.py`.
+**Test.** `tests/execution/regressions/executor_in_task_deadlocks.py`.

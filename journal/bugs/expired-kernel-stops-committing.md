@@ -12,6 +12,6 @@
 
 **Rejected.** Forgetting the expiry after the next commit. A cell that is running then may have lost its first tasks.
 
-**Test.** `tests/known_bugs/scripts/jupyter/expired_kernel_stops_committing_after_restore.py`.
+**Test.** `tests/notebook/regressions/expired_kernel_stops_committing_after_restore.py`.
 
 **Cost.** A commit no longer requires the task entries of a loaded checkpoint's cells, so it can name tasks that were invalidated.

@@ -8,6 +8,6 @@
 
 **Fix.** An additional worker logs the cause and drains when its credential expires. A parent that is running then can still fail.
 
-**Test.** `operator/expired_worker_fails_other_users_tasks.py`.
+**Test.** `tests/cluster/regressions/expired_worker_fails_other_users_tasks.py`.
 
 **Cost.** Such a worker no longer runs tasks without nested calls.

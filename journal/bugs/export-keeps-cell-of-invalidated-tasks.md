@@ -11,6 +11,6 @@
 **Fix.** The exported checkpoint does not index such a cell, and the export warns.
 
 **Test.** `test_cell_with_invalidated_tasks_is_not_mixed_with_their_new_results`, and
-`history/invalidate_empties_unfinished_export.py`.
+`tests/invalidation/regressions/invalidate_empties_unfinished_export.py`.
 
 **Cost.** The partner executes that cell.

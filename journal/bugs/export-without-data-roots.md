@@ -6,6 +6,6 @@
 
 **Fix.** `NotebookSource.roots` does, and the export describes the layout with them.
 
-**Test.** `bundles/absent_input_reads_as_empty.py --unknown-root`.
+**Test.** `tests/bundle/regressions/absent_input_reads_as_empty.py --unknown-root`.
 
 **Cost.** Equal runs with other directories for their roots have different checkpoint digests.

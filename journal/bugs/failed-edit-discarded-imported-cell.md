@@ -8,6 +8,6 @@
 
 **Fix.** A cell with an absent input is not discarded.
 
-**Test.** `bundles/failed_edit_discards_imported_cell.py`.
+**Test.** `tests/bundle/regressions/failed_edit_discards_imported_cell.py`.
 
 **Cost.** No more reruns, but the edit itself still fails until the partner has the file.

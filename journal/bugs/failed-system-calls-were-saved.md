@@ -13,7 +13,7 @@ directories and local modules that only its user could read.
 checked for both accounts, and a denial fails the call and moves the task to the private worker. `find_spec` probes the notebook's
 directory.
 
-**Test.** `cells/caught_emfile_is_saved.py`, `cells/chmod_of_script_reruns_nothing.py`, `operator/denied_directory_is_not_an_input.py`, the
+**Test.** `tests/tracing/regressions/caught_emfile_is_saved.py`, `tests/tracing/regressions/chmod_of_script_reruns_nothing.py`, `tests/accounts/regressions/denied_directory_is_not_an_input.py`, the
 two `operator/service_worker_*.py` scripts and `tests/outputs/test_service_account.py`.
 
 **Cost.** Two more system calls in the supervisor for each open, and an access check for each directory. Not measured.

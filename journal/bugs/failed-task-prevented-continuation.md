@@ -11,7 +11,7 @@
 **Open cases.** Equal results are still refused if their encoding changed between the releases, as for a set of strings, or if threads submit the
 tasks in another order. The comparison stays, because it replaces a silent wrong answer. No further fix was attempted.
 
-**Test.** `operator/failed_task_prevents_continuing_after_upgrade.py`. With `--set`, it is expected to fail.
+**Test.** `tests/compatibility/regressions/failed_task_prevents_continuing_after_upgrade.py`. With `--set`, it is expected to fail.
 
 **Cost.** A saved table has no positions. The independent test of this fix showed that a replay is accepted if another call fails than before and
 the remaining results are equal, so the rebuilt object differs. It saw the same once with a checkpoint of this release, when a caught failure did not

@@ -8,7 +8,7 @@
 
 **Fix.** The worker names the parents of the claims that it moves. A queue remembers cancelled attempts for 60 s.
 
-**Test.** `test_cancellation_of_a_parent_revokes_a_moved_claim`, and `history/failover_loses_cancellation_of_nested_tasks.py`.
+**Test.** `test_cancellation_of_a_parent_revokes_a_moved_claim`, and `tests/execution/regressions/failover_loses_cancellation_of_nested_tasks.py`.
 
 **Cost.** The new method `queue.restore_parents`. A nested task that another call shares starts again if its claim moves within
 those 60 s, and before that call is resubmitted.

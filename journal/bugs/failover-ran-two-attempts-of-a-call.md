@@ -1,6 +1,6 @@
 # A failover ran two attempts of a call, which failed each other
 
-**Found by** CI, where `history/store_restart_fails_logging_tasks.py` failed once after [its fix](store-restart-failed-appending-tasks.md).
+**Found by** CI, where `tests/execution/regressions/store_restart_fails_logging_tasks.py` failed once after [its fix](store-restart-failed-appending-tasks.md).
 
 **Symptom.** A map of tasks that append to a log failed with "may have been applied twice", although no worker was lost. The script passed
 104 further runs. With random pauses of up to 0.8 s in its processes, it failed 2 of 12, and 2 of 12 with nested tasks.

@@ -12,6 +12,6 @@ to the index and 204 KiB to the log.
 **Incomplete attempt.** The first fix measured only the index file, and the test then failed in CI and in 3 of 12 further runs. In
 those, the rows were still unflushed when the disk filled, so the reserve had stayed at 256 KiB. Each unflushed row now counts as 256 bytes.
 
-**Test.** `history/failover_reserve_is_too_small.py` in `tests/known_bugs/scripts/`.
+**Test.** `tests/cluster/regressions/failover_reserve_is_too_small.py`.
 
 **Cost.** Up to 6 MiB more on each store node.

@@ -8,6 +8,6 @@
 
 **Fix.** One number of up to ten digits may be joined to known words. Splitting at every digit would export hexadecimal tokens.
 
-**Test.** `bundles/formatted_public_url_is_withheld.py`.
+**Test.** `tests/bundle/regressions/formatted_public_url_is_withheld.py`.
 
 **Cost.** A secret in a URL that consists of known words and one number of up to ten digits is no longer withheld.

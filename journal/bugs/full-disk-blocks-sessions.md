@@ -10,7 +10,7 @@
 
 **Fix.** An 8 MiB reserve file is deleted when the disk is full.
 
-**Test.** `storage/full_disk_blocks_reads.py`.
+**Test.** `tests/storage/regressions/full_disk_blocks_reads.py`.
 
 **Cost.** 8 MiB for each SQLite coordinator. A program that keeps writing can take that space too, and a compressing
 file system reserves less.

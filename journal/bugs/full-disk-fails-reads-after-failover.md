@@ -15,6 +15,6 @@ reveals its own.
 **Still open.** Reads fail again once that space is used, by these writes, the backfill or another program. A large index exceeds it.
 With three nodes, only one disk can then be written, and an entry may be returned only once two have it.
 
-**Test.** `history/full_disk_fails_reads_after_failover.py`. With `--exhausted` it is expected to fail.
+**Test.** `tests/cluster/regressions/full_disk_fails_reads_after_failover.py`. With `--exhausted` it is expected to fail.
 
 **Cost.** Four times the size of the index on each store node, from 256 KiB to 8 MiB. A fixed 8 MiB broke the bound on a small store's disk use.

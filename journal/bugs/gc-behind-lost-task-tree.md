@@ -16,4 +16,4 @@ it twice.
 
 **Cost.** A lost tree stops collection until its run is pruned, as a lost manifest did.
 
-**Test.** `tests/known_bugs/scripts/operator/gc_deletes_results_behind_lost_task_tree.py`.
+**Test.** `tests/gc/regressions/gc_deletes_results_behind_lost_task_tree.py`.

@@ -11,6 +11,6 @@ ran `gc --keep-unused 0s`. The cell could not read its value.
 invalidation.
 
 **Test.** `test_superseded_entry_keeps_its_result_for_the_session_that_reused_it` in `tests/gc/test_collection.py`, and
-`history/gc_deletes_replaced_parent_result_in_use.py` in `tests/known_bugs/scripts/`.
+`tests/gc/regressions/gc_deletes_replaced_parent_result_in_use.py`.
 
 **Cost.** One index record per flagged entry, until `gc` removes it.

@@ -6,6 +6,6 @@
 
 **Fix.** An empty listing in or below an absent input fails, unless the author's was empty too.
 
-**Tests.** `bundles/edited_pattern_lists_only_included_inputs.py`, and `derived_data_path_reads_as_empty.py --link`.
+**Tests.** `tests/bundle/regressions/edited_pattern_lists_only_included_inputs.py`, and `tests/bundle/regressions/derived_data_path_reads_as_empty.py --link`.
 
 **Cost.** A partner's new pattern there fails even if it would match none of the author's files.

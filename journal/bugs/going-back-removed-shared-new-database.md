@@ -8,6 +8,6 @@
 
 **Fix.** Such a file gets a version that matches nothing, so it stays, with the notice that the update cannot be undone.
 
-**Test.** `rollback_removes_new_shared_database.py` in `tests/known_bugs/fixed.txt`.
+**Test.** `tests/outputs/regressions/rollback_removes_new_shared_database.py`.
 
 **Cost.** The cell's own update then repeats. One more status call per file that such a cell wrote; not measured.

@@ -8,7 +8,7 @@
 
 **Fix.** The content is restored with the other files, the write-ahead log included. That needs a local disk, no write by another process that inotify saw, and a lease that proves that nobody has the file open. The updated version gets a backup.
 
-**Test.** `tests/notebook/test_file_rollback.py`, `cells/rollback_corrupts_database.py` and `cells/rollback_is_partial.py`.
+**Test.** `tests/notebook/test_file_rollback.py`, `tests/outputs/regressions/rollback_corrupts_database.py` and `tests/outputs/regressions/rollback_is_partial.py`.
 
 **Cost.** Up to 64 MB more memory per run.
 

@@ -11,6 +11,6 @@ record of the first insert was dropped, so undoing the second passed for a compl
 **Fix.** Earlier content is kept only if no process has the file open when the cell ends, and no earlier update was dropped. A task
 reports the version of each file that it created, and the rollback leaves a file with another version.
 
-**Test.** `rollback_removes_row_of_other_process.py` and `rollback_repeats_update_without_notice.py` in `tests/known_bugs/fixed.txt`.
+**Test.** `tests/outputs/regressions/rollback_removes_row_of_other_process.py` and `tests/outputs/regressions/rollback_repeats_update_without_notice.py`.
 
 **Cost.** A cell that updates a file in place lists its open files once; not measured. In these cases the update is not undone.

@@ -8,6 +8,6 @@
 
 **Fix.** An assumed URL that is unavailable counts as absent too.
 
-**Test.** `bundles/hard_link_of_download_fails_partner.py`.
+**Test.** `tests/bundle/regressions/hard_link_of_download_fails_partner.py`.
 
 **Cost.** If a link or copied mode differs and no file is absent, a check requests the version of each assumed URL.

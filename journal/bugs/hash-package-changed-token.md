@@ -8,6 +8,6 @@
 
 **Fix.** They are inputs of work whose own code tokenizes a buffer.
 
-**Test.** `known/known_incidental_package_changes_dask_token.py` in `tests/known_bugs/fixed.txt`.
+**Test.** `tests/dask_integration/regressions/incidental_package_changes_dask_token.py`.
 
 **Cost.** Such work executes again when one of those packages is installed, upgraded or removed.

@@ -11,7 +11,7 @@
 **Fix.** The code that hashes, stores or searches a user's file opens it through `formats/file_locks.py`. If the file has a record lock and
 the process has another descriptor of it, the descriptor is retained and reused. A later read of any file closes it once the lock is gone.
 
-**Test.** `tests/notebook/test_record_locks.py`, and `cells/sqlite_connection_loses_its_locks.py` with and without `--transaction`.
+**Test.** `tests/notebook/test_record_locks.py`, and `tests/outputs/regressions/sqlite_connection_loses_its_locks.py` with and without `--transaction`.
 
 **Cost.** One `F_OFD_GETLK` for each file read, which is a request to the server on NFS.
 

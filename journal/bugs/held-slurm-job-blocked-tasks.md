@@ -9,6 +9,6 @@
 **Fix.** Such jobs are cancelled and count as failures. Treating every held job alike was rejected, because a user's or an administrator's hold is
 deliberate.
 
-**Test.** `contracts/held_slurm_job_blocks_tasks.py`.
+**Test.** `tests/server/regressions/held_slurm_job_blocks_tasks.py`.
 
 **Cost.** None is recorded.

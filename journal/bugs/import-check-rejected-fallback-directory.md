@@ -8,6 +8,6 @@
 
 **Fix.** It searches only the directories before the notebook's, once for each module and call.
 
-**Test.** `known/import_check_rejects_fallback_directory.py` in `tests/known_bugs/scripts/`.
+**Test.** `tests/bundle/regressions/import_check_rejects_fallback_directory.py`.
 
 **Cost.** None is known. The imports were not timed again.

@@ -11,6 +11,6 @@ then be restored only by replaying its cell, before any other cell.
 
 **Fix.** An import that patches a library is compared with the changes that were committed before it.
 
-**Test.** `scientist/partner_edit_fails_after_intake_catalog.py` in `tests/known_bugs/fixed.txt`.
+**Test.** `tests/bundle/regressions/partner_edit_fails_after_intake_catalog.py`.
 
 **Cost.** No more reruns are known: the fix removes a replay, and its comparison was not measured.

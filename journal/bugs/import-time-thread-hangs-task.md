@@ -11,7 +11,7 @@
 **Fix.** The fork server notes each package whose import leaves any other Python thread. Its processes then run no task, and the worker replaces it.
 From then on, task processes import that package for themselves.
 
-**Test.** `tests/known_bugs/scripts/stress/known_import_time_thread_hangs_task.py`.
+**Test.** `tests/execution/regressions/import_time_thread_hangs_task.py`.
 
 **Cost.** The worker's fork servers restart once for each such package. Its tasks have only the common libraries preloaded. Not measured.
 Native threads are not counted: OpenBLAS starts them at import, and restarts them after a fork.

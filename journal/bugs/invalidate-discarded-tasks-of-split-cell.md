@@ -9,6 +9,6 @@
 **Fix.** If the writer has another source, its tasks stay when a cell that was added or edited since then uses them.
 Invalidating that cell discards them.
 
-**Test.** `history/invalidate_discards_tasks_of_earlier_cell.py` in `tests/known_bugs/scripts/`.
+**Test.** `tests/invalidation/regressions/invalidate_discards_tasks_of_earlier_cell.py`.
 
 **Cost.** A user who also distrusts those tasks needs a second `invalidate`.

@@ -11,6 +11,6 @@ deletion, the old content was restored.
 then looks the cell up in the index, and discards each execution that wrote an absent file which the cell found present. That
 finds the writers that were pruned or ran under another name.
 
-**Test.** `history/invalidate_keeps_result_of_guarded_output.py` in `tests/known_bugs/scripts/`, also with `--task` and `--other-name`.
+**Test.** `tests/invalidation/regressions/invalidate_keeps_result_of_guarded_output.py`, also with `--task` and `--other-name`.
 
 **Cost.** For a cell with a guarded file, `invalidate` reads every checkpoint of the notebook.

@@ -9,6 +9,6 @@
 **Fix.** The process sends each nested result to its worker before the task can read it. If it dies, the worker stores the tree
 with the failure. The tasks below a nested parent that is still running are [found separately](invalidate-missed-unfinished-calls.md).
 
-**Test.** `history/invalidate_keeps_nested_results_of_killed_parent.py` in `tests/known_bugs/scripts/`.
+**Test.** `tests/invalidation/regressions/invalidate_keeps_nested_results_of_killed_parent.py`.
 
 **Cost.** One message to the worker per group of nested results, whose rows it holds until the parent ends. Not timed.

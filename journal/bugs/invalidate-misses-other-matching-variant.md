@@ -10,7 +10,7 @@ the variant in the checkpoint.
 
 **Attempt.** The command discarded every listed variant of the cell's calls, and the script passed. The independent test of that change showed that
 a colleague who made the same calls on other files then lost their task results: their export had none, and their next run drew new samples.
-That is more common and worse, so the change was undone. `history/invalidate_discards_tasks_of_other_inputs.py` guards against it.
+That is more common and worse, so the change was undone. `tests/invalidation/regressions/invalidate_discards_tasks_of_other_inputs.py` guards against it.
 Discarding only the variants whose file observations agree with the cell's was not tried.
 
 **Test.** `history/invalidate_misses_other_matching_variant.py`, expected to fail.

@@ -11,6 +11,6 @@ invalidated the cell.
 
 **Fix.** A failing parent stores the tree of its finished tasks, without waiting for the others, and the cell's tree links it.
 
-**Test.** `tests/known_bugs/scripts/history/invalidate_keeps_nested_results_of_failed_parent.py`.
+**Test.** `tests/invalidation/regressions/invalidate_keeps_nested_results_of_failed_parent.py`.
 
 **Cost.** A failing parent writes its task tree to the store; not measured.

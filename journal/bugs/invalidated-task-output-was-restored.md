@@ -8,6 +8,6 @@
 
 **Fix.** It has the hash of any effects.
 
-**Test.** `history/invalidated_task_output_is_restored.py`.
+**Test.** `tests/invalidation/regressions/invalidated_task_output_is_restored.py`.
 
 **Cost.** 34 bytes per task that prints. A cell executes again if one of its tasks was recomputed with other output.

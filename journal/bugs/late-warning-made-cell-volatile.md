@@ -8,6 +8,6 @@
 
 **Fix.** They are filtered and saved.
 
-**Test.** `jupyter/dask_warning_makes_persisting_cell_volatile.py`.
+**Test.** `tests/reruns/regressions/dask_warning_makes_persisting_cell_volatile.py`.
 
 **Cost.** None is recorded.

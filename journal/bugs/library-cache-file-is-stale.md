@@ -10,6 +10,6 @@
 
 **Fix.** Under `~/.cache`, everything is tracked except a list of caches of code and fonts, and names of credentials.
 
-**Test.** `known/known_library_cache_directory_file_is_stale.py`.
+**Test.** `tests/reruns/regressions/library_cache_directory_file_is_stale.py`.
 
 **Cost.** What an unlisted library writes there is saved as an output, and its cell can run once more.

@@ -14,10 +14,10 @@ needed one of those names.
 
 **Later.** Work on a directory that has only some of the author's files [fails](partial-listing-without-names.md).
 
-**Test.** `tests/known_bugs/scripts/bundles/listed_names_are_lost_at_export.py`.
+**Test.** `tests/bundle/regressions/listed_names_are_lost_at_export.py`.
 
 **Second attempt.** A cell that lists its own tasks' outputs was refused when an edit left none
-(`empty_listing_of_task_outputs_is_refused.py`). The bundle now names the listings that select an output. One of 0.2.0 cannot, so that
+(`tests/outputs/regressions/empty_listing_of_task_outputs_is_refused.py`). The bundle now names the listings that select an output. One of 0.2.0 cannot, so that
 edit is still refused there.
 
 **Cost.** A bundle names more listings, and under a bundle of 0.2.0 an edit that rightly leaves such a listing empty is refused.

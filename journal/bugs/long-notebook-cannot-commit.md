@@ -10,6 +10,6 @@
 
 **Fix.** The cells share 128 KiB.
 
-**Test.** `tests/known_bugs/scripts/stress/long_notebook_fails_to_commit.py`.
+**Test.** `tests/notebook/regressions/long_notebook_fails_to_commit.py`.
 
 **Cost.** The dashboard shows shortened reasons for a notebook with many cells.

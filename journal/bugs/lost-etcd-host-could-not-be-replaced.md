@@ -8,6 +8,6 @@
 
 **Fix.** It also removes a member of the same name. `restart` still needs all members, because it would otherwise lose the quorum.
 
-**Test.** `history/lost_etcd_host_cannot_be_replaced.py` in `tests/known_bugs/scripts/`.
+**Test.** `tests/cluster/regressions/lost_etcd_host_cannot_be_replaced.py`.
 
 **Cost.** An empty member removes any member of its name, so names must be unique.

@@ -18,7 +18,7 @@ a second value. Only an operator knows which case it is.
 **Checked on real processes.** Two of eight nodes started empty, and a read waited. With their disks back, none of 500 random results had changed.
 After `drain --force` instead, 31 had, the number with both copies on those nodes. No run used two values of a task (one run each).
 
-**Test.** `tests/known_bugs/scripts/history/lost_entries_mix_two_values_in_one_run.py`. Its first version restarted both nodes with empty
+**Test.** `tests/notebook/regressions/lost_entries_mix_two_values_in_one_run.py`. Its first version restarted both nodes with empty
 disks. Their partitions now wait for an operator, so it removes them with `cluster drain --force`.
 
 **Cost.** Such a run cannot explain its reruns by comparison with the previous checkpoint.

@@ -12,4 +12,4 @@
 
 **Cost.** Other iterables, such as a Series, are captured one item at a time, as generators are.
 
-**Test.** `tests/known_bugs/scripts/tasks/map_drops_items_beyond_len.py`.
+**Test.** `tests/execution/regressions/map_drops_items_beyond_len.py`.

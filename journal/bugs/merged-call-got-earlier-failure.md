@@ -10,6 +10,6 @@ exception.
 **Fix.** It goes only to the calls that were waiting when the attempt was leased. The others get a new attempt.
 
 **Test.** `test_failure_reaches_only_the_calls_that_preceded_its_attempt` in `tests/execution/test_task_queue.py`, and
-`history/run_receives_failure_of_replaced_input.py` in `tests/known_bugs/scripts/`.
+`tests/execution/regressions/run_receives_failure_of_replaced_input.py`.
 
 **Cost.** A failing task runs once more for the calls that arrived during its last attempt.

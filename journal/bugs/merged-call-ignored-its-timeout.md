@@ -10,7 +10,7 @@
 attempt is killed if no other call waits.
 
 **Test.** `test_timeout_limits_the_wait_for_another_calls_attempt` in `tests/execution/test_task_queue.py`, and
-`history/call_joins_attempt_of_killed_run.py --timeout` in `tests/known_bugs/scripts/`.
+`tests/execution/regressions/call_joins_attempt_of_killed_run.py --timeout`.
 
 **Cost.** `EncodedGroup` has two new fields. Such a task can run twice at once. A forced call keeps waiting while another map
 waits too, because the earlier attempt could commit first.

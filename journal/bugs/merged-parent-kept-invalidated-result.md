@@ -8,6 +8,6 @@
 
 **Fix.** The check is skipped only if the execution began for this call.
 
-**Test.** `history/run_joins_parent_with_invalidated_result.py` in `tests/known_bugs/scripts/`.
+**Test.** `tests/invalidation/regressions/run_joins_parent_with_invalidated_result.py`.
 
 **Cost.** A lookup of the nested tasks of a merged parent. Not timed.

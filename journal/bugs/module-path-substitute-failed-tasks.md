@@ -8,6 +8,6 @@
 
 **Fix.** No substitute is built if a dependent cell has tasks.
 
-**Test.** `bundles/module_path_substitute_fails_partner.py` in `tests/known_bugs/scripts/`.
+**Test.** `tests/bundle/regressions/module_path_substitute_fails_partner.py`.
 
 **Cost.** The cell that imports the module executes at the partner, and needs its own inputs.

@@ -10,6 +10,6 @@
 
 **Fix.** It keeps staging only if they have been removed again.
 
-**Test.** `tasks/nested_task_cannot_see_temporary_directory.py`.
+**Test.** `tests/outputs/regressions/nested_task_cannot_see_temporary_directory.py`.
 
 **Cost.** A task that submits tasks while it has a temporary file is volatile.

@@ -10,6 +10,6 @@
 
 **Fix.** It adds each new store address, and replaces the file atomically under the same descriptor.
 
-**Test.** `tests/known_bugs/scripts/operator/nested_tasks_use_drained_store_addresses.py`.
+**Test.** `tests/cluster/regressions/nested_tasks_use_drained_store_addresses.py`.
 
 **Cost.** A worker rewrites one small file when it learns of a new store address.

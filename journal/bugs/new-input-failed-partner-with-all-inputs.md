@@ -6,7 +6,7 @@
 
 **Fix.** It may also have that digest without its newest entries, up to 64.
 
-**Test.** `bundles/new_input_fails_partner_with_all_inputs.py`.
+**Test.** `tests/bundle/regressions/new_input_fails_partner_with_all_inputs.py`.
 
 **Left.** With more or older extra entries, the digest cannot show that the author's are present, and the run still fails.
 

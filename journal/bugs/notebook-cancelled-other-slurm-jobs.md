@@ -8,6 +8,6 @@
 
 **Fix.** A scaler cancels at exit, and counts as failed, only its own jobs.
 
-**Test.** `contracts/ended_notebook_cancels_other_notebooks_slurm_jobs.py`.
+**Test.** `tests/server/regressions/ended_notebook_cancels_other_notebooks_slurm_jobs.py`.
 
 **Cost.** None is recorded.

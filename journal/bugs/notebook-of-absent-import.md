@@ -13,4 +13,4 @@ the same.
 
 **Cost.** A user who has all inputs and no import must delete one key from the notebook's metadata.
 
-**Test.** `tests/known_bugs/scripts/operator/restore_drops_assumed_inputs_of_import.py`.
+**Test.** `tests/cluster/regressions/restore_drops_assumed_inputs_of_import.py`.

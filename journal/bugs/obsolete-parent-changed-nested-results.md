@@ -12,6 +12,6 @@ parent relied on markers that `gc` had deleted.
 A forced cell keeps an index entry until its tasks have
 finished, and a task that would discard a result without that entry fails instead.
 
-**Test.** `history/paused_parent_changes_nested_results.py` in `tests/known_bugs/scripts/`, also with `--force`.
+**Test.** `tests/execution/regressions/paused_parent_changes_nested_results.py`, also with `--force`.
 
 **Cost.** A killed client leaves its entry until `gc`, so its running forced parents still discard.

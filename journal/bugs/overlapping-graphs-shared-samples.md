@@ -8,7 +8,6 @@
 
 **Fix.** A graph stays pending until a call draws or all have finished. Graphs with one count share a `SampleSequence`.
 
-**Test.** `tests/dask_integration/test_distinct_samples.py`. Also `dask/overlapping_graphs_share_samples.py` in
-`tests/known_bugs/fixed.txt`.
+**Test.** `tests/dask_integration/test_distinct_samples.py`. Also `tests/dask_integration/regressions/overlapping_graphs_share_samples.py`.
 
 **Cost.** Equal random calls of overlapping graphs all execute, instead of sharing one result.

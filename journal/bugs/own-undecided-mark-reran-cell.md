@@ -9,6 +9,6 @@ the readers of its array too.
 
 **Fix.** Before a cell runs again, its marks are removed if their calls have finished, as its array labels are.
 
-**Test.** `jupyter/run_all_repeats_readers_of_persisted_array.py` in `tests/known_bugs/fixed.txt`.
+**Test.** `tests/notebook/regressions/run_all_repeats_readers_of_persisted_array.py`.
 
 **Cost.** No more reruns are known, but a cell whose calls are unfinished still executes again.

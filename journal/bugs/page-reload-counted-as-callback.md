@@ -8,6 +8,6 @@
 
 **Fix.** Only comm messages with a handler count.
 
-**Test.** `jupyter/page_reload_changes_unsaved_variable.py`.
+**Test.** `tests/notebook/regressions/page_reload_changes_unsaved_variable.py`.
 
 **Cost.** None is recorded.

@@ -19,10 +19,10 @@ run again whenever an input returned to an earlier state. That now happens only 
 
 **Cost.** Reusing a parent costs one lookup for each task below it. Not measured.
 
-**Test.** `parent_task_keeps_invalidated_nested_result.py`, `parent_task_mixes_imported_and_local_results.py` and
-`gc_deletes_nested_results_of_reused_parent.py` in `tests/known_bugs/scripts/history/`.
+**Test.** `tests/invalidation/regressions/parent_task_keeps_invalidated_nested_result.py`, `tests/bundle/regressions/parent_task_mixes_imported_and_local_results.py` and
+`tests/gc/regressions/gc_deletes_nested_results_of_reused_parent.py`.
 
 **Second attempt.** The independent test of this fix broke it twice. Every parent under an import had the tree in its variant, so one
-call could have two entries: the archive hid the older (`archived_parent_task_is_not_found.py`), and `invalidate` discarded only one
-(`invalidated_parent_task_has_second_entry.py`). Now a parent gets an alternate variant only if its call rejected the plain one. The
+call could have two entries: the archive hid the older (`tests/bundle/regressions/archived_parent_task_is_not_found.py`), and `invalidate` discarded only one
+(`tests/invalidation/regressions/invalidated_parent_task_has_second_entry.py`). Now a parent gets an alternate variant only if its call rejected the plain one. The
 alternate is the plain variant with a suffix, so `invalidate` finds both, and a list that has one is not archived.

@@ -8,7 +8,7 @@
 that directory only if it has the author's digest. Listings that select an output or the notebook are not marked, because every
 run changes them.
 
-**Test.** `bundles/absent_input_reads_as_empty.py --partial-listing`.
+**Test.** `tests/bundle/regressions/absent_input_reads_as_empty.py --partial-listing`.
 
 **Cost.** With a marked listing, a partner can add only 64 files to the directory.
 

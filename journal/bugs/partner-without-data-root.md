@@ -14,9 +14,9 @@ under those too.
 
 **Later.** A checkpoint [records the directories](export-without-data-roots.md). They are still unknown for a bundle of 0.1.0 or 0.2.0.
 
-**Test.** `tests/known_bugs/scripts/bundles/undefined_data_root_reads_as_empty.py`.
+**Test.** `tests/bundle/regressions/undefined_data_root_reads_as_empty.py`.
 
 **Second attempt.** Code that tests for the author's root in order to choose the partner's was refused
-(`probe_of_authors_data_root_is_refused.py`). That test is allowed if the partner's root is not empty.
+(`tests/bundle/regressions/probe_of_authors_data_root_is_refused.py`). That test is allowed if the partner's root is not empty.
 
 **Cost.** A bundle reveals the directories of the author's data roots, and such an edit fails until the partner has the data.

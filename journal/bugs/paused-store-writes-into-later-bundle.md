@@ -14,7 +14,7 @@ deletes the temporary files, so a stale writer fails either the check or the ren
 **Still open.** An object store has no such rename. There a node that pauses between its last check and the end of its upload still
 writes the pack.
 
-**Test.** `tests/known_bugs/scripts/history/paused_store_writes_excluded_value_to_bundle.py`.
+**Test.** `tests/bundle/regressions/paused_store_writes_excluded_value_to_bundle.py`.
 
 **Cost.** One more read of the marker per pack; not measured.
 

@@ -13,4 +13,4 @@
 **Cost.** A task that was invalidated before, and whose client disconnects while it runs, executes again in the next run.
 After a failover, [its own call still gets the result](attempt-after-invalidate-is-dropped.md).
 
-**Test.** `tests/known_bugs/scripts/history/paused_worker_restores_invalidated_result.py`.
+**Test.** `tests/invalidation/regressions/paused_worker_restores_invalidated_result.py`.

@@ -10,6 +10,6 @@
 
 **Fix.** Waiting in another process than the submitter raises an error that says to wait before the fork.
 
-**Test.** `tests/known_bugs/scripts/tasks/pending_ref_hangs_in_forked_process.py`.
+**Test.** `tests/execution/regressions/pending_ref_hangs_in_forked_process.py`.
 
 **Cost.** A program must wait for its Refs before it forks, or it fails.

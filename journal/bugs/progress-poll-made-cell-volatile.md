@@ -10,6 +10,6 @@ edit.
 **Fix.** Awaiting a successful task settles the polls of its transitive inputs. A `concurrent.futures.wait` that meets its
 `return_when` records no unfinished poll.
 
-**Test.** `tasks/progress_poll_makes_cell_volatile.py`.
+**Test.** `tests/reruns/regressions/progress_poll_makes_cell_volatile.py`.
 
 **Cost.** A cell that uses only the first completed future is saved with that choice.

@@ -8,6 +8,6 @@
 
 **Fix.** Deletions come last. An entry that must make way for one of another type is backed up first. `Overlay.materialize_all` still deletes first, and a replaced source is not yet ordered after its copy.
 
-**Test.** These scripts in `tests/known_bugs/scripts/`: `interrupted_rename_loses_user_files.py`, `move_to_full_disk_deletes_source.py`, `move_into_protected_directory_loses_file.py`.
+**Test.** `tests/outputs/regressions/interrupted_rename_loses_user_files.py`, `tests/outputs/regressions/move_to_full_disk_deletes_source.py`, `tests/outputs/regressions/move_into_protected_directory_loses_file.py`.
 
 **Cost.** The source and its copy need space at the same time. Not measured.

@@ -8,6 +8,6 @@
 
 **Fix.** A write follows a link as an open would. A directory in the way makes the work execute. A change of type records a deletion.
 
-**Test.** These scripts in `tests/known_bugs/scripts/`: `restored_cp_deletes_directory.py`, `restored_output_replaces_link.py`, `removed_directory_link_is_still_followed.py`.
+**Test.** `tests/outputs/regressions/restored_cp_deletes_directory.py`, `tests/outputs/regressions/restored_output_replaces_link.py`, `tests/outputs/regressions/removed_directory_link_is_still_followed.py`.
 
 **Cost.** One `lstat` for each output outside a deleted tree. Not measured.

@@ -8,6 +8,6 @@
 
 **Fix.** The observations of the paths that a task replaces or deletes must hold after all earlier publications. Otherwise it executes again. The exception for listings excludes deleted directories and merged calls.
 
-**Test.** These scripts in `tests/known_bugs/scripts/`: `tasks_that_rewrite_one_file_lose_updates.py`, `rmdir_deletes_outputs_of_sibling_tasks.py`, `directory_rename_deletes_new_user_file.py`, `rerun_joins_task_with_outdated_listing.py`.
+**Test.** `tests/outputs/regressions/tasks_that_rewrite_one_file_lose_updates.py`, `tests/outputs/regressions/rmdir_deletes_outputs_of_sibling_tasks.py`, `tests/outputs/regressions/directory_rename_deletes_new_user_file.py`, `tests/execution/regressions/rerun_joins_task_with_outdated_listing.py`.
 
 **Cost.** Conflicting tasks execute again, one at a time after their second conflict. Not measured.

@@ -13,5 +13,5 @@
 
 **Cost.** The queue encodes each call once more, to measure it.
 
-**Test.** `joining_worker_fails_queued_reductions.py`, `verbose_failures_fail_healthy_siblings.py` and
-`verbose_failure_of_equal_calls_hangs.py` in `tests/known_bugs/scripts/stress/`.
+**Test.** `tests/execution/regressions/joining_worker_fails_queued_reductions.py`, `tests/execution/regressions/verbose_failures_fail_healthy_siblings.py` and
+`tests/execution/regressions/verbose_failure_of_equal_calls_hangs.py`.

@@ -15,7 +15,7 @@ whose entry was invalidated.
 `test_lookup_during_a_race_restores_only_the_winner`. In another order it still gave two results: the lookup saw only the later entry, before its verdict,
 and the earlier one then won. Closing that needs a write on every hit of a cell with several read sets.
 
-**Test.** `tests/notebook/test_cell_races.py`, and `tests/known_bugs/scripts/history/known_racing_cells_keep_two_results.py`.
+**Test.** `tests/notebook/test_cell_races.py`, and `tests/notebook/regressions/racing_cells_keep_two_results.py`.
 
 **Cost.** One more index lookup per saved cell, and one more publish if its read set is not the first. A third run can restore the loser's entry
 before it is withdrawn, or if the loser dies first (`test_lookup_during_a_race_restores_only_the_winner`, expected to fail).

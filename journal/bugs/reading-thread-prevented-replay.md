@@ -14,6 +14,6 @@ assignment after `global` cannot be intercepted, so the replay is refused if the
 `tests/notebook/test_replays_beside_threads.py`.
 
 **Cost.** Global lookups are slower during that replay. For an assignment, `recell run` goes back and a kernel refuses
-(`replay_changes_result_of_thread.py --assignment`).
+(`tests/notebook/regressions/replay_changes_result_of_thread.py --assignment`).
 
 The globals of a method that is not on the thread's stack needed [a later fix](replay-hid-globals-from-thread-methods.md).

@@ -10,6 +10,6 @@
 
 **Fix.** It does, like any other wait for tasks.
 
-**Test.** `tests/known_bugs/scripts/history/recomputing_nested_results_deadlocks_workers.py`.
+**Test.** `tests/execution/regressions/recomputing_nested_results_deadlocks_workers.py`.
 
 **Cost.** More parents can be alive at once, each with its process's memory; not measured.

@@ -10,6 +10,6 @@
 
 **Fix.** The last running encoding restores the limit.
 
-**Test.** `tests/known_bugs/scripts/stress/threads_with_deep_arguments_abort.py`.
+**Test.** `tests/execution/regressions/threads_with_deep_arguments_abort.py`.
 
 **Cost.** All threads see the raised limit until the last encoding ends.

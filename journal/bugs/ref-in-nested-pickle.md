@@ -12,6 +12,6 @@
 
 A variable that holds the bytes of such a pickle is [another bug](ref-in-pickled-bytes.md).
 
-**Test.** `tests/known_bugs/scripts/history/gc_deletes_ref_that_an_object_pickles.py`.
+**Test.** `tests/gc/regressions/gc_deletes_ref_that_an_object_pickles.py`.
 
 **Cost.** Such a payload has more links, and `gc` keeps their contents.

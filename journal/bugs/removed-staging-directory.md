@@ -8,6 +8,6 @@
 
 **Fix.** Without that directory, files are staged beside their destination. An attempt whose staging directory disappears is abandoned and repeated. No test covers a removal during an attempt.
 
-**Test.** `history/removed_staging_directory_fails_task.py`.
+**Test.** `tests/outputs/regressions/removed_staging_directory_fails_task.py`.
 
 **Cost.** A few `stat` calls per task that writes files. Not timed.

@@ -9,7 +9,7 @@ collected meanwhile returned, and every `gc` failed.
 
 **Fix.** A node merges only while the placement map is being restored, or if it is a member.
 
-**Test.** `history/removed_store_adds_deleted_notebook.py` in `tests/known_bugs/scripts/`.
+**Test.** `tests/cluster/regressions/removed_store_adds_deleted_notebook.py`.
 
 **Cost.** A commit that only the removed node had does not return, like the other data that `--force` gives up. The node still adds the
 revocations in its backup, and keeps that file.

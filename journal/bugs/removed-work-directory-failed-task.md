@@ -8,6 +8,6 @@
 
 **Fix.** That check applies only to an area in `TMPDIR`.
 
-**Test.** `history/task_that_removes_its_work_directory_fails.py`.
+**Test.** `tests/outputs/regressions/task_that_removes_its_work_directory_fails.py`.
 
 **Cost.** None is known.

@@ -12,4 +12,4 @@
 
 **Cost.** A resumed export reads the packs that it keeps, on the client.
 
-**Test.** `tests/known_bugs/scripts/bundles/repeated_export_keeps_corrupt_pack.py`.
+**Test.** `tests/bundle/regressions/repeated_export_keeps_corrupt_pack.py`.

@@ -16,8 +16,8 @@ namespace also identifies the attached bundle.
 
 **Cost.** One more index lookup for each imported entry.
 
-**Test.** `tests/known_bugs/scripts/history/repeated_import_restores_invalidated_results.py`.
+**Test.** `tests/invalidation/regressions/repeated_import_restores_invalidated_results.py`.
 
 **Second attempt.** A lookup also discards a cell whose content is lost, so importing again no longer repaired it
-(`repeated_import_does_not_repair_lost_cell.py`). Such an entry is now flagged before it is discarded, and so differs from the imported
+(`tests/bundle/regressions/repeated_import_does_not_repair_lost_cell.py`). Such an entry is now flagged before it is discarded, and so differs from the imported
 one.

@@ -8,9 +8,9 @@
 
 **Fix.** If such a record has an unsaved variable, the results must equal those in its task tree. Otherwise the replay fails and names the task.
 
-**Test.** `operator/replay_after_upgrade_replaces_task_results.py --refusal`.
+**Test.** `tests/compatibility/regressions/replay_after_upgrade_replaces_task_results.py --refusal`.
 
 **Cost.** The replay also fails if only the encoding of a result has changed.
 
-**Still open.** The tasks execute again, and nondeterministic ones prevent the continuation: `operator/replay_after_upgrade_replaces_task_results.py` is expected to fail.
+**Still open.** The tasks execute again, and nondeterministic ones prevent the continuation: `tests/compatibility/regressions/replay_after_upgrade_replaces_task_results.py` is expected to fail.
 Serving the old results was not attempted.

@@ -8,6 +8,6 @@
 
 **Fix.** Those variables always count as used.
 
-**Test.** `replay_beside_thread_reads_later_variable.py` in `tests/known_bugs/fixed.txt`.
+**Test.** `tests/notebook/regressions/replay_beside_thread_reads_later_variable.py`.
 
 **Cost.** Such a replay is refused after a change of any login variable.

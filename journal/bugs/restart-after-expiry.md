@@ -10,6 +10,6 @@
 
 **Fix.** With a valid credential of its own, it stops and starts all nodes.
 
-**Test.** `operator/restart_cannot_apply_renewal_after_expiry.py`.
+**Test.** `tests/cluster/regressions/restart_cannot_apply_renewal_after_expiry.py`.
 
 **Cost.** That restart is not rolling: all nodes are down at once.

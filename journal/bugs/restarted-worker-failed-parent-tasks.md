@@ -11,6 +11,6 @@ That import is circular, and leaves `asyncio.current_task` returning None.
 **Fix.** The list keeps the order in which the fork servers received the names. It has a new file name, so that a sorted list of
 an earlier release is ignored.
 
-**Test.** `history/restarted_worker_fails_every_parent_task.py`, and `tests/execution/test_preload_history.py`.
+**Test.** `tests/execution/regressions/restarted_worker_fails_every_parent_task.py`, and `tests/execution/test_preload_history.py`.
 
 **Cost.** A worker's first start after the upgrade preloads nothing.

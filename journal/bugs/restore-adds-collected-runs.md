@@ -10,7 +10,7 @@
 
 **Fix.** Restored runs are marked. One without a manifest does not stop GC once its notebook has a later run.
 
-**Test.** `operator/restore_adds_collected_checkpoints.py`.
+**Test.** `tests/cluster/regressions/restore_adds_collected_checkpoints.py`.
 
 **Cost.** If such a manifest was lost instead, results that only it reached are collected. `fsck` reports the run until
 it is pruned.

@@ -11,6 +11,6 @@
 **Fix.** If the bundle is unreadable, the store node confirms the import's checkpoint and tasks in the store, and
 detaches it if nothing is missing.
 
-**Test.** `operator/restore_attaches_finished_import.py`.
+**Test.** `tests/cluster/regressions/restore_attaches_finished_import.py`.
 
 **Cost.** A store node looks up the import's checkpoint and tasks when the bundle is unreadable; not measured.

@@ -8,6 +8,6 @@
 
 **Fix.** It prefers an import that its notebook's last run uses.
 
-**Test.** `operator/restore_binds_notebook_to_collected_import.py`.
+**Test.** `tests/cluster/regressions/restore_binds_notebook_to_collected_import.py`.
 
 **Cost.** One catalog read per import, if several match.

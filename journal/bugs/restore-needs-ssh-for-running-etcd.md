@@ -8,6 +8,6 @@
 
 **Fix.** It launches them only if none serves a read.
 
-**Test.** `history/known_old_etcd_disk_loses_commits.py`.
+**Test.** `tests/cluster/regressions/old_etcd_disk_loses_commits.py`.
 
 **Cost.** Up to 2 s for each unreachable member.

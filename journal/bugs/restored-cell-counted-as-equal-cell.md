@@ -9,7 +9,7 @@
 **Fix.** An execution is another cell's only if that cell may still have the source. A cell also prefers the occurrence that it has in the last
 checkpoint, so a pasted copy keeps its result after the original is deleted.
 
-**Test.** `jupyter/restored_cell_executes_as_equal_cell.py` and `jupyter/moved_cell_is_not_found_by_partner.py`.
+**Test.** `tests/notebook/regressions/restored_cell_executes_as_equal_cell.py` and `tests/bundle/regressions/moved_cell_is_not_found_by_partner.py`.
 
 **Cost.** None is recorded.
 

@@ -6,6 +6,6 @@
 
 **Fix.** It is created if it is below the notebook's directory. Otherwise an error names it.
 
-**Test.** `bundles/restored_chdir_to_absent_input_directory.py`.
+**Test.** `tests/bundle/regressions/restored_chdir_to_absent_input_directory.py`.
 
 **Cost.** A restore can create an empty directory in the project, and fails for an absent one outside it.

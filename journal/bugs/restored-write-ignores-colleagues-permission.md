@@ -15,4 +15,4 @@ outputs are still restored.
 
 **Cost.** One `stat` for each directory of reused outputs. Not measured.
 
-**Test.** `tests/known_bugs/scripts/operator/restored_write_ignores_colleagues_permission.py`.
+**Test.** `tests/accounts/regressions/restored_write_ignores_colleagues_permission.py`.

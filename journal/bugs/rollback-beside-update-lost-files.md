@@ -8,7 +8,7 @@
 
 **Fix.** No entry is rolled back if an update cannot be undone. The run fails if the cells have replaced their inputs.
 
-**Tests.** `test_backup_stays_with_an_update_that_cannot_be_undone`. `cells/rollback_corrupts_database.py` passes since
+**Tests.** `test_backup_stays_with_an_update_that_cannot_be_undone`. `tests/outputs/regressions/rollback_corrupts_database.py` passes since
 [a later fix](going-back-repeated-update-in-place.md).
 
 **Cost.** Such a run keeps the files of its discarded cells.

@@ -8,7 +8,7 @@
 
 **Fix.** Such trees are not rolled back, and the files that the cells created stay.
 
-**Tests.** `test_directory_that_became_a_link_keeps_its_files`, and `cells/rollback_follows_directory_link.py --copy` and
+**Tests.** `test_directory_that_became_a_link_keeps_its_files`, and `tests/outputs/regressions/rollback_follows_directory_link.py --copy` and
 `--temporary`.
 
 **Left.** If the moved directory had inputs, the run fails and names one.

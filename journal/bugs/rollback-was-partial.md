@@ -12,8 +12,8 @@ renamed directory with attributes of its own stays.
 
 **Failed attempt.** Copying the attributes back did not help, because restoring the cell created the directory again.
 
-**Tests.** `cells/rollback_is_partial.py --hard-link` and `--attribute`.
+**Tests.** `tests/outputs/regressions/rollback_is_partial.py --hard-link` and `--attribute`.
 
-The large append of `cells/rollback_is_partial.py` needed [a later fix](going-back-repeated-update-in-place.md).
+The large append of `tests/outputs/regressions/rollback_is_partial.py` needed [a later fix](going-back-repeated-update-in-place.md).
 
 **Cost.** Beside an update that stays, the discarded cells' other files remain too, and the run can fail.

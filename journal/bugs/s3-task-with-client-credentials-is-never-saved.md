@@ -10,6 +10,6 @@
 
 **Fix.** The process that did the work checks them, when its observation ends.
 
-**Test.** `contracts/s3_tasks_with_client_credentials_are_never_saved.py`.
+**Test.** `tests/tracing/regressions/s3_tasks_with_client_credentials_are_never_saved.py`.
 
 **Cost.** The check occupies the task's slot.

@@ -10,7 +10,7 @@
 
 **Fix.** `import recell` observes them from when numba is imported.
 
-**Test.** `known/known_script_numba_task_uses_present_globals.py`.
+**Test.** `tests/execution/regressions/script_numba_task_uses_present_globals.py`.
 
 **Cost.** `import recell` adds a finder to `sys.meta_path`. A compilation before that import, or from `cache=True`, is
 still unseen.

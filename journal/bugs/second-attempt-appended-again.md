@@ -11,7 +11,7 @@
 **Fix.** The worker refuses an append or a move if another attempt has a marker. A call names the attempts of its ancestors, and marks those
 too.
 
-**Test.** `history/known_worker_crash_doubles_append.py` and `tasks/restarted_parent_doubles_nested_appends.py`.
+**Test.** `tests/outputs/regressions/worker_crash_doubles_append.py` and `tests/outputs/regressions/restarted_parent_doubles_nested_appends.py`.
 
 **Cost.** A nested task's first update needs one more request. The call also fails if the lost attempt had opened the file and written
 nothing.

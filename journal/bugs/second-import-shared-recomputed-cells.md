@@ -9,7 +9,7 @@
 **Fix.** Every import's namespace has a suffix from its name. A first fix added it only beside a durable import, so imports that
 overlapped still shared one.
 
-**Tests.** `history/repeated_import_restores_invalidated_results.py --second-name`, `test_second_import_is_independent_of_a_pending_one`.
+**Tests.** `tests/invalidation/regressions/repeated_import_restores_invalidated_results.py --second-name`, `test_second_import_is_independent_of_a_pending_one`.
 
 **Cost.** Its entries are indexed again, and it shares no executed cell with the first import. Its notebook has other metadata, so
 `-o` needs another directory.

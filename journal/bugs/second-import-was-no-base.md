@@ -8,6 +8,6 @@
 
 **Fix.** Any namespace of that digest serves. The import's record names it, so GC keeps it.
 
-**Test.** `bundles/second_import_is_no_base.py`.
+**Test.** `tests/bundle/regressions/second_import_is_no_base.py`.
 
 **Cost.** GC keeps the second import for as long as the later bundle needs it.

@@ -10,6 +10,6 @@
 
 **Fix.** An existing one is renamed first.
 
-**Test.** `tests/known_bugs/scripts/operator/second_restore_overwrites_newer_backups.py`.
+**Test.** `tests/cluster/regressions/second_restore_overwrites_newer_backups.py`.
 
 **Cost.** Each further restore leaves one more backup file on disk.

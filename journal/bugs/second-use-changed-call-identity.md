@@ -8,7 +8,7 @@
 
 **Fix.** A block that is saved only for its several uses still reaches a user function by its digest.
 
-**Test.** `dask/downstream_edit_repeats_user_function.py` in `tests/known_bugs/fixed.txt`.
+**Test.** `tests/dask_integration/regressions/downstream_edit_repeats_user_function.py`.
 
 **Cost.** A first run reads such a block once more.
 

@@ -14,7 +14,7 @@ It [failed an unedited partner run](station-list-url-failed-partner.md), [let a 
 and [ended a cell's reuse](url-token-of-cell-prevented-reuse.md). It was undone, because the leak reaches only the site's own store.
 A bundle still withholds the URL.
 
-**Tests.** Expected to fail: `known/known_secret_in_url_path_is_exported.py --store`, the `url_path` routes of
+**Tests.** Expected to fail: `tests/bundle/regressions/secret_in_url_path_is_exported.py --store`, the `url_path` routes of
 `test_secret_is_neither_saved_nor_exported`, and `test_decoded_token_in_a_url_is_not_saved`.
 
 **Cost.** There is no fix.

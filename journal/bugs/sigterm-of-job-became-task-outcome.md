@@ -9,6 +9,6 @@
 **Fix.** If a task process receives SIGTERM during an attempt that fails or has a killed program, it exits without an outcome. The
 task repeats as after a crash, unless it has modified a file in place.
 
-**Test.** `history/terminated_job_fails_task_with_subprocess.py` in `tests/known_bugs/scripts/`, also with `--unchecked`.
+**Test.** `tests/execution/regressions/terminated_job_fails_task_with_subprocess.py`, also with `--unchecked`.
 
 **Cost.** Such an attempt counts as one of the task's three crashes.

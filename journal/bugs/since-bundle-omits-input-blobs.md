@@ -10,6 +10,6 @@
 
 **Fix.** Only the blobs of the base's other packs are left out.
 
-**Test.** `tests/known_bugs/scripts/bundles/since_bundle_omits_blobs_of_included_inputs.py`.
+**Test.** `tests/bundle/regressions/since_bundle_omits_blobs_of_included_inputs.py`.
 
 **Cost.** Such a blob is in both the base and the new bundle.

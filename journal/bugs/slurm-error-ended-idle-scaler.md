@@ -8,6 +8,6 @@
 
 **Fix.** Only the first listing and the first submission are fatal.
 
-**Test.** `contracts/slurm_restart_ends_idle_scaler.py`.
+**Test.** `tests/server/regressions/slurm_restart_ends_idle_scaler.py`.
 
 **Cost.** After those, a lasting scheduler error no longer ends the scaler.

@@ -10,6 +10,6 @@
 
 **Fix.** `Recorder.record_transient_removal` tells it.
 
-**Test.** `cells/sqlite_writer_runs_every_time.py`.
+**Test.** `tests/tracing/regressions/sqlite_writer_runs_every_time.py`.
 
 **Cost.** One more notice to the close watch for each such removal; not measured.

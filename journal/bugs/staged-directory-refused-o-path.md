@@ -10,6 +10,6 @@
 
 **Fix.** The entry is opened for reading instead.
 
-**Test.** `tasks/copy_into_staged_directory_fails.py`.
+**Test.** `tests/outputs/regressions/copy_into_staged_directory_fails.py`.
 
 **Cost.** The program gets a readable descriptor where it asked for `O_PATH`.

@@ -9,6 +9,6 @@ The export did not find that token whole in the bundle's sources, outputs and va
 
 **Fix.** That change was undone.
 
-**Test.** `bundles/station_list_url_fails_partner.py`, also with `--with-inputs`.
+**Test.** `tests/bundle/regressions/station_list_url_fails_partner.py`, also with `--with-inputs`.
 
 **Cost.** The store again holds a secret in a URL's path.

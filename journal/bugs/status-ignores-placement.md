@@ -10,7 +10,7 @@
 
 **Fix.** They read the placement map, and `restart` refuses before it stops a node.
 
-**Test.** `operator/status_hides_draining_store.py` and
+**Test.** `tests/cluster/regressions/status_hides_draining_store.py` and
 `test_edit_of_replicas_affects_neither_status_nor_running_nodes`.
 
 **Cost.** Both commands make one more request, and `restart` refuses until an edit of `replicas` is undone.

@@ -12,6 +12,6 @@
 
 **Rejected.** Fetching the map for each status, which needs the coordinator and so would delay a status while etcd is down.
 
-**Test.** `tests/known_bugs/scripts/operator/metrics_omit_dead_added_store.py`.
+**Test.** `tests/cluster/regressions/metrics_omit_dead_added_store.py`.
 
 **Cost.** A store node's answer to a status request also lists the members that are down.

@@ -11,7 +11,7 @@ an attempt that opened a further file was killed. The next attempt found the fir
 killed before its first change. An attempt with a marker waits up to 5 s for its withdrawn call.
 
 **Tests.** `test_lost_outcome_of_an_appending_task_is_reported_by_the_next_attempt`,
-`test_joining_store_fails_no_task_that_appends_to_several_files`, and `history/store_restart_fails_logging_tasks.py`.
+`test_joining_store_fails_no_task_that_appends_to_several_files`, and `tests/execution/regressions/store_restart_fails_logging_tasks.py`.
 
 **Cost.** One small upload and one more index commit for each task that modifies a file in place.
 

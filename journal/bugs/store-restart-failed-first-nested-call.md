@@ -8,6 +8,6 @@
 
 **Fix.** In a task, connecting is retried for 120 s, like a request. Work that fails to get a session is volatile.
 
-**Test.** `history/store_restart_fails_running_parent_task.py`.
+**Test.** `tests/execution/regressions/store_restart_fails_running_parent_task.py`.
 
 **Cost.** Such a task keeps its slot during the outage.

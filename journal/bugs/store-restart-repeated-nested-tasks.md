@@ -9,6 +9,6 @@
 **Fix.** Before it drops such a result, the queue asks all queues whether the call of the outermost ancestor still waits. If it
 does, the result is saved, as that of a client's own call is.
 
-**Test.** `history/store_restart_repeats_invalidated_nested_tasks.py` in `tests/known_bugs/scripts/`, also with `--force`.
+**Test.** `tests/invalidation/regressions/store_restart_repeats_invalidated_nested_tasks.py`, also with `--force`.
 
 **Cost.** The new method `queue.select_running_calls`. If no queue has that call within 2 s, the nested task still runs again.

@@ -8,6 +8,6 @@
 
 **Fix.** It also sees those that count as inputs of the cell's programs.
 
-**Test.** `bundles/subprocess_misses_withheld_variable.py`.
+**Test.** `tests/bundle/regressions/subprocess_misses_withheld_variable.py`.
 
 **Cost.** A partner's cell fails if a withheld variable counts as an input of its program, until they set it.

@@ -8,6 +8,6 @@
 
 **Fix.** A changed list is always sent, [with the flags of its module](task-repeats-guarded-setup.md).
 
-**Test.** `known/task_drops_list_of_library.py` in `tests/known_bugs/scripts/`.
+**Test.** `tests/execution/regressions/task_drops_list_of_library.py`.
 
 **Cost.** Lists that were withheld are now sent to tasks; not measured.

@@ -9,6 +9,6 @@
 **Fix.** Every entry that the task added before the last default one is searched, so the task fails with the documented error. Appended entries still
 do not count.
 
-**Test.** `jupyter/task_imports_module_of_other_directory.py` in `tests/known_bugs/scripts/`.
+**Test.** `tests/execution/regressions/task_imports_module_of_other_directory.py`.
 
 **Cost.** The task also fails if the client's own entry would have preceded the inserted one, because a task does not have the client's `sys.path`.

@@ -16,7 +16,7 @@ within 0.5 s of the client's death. Marking a file that is open for update would
 **Failed attempt.** The worker killed an unstaged attempt after 5 s without a client. That left a 5 s window, and
 [caused worse bugs](disconnected-client-killed-its-tasks.md), so it was undone.
 
-**Test.** `tasks/task_of_killed_client_overwrites_later_output.py` and `test_task_of_a_killed_client_keeps_the_output_of_a_later_run`,
+**Test.** `tests/outputs/regressions/task_of_killed_client_overwrites_later_output.py` and `test_task_of_a_killed_client_keeps_the_output_of_a_later_run`,
 whose `w+` case is expected to fail.
 
 **Cost.** One `getxattr` for each unstaged truncation, and two requests per second for a lease that has changed a real file. An attempt that is

@@ -8,6 +8,6 @@
 
 **Fix.** That exception is undone for sets with reproducible hashes.
 
-**Test.** `known/task_reorders_aliased_set.py` in `tests/known_bugs/scripts/`.
+**Test.** `tests/execution/regressions/task_reorders_aliased_set.py`.
 
 **Cost.** An equal set of numbers with another order reruns the task.

@@ -9,6 +9,6 @@ The import's assumption had the whole URL, so it did not match the task's observ
 
 **Fix.** That change was undone.
 
-**Test.** `bundles/task_saves_fallback_for_assumed_url.py`.
+**Test.** `tests/bundle/regressions/task_saves_fallback_for_assumed_url.py`.
 
 **Cost.** The store again holds a secret in a URL's path.

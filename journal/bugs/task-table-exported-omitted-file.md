@@ -6,6 +6,6 @@
 
 **Fix.** The column holds the record's digest.
 
-**Test.** `bundles/task_table_exports_omitted_file.py`.
+**Test.** `tests/bundle/regressions/task_table_exports_omitted_file.py`.
 
 **Cost.** A format change: the column holds a digest instead of the record.

@@ -13,6 +13,6 @@ reused.
 
 **Failed attempt.** A fork hook in the evaluator's module, which the child imports only after the fork.
 
-**Test.** `tests/known_bugs/scripts/history/tasks_of_forked_process_are_not_recorded.py`.
+**Test.** `tests/execution/regressions/tasks_of_forked_process_are_not_recorded.py`.
 
 **Cost.** The cell or parent task runs every time.

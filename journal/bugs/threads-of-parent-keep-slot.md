@@ -10,6 +10,6 @@
 
 **Fix.** Waits are counted, as for [futures](executor-in-task.md).
 
-**Test.** `tests/known_bugs/scripts/history/threads_of_parent_task_deadlock_workers.py`.
+**Test.** `tests/execution/regressions/threads_of_parent_task_deadlock_workers.py`.
 
 **Cost.** A parent's other threads can run while its slot is free, so a worker can be briefly oversubscribed; not measured.

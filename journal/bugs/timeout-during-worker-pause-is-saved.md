@@ -12,4 +12,4 @@ of earlier cells. `refs._require_done` does not mark the cell as volatile.
 
 **Cost.** A cell with a progress loop over `wait(timeout)` executes once more, with its tasks reused.
 
-**Test.** `tests/known_bugs/scripts/jupyter/timeout_during_worker_pause_is_saved.py`.
+**Test.** `tests/execution/regressions/timeout_during_worker_pause_is_saved.py`.

@@ -9,6 +9,6 @@ failed.
 
 **Fix.** Unpickling by `dask.tokenize` is no use of a module.
 
-**Test.** `scientist/helper_edit_reruns_dask_cells.py` in `tests/known_bugs/fixed.txt`.
+**Test.** `tests/dask_integration/regressions/helper_edit_reruns_dask_cells.py`.
 
 **Cost.** No more reruns: the fix only removes a dependency on the whole module.

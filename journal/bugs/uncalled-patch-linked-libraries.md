@@ -11,7 +11,7 @@ whether or not the function was called.
 **Fix.** A cell and its imports depend on a patching library only if a counted patch was called. Where inputs are
 absent, such a link causes no replay in advance, and an execution that does call the patch is rejected.
 
-**Test.** `scientist/catalog_row_reruns_every_xarray_cell.py` and `scientist/partner_edit_fails_after_intake_catalog.py
---chunked` in `tests/known_bugs/fixed.txt`.
+**Test.** `tests/reruns/regressions/catalog_row_reruns_every_xarray_cell.py` and `tests/bundle/regressions/partner_edit_fails_after_intake_catalog.py
+--chunked`.
 
 **Cost.** Calls of such patches are counted, which was not measured, and a partner without the inputs is refused if one is called.

@@ -9,7 +9,7 @@ other data raise `InputChangedError`.
 
 **Fix.** A formula opens no file, and is exempt.
 
-**Test.** `dask/checkpoint_refuses_array_after_unrelated_change.py`. With `--opaque` it is an expected failure.
+**Test.** `tests/dask_integration/regressions/checkpoint_refuses_array_after_unrelated_change.py`. With `--opaque` it is an expected failure.
 
 **Left.** Any other function is still refused where its blocks are not saved. Comparing only the cells that share
 variables with the value would narrow that, and was not attempted. The refusal replaces a silent wrong answer.

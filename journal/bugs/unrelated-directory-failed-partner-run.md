@@ -7,6 +7,6 @@
 **Fix.** An import ignores that directory while it has nothing that the author's run looked for. Whether the path was a literal
 or derived, the input is then absent, and so assumed.
 
-**Test.** `bundles/unrelated_directory_fails_partner_run.py`.
+**Test.** `tests/bundle/regressions/unrelated_directory_fails_partner_run.py`.
 
 **Cost.** An import looks in that directory for each path that the author's run used; not measured.

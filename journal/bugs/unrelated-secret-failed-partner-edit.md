@@ -8,7 +8,7 @@
 
 **Fix.** Such a match no longer fails work. It still invalidates saved results when the variable changes.
 
-**Tests.** `test_name_in_a_binary_is_no_read_of_a_withheld_variable`, `bundles/unrelated_secret_fails_partner_edit.py`.
+**Tests.** `test_name_in_a_binary_is_no_read_of_a_withheld_variable`, `tests/bundle/regressions/unrelated_secret_fails_partner_edit.py`.
 
 **Cost.** [Compiled code can find a withheld variable unset](library-missed-withheld-variable.md) again.
 

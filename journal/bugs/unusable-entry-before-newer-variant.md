@@ -10,7 +10,6 @@ from the index.
 
 **Fix.** The call rejects the later variants too.
 
-**Test.** `history/outdated_archived_parent_fails_every_run.py` and `history/lost_archived_result_hangs_run.py` in
-`tests/known_bugs/scripts/`.
+**Test.** `tests/bundle/regressions/outdated_archived_parent_fails_every_run.py` and `tests/bundle/regressions/lost_archived_result_hangs_run.py`.
 
 **Cost.** The task executes again, and its call names more rejected variants.

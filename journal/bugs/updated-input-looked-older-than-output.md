@@ -10,7 +10,7 @@
 
 **Rejected.** Never setting them. A first import would then again give a wrong answer for a cell that sorts its inputs by time.
 
-**Tests.** `bundles/updated_input_looks_older_than_output.py`, `test_included_input_is_not_older_than_an_existing_file`.
+**Tests.** `tests/bundle/regressions/updated_input_looks_older_than_output.py`, `test_included_input_is_not_older_than_an_existing_file`.
 
 **Cost.** `import -o` lists those directories until it finds another file.
 

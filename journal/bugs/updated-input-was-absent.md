@@ -6,7 +6,7 @@
 
 **Fix.** `FileLayout.updated_paths` has those that a cell read first. Work that finds one absent fails, and the export names them.
 
-**Test.** `bundles/updated_input_is_absent_at_partner.py`.
+**Test.** `tests/bundle/regressions/updated_input_is_absent_at_partner.py`.
 
 **Cost.** A partner needs the author's copy even of a cache that the cell could rebuild.
 

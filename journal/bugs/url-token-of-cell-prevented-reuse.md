@@ -9,6 +9,6 @@ The check looked for the token in that environment variable, which is unset befo
 
 **Fix.** That change was undone.
 
-**Test.** `bundles/url_token_of_cell_prevents_reuse.py`.
+**Test.** `tests/bundle/regressions/url_token_of_cell_prevents_reuse.py`.
 
 **Cost.** The store again holds a secret in a URL's path.

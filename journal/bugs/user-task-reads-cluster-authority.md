@@ -15,7 +15,7 @@ task was rejected without an implementation: Landlock has no deny rule, so it wo
 directory; a user namespace hides the owners of files, from which permissions are predicted; and under either, a task of the same account
 can still run `ssh localhost`.
 
-**Test.** `tests/server/test_key_access.py`, and `known/known_user_task_reads_cluster_authority.py` with two Unix accounts.
+**Test.** `tests/server/test_key_access.py`, and `tests/server/regressions/user_task_reads_cluster_authority.py` with two Unix accounts.
 
 **Cost.** Users of other accounts no longer use the workers that `cluster up` starts beside the keys. The group needs workers under a
 service account.

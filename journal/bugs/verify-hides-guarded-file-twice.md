@@ -10,6 +10,6 @@
 
 **Fix.** It is hidden only before the first.
 
-**Test.** `tests/known_bugs/scripts/dask/verify_hides_guarded_file_from_its_reader.py`.
+**Test.** `tests/verification/regressions/verify_hides_guarded_file_from_its_reader.py`.
 
 **Cost.** No more work: `verify` hides the file once instead of before each such cell.

@@ -10,6 +10,6 @@ instance. The saved cell changed the live object and the fresh one a loaded copy
 **Fix.** It no longer occurs; the change that ended it is not recorded. Excusing a varying variable in later cells was rejected, because it would hide
 a stale update of a random array.
 
-**Test.** `scientist/verify_rejects_deferred_zarr_write.py` in `tests/known_bugs/fixed.txt`.
+**Test.** `tests/verification/regressions/verify_rejects_deferred_zarr_write.py`.
 
 **Cost.** None is known.

@@ -8,6 +8,6 @@
 
 **Fix.** Paths that an earlier cell wrote are left out.
 
-**Test.** `verify_rejects_guarded_output_directory.py` in `tests/known_bugs/fixed.txt`.
+**Test.** `tests/verification/regressions/verify_rejects_guarded_output_directory.py`.
 
 **Cost.** A run loads the effects of the cells before a changed writer; not measured.

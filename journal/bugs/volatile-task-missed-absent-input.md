@@ -8,6 +8,6 @@
 
 **Fix.** Under an import it also carries its listings, absent probes and environment variables, which the client checks.
 
-**Test.** `bundles/absent_input_reads_as_empty.py --volatile-task`.
+**Test.** `tests/bundle/regressions/absent_input_reads_as_empty.py --volatile-task`.
 
 **Cost.** One more field in two messages of protocol 3.

@@ -8,6 +8,6 @@
 
 **Fix.** A cell that assumes a withheld variable is spared too.
 
-**Test.** `bundles/withheld_variable_discards_imported_cell.py`.
+**Test.** `tests/bundle/regressions/withheld_variable_discards_imported_cell.py`.
 
 **Cost.** No more reruns, but the edit itself still fails until the partner sets the variable.

@@ -6,6 +6,6 @@
 
 **Fix.** The variable is unset unless it has the author's digest, or is a session variable.
 
-**Test.** `bundles/withheld_variable_keeps_shell_value.py`.
+**Test.** `tests/bundle/regressions/withheld_variable_keeps_shell_value.py`.
 
 **Cost.** A partner's own credential must be in the file that the cell reads, not in the shell.

@@ -11,7 +11,7 @@ EMFILE.
 
 **Fix.** `poll`; an exit stack for the allocations; the metrics keep their last memory figure.
 
-**Test.** `large_worker_cannot_start_fork_server.py` and `descriptor_limit_disables_worker.py` in `tests/known_bugs/scripts/stress/`.
+**Test.** `tests/execution/regressions/large_worker_cannot_start_fork_server.py` and `tests/execution/regressions/descriptor_limit_disables_worker.py`.
 The first had been failing for another reason, because its environment could not import an editable installation.
 
 **Cost.** A worker at its descriptor limit reports an outdated memory figure.

@@ -11,7 +11,7 @@ failed at its end.
 content that an earlier attempt recorded, and it made no other real change. Otherwise it still fails. A SQLite query also still fails
 if another process changed the database: the signature does not tell who wrote, and undoing that check would double updates.
 
-**Test.** `history/worker_loss_fails_repeatable_task.py`, whose `--query` case is open, and
+**Test.** `tests/execution/regressions/worker_loss_fails_repeatable_task.py`, whose `--query` case is open, and
 `test_parent_repeats_nested_rewrites_of_a_recreated_file`.
 
 **Cost.** A parent needs the digest of each input that its nested tasks replace.

@@ -12,6 +12,6 @@ no names for an absent directory.
 
 **Fix.** Listing a bound store checks that its directory exists, also with Zarr 3.
 
-**Test.** `tests/known_bugs/scripts/dask/zarr_2_absent_group_lists_no_arrays.py`.
+**Test.** `tests/dask_integration/regressions/zarr_2_absent_group_lists_no_arrays.py`.
 
 **Cost.** One check of the directory per listing, and an error if it is absent; not measured.

@@ -13,6 +13,6 @@ hides that test with `ignore_reads`, so the task has neither an input nor a dele
 
 **Fix.** The task deletes each of its chunks that is absent after the write, as Zarr 3 does, so the deletion is recorded.
 
-**Test.** `tests/known_bugs/scripts/dask/zarr_2_empty_chunk_keeps_old_data.py`.
+**Test.** `tests/dask_integration/regressions/zarr_2_empty_chunk_keeps_old_data.py`.
 
 **Cost.** One recorded deletion for each empty chunk; not measured.

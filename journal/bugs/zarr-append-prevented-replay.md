@@ -10,6 +10,6 @@ write for a change of that input.
 
 **Fix.** That change was undone.
 
-**Test.** `bundles/zarr_append_prevents_replay.py`, also with `--from-cell`.
+**Test.** `tests/bundle/regressions/zarr_append_prevents_replay.py`, also with `--from-cell`.
 
 **Cost.** The appending cell again runs every time, so a partner needs its inputs.

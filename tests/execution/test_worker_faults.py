@@ -8,9 +8,9 @@ import subprocess
 import sys
 import textwrap
 
+import nbformat
 import pytest
 
-from recell.tracing.outputs.orphaned_files import ORPHAN_ATTRIBUTE
 from tests.support.cluster import RECELL_COMMAND, wait_until
 
 # A task records each start in `signals`, which is not tracked, and runs until `signals/gate` exists.
@@ -137,69 +137,65 @@ def test_store_restart_fails_no_nested_task_between_two_updates(create_client, m
     assert [(client.directory / name).read_text() for name in ("series.txt", "counter")] == ["1", "1"]
 
 
-@pytest.mark.parametrize(
-    "mode",
-    [None, "w", pytest.param("w+", marks=pytest.mark.xfail(reason="only write-only files are marked"))],
-)
-def test_task_of_a_killed_client_keeps_the_output_of_a_later_run(create_client, mode):
-    """The first task has its output open with `mode` while the second runs, or opens it afterwards."""
-    cluster, client = create_client(stores=1, workers=2)
-    path = client.directory / "result.txt"
-    try:
-        os.setxattr(client.signals / "starts", "user.test", b"")
-    except OSError:
-        pytest.skip("the file system has no extended attributes")
-    source = f"""
-        @recell.task
-        def write_result(text):
-            with open("progress.log", "a") as file:
-                file.write(text)
-            open(text + ".txt", "w").close()  # This ends staging.
-            file = {mode!r} and open("result.txt", {mode!r})
-            if text == "old":
-                wait_for_gate(0)
-            with file or open("result.txt", "w") as file:
-                file.write(text)
+UNSTAGED_TASK = """
+    @recell.task
+    def write_result(text, mode):
+        with open("progress.log", "a") as file:
+            file.write(text)
+        open(text + ".txt", "w").close()  # This ends staging.
+        file = mode and open("result.txt", mode)
+        if text == "old":
+            wait_for_gate(0)
+        with file or open("result.txt", "w") as file:
+            file.write(text)
 
-        write_result.submit(%r).result()
-    """
-    script = client.start_script(source % "old")
+"""
+DIRECT_CALL = "write_result.submit('old', %r).result()"
+NESTED_CALL = "recell.task(lambda: write_result.submit('old', %r).result()).submit().result()"
+
+
+@pytest.mark.parametrize(
+    ("first_call", "is_notebook"),
+    [
+        (DIRECT_CALL % None, False),
+        (DIRECT_CALL % "w", True),
+        (DIRECT_CALL % "w+", False),
+        (DIRECT_CALL % "a", True),
+        (NESTED_CALL % "w+", False),
+    ],
+)
+def test_task_of_a_killed_client_keeps_the_output_of_a_later_run(create_client, first_call, is_notebook):
+    """The first task has its output open when the second run starts, or opens it afterwards."""
+    cluster, client = create_client(stores=1, workers=2)
+    script = client.start_script(textwrap.dedent(UNSTAGED_TASK) + first_call)
     wait_until(lambda: client.count_starts() == 1)
     script.kill()
-    wait_until(lambda: mode != "w" or ORPHAN_ATTRIBUTE in os.listxattr(path))
-    read_output(client.start_script(source % "new"))
+    script.wait()
+    if is_notebook:
+        cell = nbformat.v4.new_code_cell("with open('result.txt', 'w') as file: file.write('new')")
+        nbformat.write(nbformat.v4.new_notebook(cells=[cell]), client.directory / "later.ipynb")
+        later_run = client.start_process(*RECELL_COMMAND, "run", "later.ipynb")
+    else:
+        later_run = client.start_script(UNSTAGED_TASK + "    write_result.submit('new', 'w').result()")
+    notice = next((line for line in later_run.stderr if "interrupted run" in line), "")
     client.open_gate()
+    read_output(later_run)
     wait_until(
         lambda: not any(node["metrics"].get("worker_busy_slots") for node in cluster.get_statuses().values())
     )
-    assert path.read_text() == "new"
+    assert (client.directory / "result.txt").read_text() == "new"
+    assert "write_result (process " in notice
 
 
-def test_renamed_output_of_a_killed_client_loses_its_mark(create_client):
-    _, client = create_client(stores=1, workers=1)
-    try:
-        os.setxattr(client.signals / "starts", "user.test", b"")
-    except OSError:
-        pytest.skip("the file system has no extended attributes")
-    source = """
-        @recell.task
-        def write_result():
-            with open("progress.log", "a") as file:
-                file.write("x")
-            open("other.txt", "w").close()  # This ends staging.
-            with open("partial.txt", "w") as file:
-                wait_for_gate(0)
-            os.rename("partial.txt", "result.txt")
-
-        write_result.submit().result()
-    """
-    script = client.start_script(source)
+def test_run_waits_for_no_writer_of_a_living_run_or_of_another_directory(create_client):
+    _, client = create_client(stores=1, workers=2)
+    script = client.start_script(textwrap.dedent(UNSTAGED_TASK) + NESTED_CALL % "w")
     wait_until(lambda: client.count_starts() == 1)
+    source = "print(recell.task(lambda: 7).submit().result())"
+    assert read_output(client.start_script(source)) == "7"
     script.kill()
-    wait_until(lambda: ORPHAN_ATTRIBUTE in os.listxattr(client.directory / "partial.txt"))
-    client.open_gate()
-    path = client.directory / "result.txt"
-    wait_until(lambda: path.exists() and ORPHAN_ATTRIBUTE not in os.listxattr(path))
+    script.wait()
+    assert read_output(client.start_script(f"os.chdir('signals')\n{source}")) == "7"
 
 
 def test_shell_may_terminate_the_process_group_of_its_task(create_client):

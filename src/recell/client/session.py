@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
+from recell.client.abandoned_writers import AbandonedWriters
 from recell.client.current_session import current
 from recell.client.current_session import find_session as find_session
 from recell.client.exit_callback import register_exit_callback
@@ -91,6 +92,7 @@ class Session:
         self.library_notices = LibraryNotices(self.notify)
         self._random_fingerprints: collections.Counter[Digest | str] = collections.Counter()
         self.task_output = TaskOutput()
+        self._abandoned_writers = AbandonedWriters(self.store, self.directory, self.notify)
         self._install_file_resolver()
         set_process_binding(None)
         self.resume()
@@ -227,6 +229,7 @@ class Session:
     @contextlib.contextmanager
     def record_tasks(self) -> Iterator[TaskLog]:
         """Collect the tasks that any thread submits in this context."""
+        self._wait_for_abandoned_writers()
         outer_log, self._log = self._log, TaskLog(self)
         self._random_fingerprints.clear()
         self.library_notices.begin_cell()
@@ -245,6 +248,8 @@ class Session:
             if self._log is None:
                 self._record_nested_tasks(context)
             report_batch(batch, context)
+        elif self._log is None:
+            self._wait_for_abandoned_writers()
         if self._log:
             share_staged_writes()
             self._log.batches.append(batch)
@@ -326,6 +331,10 @@ class Session:
         finally:
             self.release()
             self.store.close()
+
+    def _wait_for_abandoned_writers(self) -> None:
+        if get_task_context() is None and self._abandoned_writers.wait_until_finished():
+            self.files.invalidate_all()
 
     def _install_file_resolver(self) -> None:
         if get_task_context() is None:

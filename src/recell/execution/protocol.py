@@ -144,6 +144,12 @@ class WorkerInfo(msgspec.Struct, frozen=True):
     can_read_keys: bool = False
 
 
+class WorkerCondition(msgspec.Struct, frozen=True):
+    """`written_directories` has the `View.directory` of the worker's attempts that change real files."""
+
+    written_directories: frozenset[str] = frozenset()
+
+
 class PullRequest(msgspec.Struct, array_like=True):
     """Ask for up to `lease_count` leases. Zero declines a wake-up.
 
@@ -296,6 +302,7 @@ class FindSourcesRequest(msgspec.Struct, array_like=True):
 
 
 REGISTER_WORKER = Method("queue.register_worker", WorkerInfo, None)
+UPDATE_CONDITION = Method("queue.update_condition", WorkerCondition, None)
 HEARTBEAT = Method("queue.heartbeat", None, None)
 UPDATE_CACHE = Method("queue.update_cache", CacheUpdate, None)
 REPORT_MODULES = Method("queue.report_modules", list[str], None)
@@ -316,6 +323,7 @@ HAS_CALL = Method("queue.has_call", TaskId, bool)
 """Takes the unique task id of a call. Returns whether that call waits, whichever worker claims its task."""
 FIND_SOURCES = Method("queue.find_sources", FindSourcesRequest, list[str])
 GET_PEER_BLOBS = Method("worker.get_blobs", list[Digest], list[Blob])
+LIST_OWN_ABANDONED_WRITERS = Method("worker.list_abandoned_writers", str, list[str])
 WAKE = Method("worker.wake", bool, None)
 """True asks the worker to pull from the sender next, because no other queue has tasks of that map."""
 PREEMPT = Method("worker.preempt", None, None)

@@ -21,6 +21,7 @@ from recell.execution.proxy import LocalIndex, Proxy, publish_results
 from recell.execution.queue.records import Lookup
 from recell.execution.queue.shared_modules import SharedModules
 from recell.execution.queue.task_queue import MAX_CALL_COUNT, TaskQueue
+from recell.execution.worker_queries import WorkerQueries
 from recell.formats.batches import split_by_size
 from recell.formats.digest import hash_parts
 from recell.formats.entry import KEY_SIZE, Entry
@@ -66,11 +67,15 @@ class QueueService:
 
     def register(self, server: HandlerTable) -> None:
         FileRequestRouter(self._queue.workers, self._queue.counters).register(server)
+        WorkerQueries(self._queue).register(server)
         server.register(protocol.SUBMIT, self._submit_batches)
         server.register(protocol.CANCEL, self._cancel_batches)
         server.register(protocol.CANCEL_CALLS, lambda ids, _: self._edit_queue().cancel_calls(ids))
         server.register(protocol.CANCEL_NESTED, lambda id_, _: self._edit_queue().cancel_nested_calls(id_))
         server.register(protocol.REGISTER_WORKER, self._register_worker)
+        server.register(
+            protocol.UPDATE_CONDITION, lambda item, peer: self._queue.workers.update_condition(peer, item)
+        )
         server.register(protocol.HEARTBEAT, lambda _, peer: self._queue.record_heartbeat(peer))
         server.register(protocol.UPDATE_CACHE, lambda update, peer: self._queue.update_cache(peer, update))
         server.register(protocol.REPORT_MODULES, lambda names, _: self._modules.add_modules(names))

@@ -1,4 +1,4 @@
-"""The methods that carry file requests. A response of None means that the sender has to do the work."""
+"""The methods that concern files. For a file request, a response of None means that the sender does the work."""
 
 import msgspec
 
@@ -29,3 +29,5 @@ class FileRequest(msgspec.Struct, array_like=True):
 ROUTE_FILE_REQUEST: Method[FileRequest, bytes | None] = Method("files.route", FileRequest, bytes | None)
 SERVE_FILE_REQUEST: Method[bytes, bytes | None] = Method("files.serve", bytes, bytes | None)
 PING_FILE_SERVER = Method("files.ping", None, None)
+LIST_ABANDONED_WRITERS = Method("files.list_abandoned_writers", str, list[str])
+"""Takes a `View.directory`. Describes its attempts that change real files, and whose run has ended."""

@@ -7,7 +7,7 @@ from collections.abc import Hashable
 import msgspec
 
 from recell.execution.messages import Call
-from recell.execution.protocol import EncodedGroup, TaskId, WorkerInfo
+from recell.execution.protocol import EncodedGroup, TaskId, WorkerCondition, WorkerInfo
 
 
 class TaskState(enum.Enum):
@@ -198,6 +198,7 @@ class WorkerRecord(msgspec.Struct, eq=False):
     is_lost: bool = False
     cached_size: int = 0
     module_count: int = 0
+    condition: WorkerCondition = WorkerCondition()
 
     def count_claims(self) -> int:
         return sum(len(tasks.ids) for tasks in self.claims)

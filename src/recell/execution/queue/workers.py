@@ -7,7 +7,7 @@ from collections.abc import Callable, Hashable, Iterable, Iterator
 
 from msgspec.structs import replace
 
-from recell.execution.protocol import WorkerInfo
+from recell.execution.protocol import WorkerCondition, WorkerInfo
 from recell.execution.queue.records import Lane, WorkerRecord
 
 # A queue wakes workers of other homes only while it has fewer unanswered wake-ups than this.
@@ -65,6 +65,10 @@ class WorkerRegistry:
         self._workers[peer] = WorkerRecord(peer, replace(info, environment={}), environment)
         self.slot_count += info.slot_count
         vars(self).pop("_slots", None)
+
+    def update_condition(self, peer: Hashable, condition: WorkerCondition) -> None:
+        if worker := self.get(peer):
+            worker.condition = condition
 
     def remove(self, worker: WorkerRecord) -> None:
         del self._workers[worker.peer]

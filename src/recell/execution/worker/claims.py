@@ -99,6 +99,21 @@ class Claims:
                 return has_call and not await record.lock.is_expired()
         return False
 
+    async def has_run_ended(self, task_id: TaskId) -> bool:
+        """Return whether the call of `task_id`, or that of its outermost ancestor, no longer waits."""
+        if not await self.is_call_waiting(task_id):
+            return True
+        if not ((record := self._records.get(task_id)) and record.call.ancestors):
+            return False
+
+        async def has_root_call(connection: Connection) -> bool:
+            with contextlib.suppress(ClusterUnavailableError):
+                call_ids = {record.call.ancestors[0].call_id}
+                return bool(await connection.call(protocol.SELECT_RUNNING_CALLS, call_ids))
+            return False
+
+        return not any(await asyncio.gather(*map(has_root_call, self._connections.values())))
+
     async def wait_for_call(self, task_id: TaskId, *, is_running: bool = False) -> bool:
         """Return whether the call of `task_id` waits, after giving its client time to resubmit it."""
         waited_time = 0.0

@@ -24,12 +24,12 @@ from recell.execution.worker.claims import Claims
 from recell.execution.worker.fork_client import ForkClient
 from recell.execution.worker.groups import GroupCache, KnownGroup
 from recell.execution.worker.input_cache import Input
-from recell.execution.worker.orphan_marks import OrphanMarks, list_written_files
 from recell.execution.worker.process_pool import ProcessPool
 from recell.execution.worker.reporter import Report, Reporter, convert_error
 from recell.execution.worker.slots import Slots
 from recell.execution.worker.store_access import LeaseFiles, StoreAccess
 from recell.execution.worker.task_process import TaskProcess
+from recell.execution.worker.writers import Writers
 from recell.formats.arguments import list_stored_contents
 from recell.formats.blob import decode_blob
 from recell.formats.content import INLINE_TAG, Content, get_digest, get_size
@@ -45,7 +45,6 @@ from recell.tracing.outputs.update_gate import UpdatedFile, UpdateRequest
 OVERRUN_DURATION = 2 * LEASE_DURATION
 OVERRUN_FRACTION = 0.25
 LIMIT_CHECK_INTERVAL = 0.16
-ORPHAN_CHECK_INTERVAL = 0.5
 # The time that a parent's retry may take to get a slot and a process.
 RETRY_START_TIMEOUT = 10.0
 MIN_TASK_COST = 1e-6
@@ -61,6 +60,7 @@ class WorkerResources(msgspec.Struct):
     store: StoreAccess
     claims: Claims
     arbiter: AttemptArbiter
+    writers: Writers
     groups: GroupCache
     slots: Slots
     processes: ProcessPool
@@ -85,7 +85,6 @@ class LeaseRun:
         self._parent_id: TaskId | None = None
         self._finished_count = 0
         self._expected_duration = 0.0
-        self._orphan_watch: asyncio.Task[None] | None = None
         self._has_large_download = self._is_cancelled = False
         self._fork_clients: list[ForkClient] = []
         self._report_tasks: list[asyncio.Task[None]] = []
@@ -120,8 +119,6 @@ class LeaseRun:
         finally:
             resources.claims.release_claims(self._take_tasks(len(lease.calls)))
             resources.slots.remove_lease(self)
-            if self._orphan_watch:
-                self._orphan_watch.cancel()
             self._send_report()
             reports = asyncio.gather(*self._report_tasks, return_exceptions=True)
             reports.add_done_callback(lambda _: self._release_fork_servers())
@@ -173,21 +170,10 @@ class LeaseRun:
 
     async def authorize_update(self, request: UpdateRequest, file: UpdatedFile | None) -> bool:
         task_id = self._find_running_task()
-        self._orphan_watch = self._orphan_watch or asyncio.create_task(self._mark_orphaned_files())
+        if task_id and self._process and request in (UpdateRequest.CHANGE, UpdateRequest.IRREVERSIBLE_CHANGE):
+            directory = self._group.definition.view.directory
+            self._resources.writers.add_writer(task_id, directory, self._process.get_process_id())
         return not task_id or await self._resources.arbiter.authorize_update(task_id, request, file)
-
-    async def _mark_orphaned_files(self) -> None:
-        marks = OrphanMarks()
-        try:
-            while True:
-                await asyncio.sleep(ORPHAN_CHECK_INTERVAL)
-                task_id, process = self._find_running_task(), self._process
-                if task_id and process and not await self._resources.claims.is_call_waiting(task_id):
-                    marks.set_marks(await asyncio.to_thread(list_written_files, process.get_process_id()))
-                else:
-                    marks.set_marks([])
-        finally:
-            marks.set_marks([])
 
     def _find_running_task(self) -> TaskId | None:
         if self._process:

@@ -16,6 +16,7 @@ from recell.execution.protocol import Lease, TaskId
 from recell.execution.worker.announcements import CacheAnnouncer
 from recell.execution.worker.arbiter import AttemptArbiter
 from recell.execution.worker.claims import Claims
+from recell.execution.worker.writers import Writers
 from recell.formats.content import Content
 from recell.formats.errors import ClusterUnavailableError, RecellError
 from recell.rpc.background import BackgroundTasks, wait_for_tick
@@ -74,11 +75,13 @@ class QueueLinks:
         self.announcer = CacheAnnouncer()
         self.claims = Claims(store, self._connections, listener.on_revocation)
         self.arbiter = AttemptArbiter(store, self.claims)
+        self.writers = Writers(self.claims, info.node_id, self._announce_condition)
         pool.list_relays = store.list_relays
         # A busy worker waits for no wake-up, and probing two connections per store node would slow its tasks.
         pool.is_expecting_push = lambda: listener.has_free_slot() and not self._pulls
         store.pool.is_expecting_push = lambda: False
         register_file_server(pool)
+        pool.register(protocol.LIST_OWN_ABANDONED_WRITERS, lambda item, _: self.writers.list_abandoned(item))
         pool.register(protocol.WAKE, self._handle_wake)
         pool.register(protocol.PREEMPT, self._handle_preemption)
         pool.register(protocol.GRANT, self._handle_grant)
@@ -97,6 +100,7 @@ class QueueLinks:
             while True:
                 await wait_for_tick(protocol.HEARTBEAT_INTERVAL)
                 self.claims.send_heartbeats()
+                self.writers.remove_finished()
         finally:
             self._background.cancel_tasks()
             self.arbiter.close()
@@ -143,6 +147,13 @@ class QueueLinks:
     def report_modules(self, names: list[str]) -> None:
         for connection in self._connections.values():
             connection.notify(protocol.REPORT_MODULES, names)
+
+    def _get_condition(self) -> protocol.WorkerCondition:
+        return protocol.WorkerCondition(self.writers.directories)
+
+    def _announce_condition(self) -> None:
+        for connection in self._connections.values():
+            connection.notify(protocol.UPDATE_CONDITION, self._get_condition())
 
     def _choose_queue(self) -> Connection:
         """Skip a queue that offers other workers' tasks of a group of which this one still has its own."""
@@ -221,6 +232,8 @@ class QueueLinks:
         closed = asyncio.Event()
         connection.add_close_callback(closed.set)
         connection.notify(protocol.REGISTER_WORKER, self._info)
+        if (condition := self._get_condition()) != protocol.WorkerCondition():
+            connection.notify(protocol.UPDATE_CONDITION, condition)
         self.announcer.add_queue(connection, self._listener.list_cached_contents())
         self._connections[address] = connection
         try:

@@ -105,6 +105,7 @@ class Worker:
             store,
             claims,
             arbiter,
+            self._links.writers,
             GroupCache(),
             Slots(options.slot_count, self._request_leases),
             processes,

@@ -1,0 +1,23 @@
+# Tasks that outlive their run with real files open
+
+**Problem.** A task that has ended staging writes through its own descriptors, which no gate sees. If its client is killed and the
+notebook runs again, those writes land in the new run's output. `test_task_of_a_killed_client_keeps_the_output_of_a_later_run` showed it for `w+`.
+
+| Option | Result |
+| --- | --- |
+| Kill the attempt 5 s after its client | Tried earlier, and undone: it cut rewrites in half, and left a 5 s window. |
+| Mark the open files with an extended attribute, and give a marked path a new inode on truncation | 0.3.0. It missed `w+`, appends, locks, hard links, file systems without attributes, and the first 0.5 s. It cost a `getxattr` per truncation and two requests per second per lease. |
+| An index entry per directory, published by the worker once no call waits | Not built: the worker learns that by polling, so a quick restart overtakes the entry. |
+| Ask every queue for claims without calls | Not built: a queue does not know which attempts write, and an edit would connect to every store node. |
+| Each worker tells all queues the directories of its writers; a run asks one queue, which asks those workers | Chosen. |
+
+The worker decides when it is asked, so there is no window after the client's connections have closed. A nested task counts as abandoned
+when its outermost ancestor's call is gone, although its parent still waits. Attempts that only stage files, or only publish those of nested tasks,
+are not waited for, so an interrupted map still resumes at once.
+
+**Cost.** One request to a store node that is already connected, before the first executed cell or submission and then at most once per second.
+A worker sends each queue one message when a directory gains its first writer, and one within a second of the last.
+
+**What it gives up.** The marks also covered a later run in another directory that truncates the same absolute path. Waiting for every abandoned
+writer of the cluster would let one user's log file block everybody, so that case is now the same as two concurrent runs. A queue that has
+just restarted also knows no writers until the workers have registered again, which takes up to 0.2 s.

@@ -1,0 +1,42 @@
+"""Keeps a task that has outlived its run from writing into the output of a later run.
+
+Such a task may hold any real file open, and killing it could leave a file half rewritten. The later run
+therefore waits for it (journal/abandoned-writers.md).
+"""
+
+import time
+from collections.abc import Callable
+
+from recell.cluster.blocking_store import EventLoopStore
+from recell.execution.files.messages import LIST_ABANDONED_WRITERS
+
+# An answer without writers holds for this many seconds, so that short cells do not each pay a round trip.
+RECHECK_INTERVAL = 1.0
+POLL_INTERVAL = 0.1
+
+
+class AbandonedWriters:
+    """Those whose notebook or script was in `directory`."""
+
+    def __init__(self, store: EventLoopStore, directory: str, notify: Callable[[str], None]) -> None:
+        self._store = store
+        self._directory = directory
+        self._notify = notify
+        self._next_check_time = 0.0
+
+    def wait_until_finished(self) -> bool:
+        """Return whether any was running."""
+        if time.monotonic() < self._next_check_time:
+            return False
+        if writers := self._list_writers():
+            self._notify(
+                f"waiting for {len(writers):,} task(s) of an interrupted run in this directory, which change "
+                f"files without staging. The first is {writers[0]}"
+            )
+            while self._list_writers():
+                time.sleep(POLL_INTERVAL)
+        self._next_check_time = time.monotonic() + RECHECK_INTERVAL
+        return bool(writers)
+
+    def _list_writers(self) -> list[str]:
+        return self._store.run(self._store.client.call_any(LIST_ABANDONED_WRITERS, self._directory))

@@ -1,0 +1,49 @@
+"""Tracks the attempts that change real files, so that a later run can wait for those of a killed run."""
+
+import itertools
+from collections.abc import Callable
+
+from recell.cluster.concurrency import run_concurrently
+from recell.execution.protocol import TaskId
+from recell.execution.worker.attempts import AttemptRecord, AttemptState
+from recell.execution.worker.claims import Claims
+
+
+class Writers:
+    """`directories` has the `View.directory` of each such attempt. `on_change` announces it to the queues."""
+
+    def __init__(self, claims: Claims, node_id: str, on_change: Callable[[], None]) -> None:
+        self.directories: frozenset[str] = frozenset()
+        self._claims = claims
+        self._node_id = node_id
+        self._on_change = on_change
+        self._writers: dict[AttemptRecord, tuple[TaskId, str, int]] = {}
+
+    def add_writer(self, task_id: TaskId, directory: str, process_id: int) -> None:
+        if record := self._claims.table.records.get(task_id):
+            self._writers[record] = task_id, directory, process_id
+            self._set_directories(self.directories | {directory})
+
+    def remove_finished(self) -> None:
+        """Call this periodically. An announcement per task would cost each queue a message."""
+        self._writers = {record: item for record, item in self._writers.items() if self._is_running(record)}
+        self._set_directories(frozenset(directory for _, directory, _ in self._writers.values()))
+
+    async def list_abandoned(self, directory: str) -> list[str]:
+        """Describe the running writers of `directory` whose run has ended."""
+        writers = {
+            task_id: f"{record.group_name} (process {process_id} on {self._node_id})"
+            for record, (task_id, writer_directory, process_id) in self._writers.items()
+            if writer_directory == directory and self._is_running(record)
+        }
+        are_abandoned = await run_concurrently(map(self._claims.has_run_ended, writers))
+        return list(itertools.compress(writers.values(), are_abandoned))
+
+    def _is_running(self, record: AttemptRecord) -> bool:
+        is_held = self._claims.table.records.get(self._writers[record][0]) is record
+        return is_held and record.state not in (AttemptState.FOLLOWING, AttemptState.REPORTING)
+
+    def _set_directories(self, directories: frozenset[str]) -> None:
+        if directories != self.directories:
+            self.directories = directories
+            self._on_change()

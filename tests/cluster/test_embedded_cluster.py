@@ -2,6 +2,8 @@
 
 import json
 import socket
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -44,6 +46,23 @@ def test_concurrent_clients_start_one_cluster(embedded_cluster):
     with ThreadPoolExecutor(4) as executor:
         pids = set(executor.map(lambda _: connect_client()["pid"], range(4)))
     assert pids == {embedded_cluster.get_pid("store-0")} != {None}
+
+
+def test_client_restarts_a_killed_worker(embedded_cluster, tmp_path):
+    (tmp_path / "script.py").write_text(
+        "import recell\n"
+        "for offset in range(2):\n"
+        "    print(recell.task(lambda value: value + offset).map(range(3)).result(), flush=True)\n"
+        "    input()\n"
+    )
+    options = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True, "cwd": tmp_path}
+    with subprocess.Popen([sys.executable, "script.py"], **options) as script:
+        try:
+            assert script.stdout.readline() == "[0, 1, 2]\n"
+            embedded_cluster.kill_nodes(embedded_cluster.config.nodes[-1].id)
+            assert script.communicate("\n\n", timeout=60)[0] == "[1, 2, 3]\n"
+        finally:
+            script.kill()
 
 
 def test_idle_cluster_exits_and_restarts_on_a_free_port(embedded_cluster, monkeypatch):

@@ -17,6 +17,7 @@ from recell.client.lineage import Lineage
 from recell.client.lost_results import flag_entries
 from recell.client.matching import Candidate, match_candidates
 from recell.client.private_worker import PrivateWorker
+from recell.cluster.embedded import restart_embedded_worker
 from recell.cluster.imports import wait_for_task_entries
 from recell.execution.messages import Call, Failure, Outcomes, TaskGroup
 from recell.execution.queue_client import QueueClient
@@ -67,7 +68,8 @@ class Resolver:
 
     @functools.cached_property
     def _queue(self) -> QueueClient:
-        return QueueClient(self._store.client)
+        restart_worker = functools.partial(restart_embedded_worker, self._session.config)
+        return QueueClient(self._store.client, provide_worker=restart_worker)
 
     def count_running_tasks(self, batches: list[Batch]) -> int:
         """Return how many tasks of `batches` are claimed, but at most one per slot: a lease runs serially."""

@@ -39,6 +39,20 @@ def load_default_config() -> ClusterConfig:
     return resolve_cluster()
 
 
+def restart_embedded_worker(config: ClusterConfig) -> None:
+    """If `config` is the running embedded cluster, start this environment's worker unless it runs."""
+    if (worker_id := _get_worker_id()) not in [node.id for node in config.nodes]:
+        return
+    directory = get_embedded_directory()
+    if (
+        directory.cluster_file.exists()
+        and load_config(directory.cluster_file).cluster_id == config.cluster_id
+    ):
+        with hold_lock(directory.lock_file):
+            if get_node_pid(directory, STORE_ID):
+                start_nodes(directory, [worker_id], _list_node_options())
+
+
 def find_cluster_directory(path: str | None = None) -> ClusterDirectory:
     """Return `path`, or else the directory of `$RECELL_CLUSTER`, or else that of the embedded cluster."""
     if not path and (cluster_file := os.environ.get("RECELL_CLUSTER")):
@@ -63,16 +77,25 @@ def get_embedded_directory() -> ClusterDirectory:
 
 def _start_embedded_cluster() -> ClusterConfig:
     directory = get_embedded_directory()
-    node_ids = [STORE_ID, f"worker-{compute_short_id(os.pathsep.join(get_library_directories()))}"]
+    node_ids = [STORE_ID, _get_worker_id()]
     with hold_lock(directory.lock_file):
         os.utime(directory.lock_file)  # Restarts the idle timeout, which nodes check under the same lock.
         if all(get_node_pid(directory, node_id) for node_id in node_ids):
             return load_config(directory.cluster_file)
         adjust_space_reserve(directory.path / "data")
-        idle_timeout = _read_positive_integer("RECELL_IDLE_TIMEOUT", DEFAULT_IDLE_TIMEOUT)
+        options = _list_node_options()
         config = _write_embedded_files(directory, node_ids[1])
-        start_nodes(directory, node_ids, ["--embedded-idle-timeout", str(idle_timeout)])
+        start_nodes(directory, node_ids, options)
         return config
+
+
+def _get_worker_id() -> str:
+    return f"worker-{compute_short_id(os.pathsep.join(get_library_directories()))}"
+
+
+def _list_node_options() -> list[str]:
+    idle_timeout = _read_positive_integer("RECELL_IDLE_TIMEOUT", DEFAULT_IDLE_TIMEOUT)
+    return ["--embedded-idle-timeout", str(idle_timeout)]
 
 
 def _write_embedded_files(directory: ClusterDirectory, worker_id: str) -> ClusterConfig:

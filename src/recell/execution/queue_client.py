@@ -52,13 +52,17 @@ class EnvironmentMismatchError(ClusterError):
 
 
 class QueueClient:
-    """Use it on the event loop of `store`, which can have only one QueueClient."""
+    """Use it on the event loop of `store`, which can have only one QueueClient.
+
+    While no worker can run some calls, `provide_worker` is called on a thread. Its error fails them.
+    """
 
     def __init__(
         self,
         store: StoreClient,
         environment_timeout: float = ENVIRONMENT_TIMEOUT,
         generator: random.Random | None = None,
+        provide_worker: Callable[[], None] | None = None,
     ) -> None:
         self.slot_count = 0
         """The number of all workers' slots, as a queue last reported it. 0: unknown."""
@@ -66,6 +70,8 @@ class QueueClient:
         # A map and its reduction start at one proxy, which still has the small results between them.
         self._first_proxy_index = self._generator.getrandbits(32)
         self._store = store
+        self._provide_worker = provide_worker
+        self._is_providing_worker = False
         with suspend_tracing():
             self._key_proof = create_key_proof(store.config)
         self._environment_timeout = environment_timeout
@@ -266,11 +272,22 @@ class QueueClient:
         now = asyncio.get_running_loop().time()
         if submission.blockage_time is None:
             submission.blockage_time = now
+        if self._provide_worker and not self._is_providing_worker:
+            self._is_providing_worker = True
+            self._background.start_task(self._request_worker(self._provide_worker, submission))
         elapsed, reason = now - submission.blockage_time, update.blocked_reason
         if update.has_environment_mismatch and elapsed >= self._environment_timeout:
             self._fail_submission(submission, EnvironmentMismatchError(reason))
         elif elapsed >= BLOCKAGE_NOTICE_DELAY:
             submission.notify_once(reason)
+
+    async def _request_worker(self, provide_worker: Callable[[], None], submission: Submission) -> None:
+        try:
+            await asyncio.to_thread(provide_worker)
+        except RecellError as error:
+            self._fail_submission(submission, error)
+        finally:
+            self._is_providing_worker = False
 
     # Failures
 

@@ -1,4 +1,4 @@
-"""The methods that concern files. For a file request, a response of None means that the sender does the work."""
+"""The methods that concern files. If a file request's response is None, its sender does the work."""
 
 import msgspec
 

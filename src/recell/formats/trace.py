@@ -98,6 +98,7 @@ class ObservationKind(enum.IntEnum):
     OPTIONS = 19  # those that a task's client has set for a package
     CONFIGURATION = 24  # a group of options, as the user's configuration of a library sets them
     EDITS = 25  # those to the files of an installed package
+    DATE = 26  # see tracing/dates/readings.py
     SUMMARY = 32  # the version of a summary of Dask layers, which is never validated
 
 

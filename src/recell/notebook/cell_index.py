@@ -148,6 +148,7 @@ class CellIndex:
     def __init__(self, session: Session) -> None:
         self.pending_paths: set[str] = set()
         self.used_assumptions: set[Observation] = set()
+        self.date_readings: dict[Content, list[Observation]] = {}  # By record of observations.
         self.lookups: dict[Digest, Lookup] = {}
         self.on_wait: Callable[[], object] = lambda: None
         self._session = session
@@ -265,6 +266,8 @@ class CellIndex:
         changes = validator.find_record_changes(self._session.store.get([observations])[0], self.on_wait)
         if not changes:
             self.used_assumptions |= validator.used_assumptions
+            if validator.date_readings:
+                self.date_readings[observations] = validator.date_readings
         return [item for item in changes if item.subject not in self.pending_paths]
 
     def _exclude_own_outputs(self, entry: Entry, changes: list[Observation]) -> list[Observation]:

@@ -76,6 +76,12 @@ class CellSource:
     def list_statements(self) -> list[ast.stmt]:
         return self._tree.body if self._tree else []
 
+    def describe_as_statements(self) -> list[ast.stmt]:
+        """As `list_statements`, but a cell that is not Python is one magic, which may use any name in it."""
+        if self._tree is None:
+            return ast.parse(f"{_MAGIC_PLACEHOLDER}({self.text!r})").body
+        return self._tree.body
+
     def predict_updates(self) -> set[str]:
         """Return the names that an assignment at any depth derives from their own values."""
         names: set[str] = set()

@@ -30,6 +30,7 @@ from recell.notebook.checkpoints import (
     resolve_namespace,
     select_namespace,
 )
+from recell.notebook.date_readings import RestoredReadings
 from recell.notebook.dependencies import MAX_LISTED_CHANGES, describe_changes, join_phrases
 from recell.notebook.process.settings import ProcessSettings
 from recell.notebook.records import CellRecord, Group, GuardedFile, Message, ReadKind
@@ -89,6 +90,7 @@ class Engine:
         self.on_notice = on_notice
         self.index = CellIndex(session)
         self.files = CellFiles(session)
+        self.restored_readings = RestoredReadings(lambda text: self.on_notice(text))
         self.initial_state = State()
         self.steps: list[Step] = []
         self.required_executions: dict[bytes, str] = {}
@@ -177,6 +179,7 @@ class Engine:
                 outcome, f"its output {error.args[0]} has another type or is not writable"
             )
         self.files.restore_logs(outcome)
+        self.restored_readings.add_cell(index, self.index.date_readings.get(outcome.entry.observations, ()))
         return step
 
     def _reject_cell(self, cell: SavedCell, reason: str) -> Miss:

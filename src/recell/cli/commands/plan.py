@@ -5,6 +5,7 @@ import click
 from recell.cli.notebook_options import name_option, open_notebook, parameters_option
 from recell.cli.options import cluster_option, json_option
 from recell.cli.output import print_json
+from recell.notebook.date_readings import follow_notebook
 from recell.notebook.dependencies import join_phrases
 from recell.notebook.engine import Engine
 from recell.notebook.planner import plan_cells
@@ -23,6 +24,7 @@ def command(notebook: str, name: str | None, parameters: tuple[tuple[str, str], 
     An uncertain cell executes only if an earlier cell produces a different value.
     """
     session, document, name = open_notebook(notebook, name, parameters)
+    follow_notebook(lambda: [document.sources])
     cells = plan_cells(Engine(session, name, document.namespace, session.on_notice), document.sources)
     if as_json:
         print_json({"name": name, "cells": cells})

@@ -164,6 +164,9 @@ def restore_memoryview(data: bytes, item_format: Any, shape: tuple[int, ...]) ->
     return memoryview(data).cast(item_format, shape) if data else memoryview(data)
 
 
+_IMMUTABLE_TYPE_FLAG = 1 << 8
+
+
 @register_reducer(types.MethodType)
 def _reduce_method(method: types.MethodType, encoder: Encoder) -> Reduction:
     owner, name = method.__self__, getattr(method, "__name__", "")
@@ -172,7 +175,9 @@ def _reduce_method(method: types.MethodType, encoder: Encoder) -> Reduction:
     # The instance may be unfinished when this loads, so only the class's attribute can be looked up.
     if not isinstance(owner, type) and name in getattr(owner, "__dict__", ()):
         attribute = None
-    if getattr(attribute, "__func__", None) is method.__func__ and not encoder.is_building_class:
+    # A class that is being built may lack the attribute when this loads. One that is written in C has it.
+    is_complete = not encoder.is_building_class or bool(cls.__flags__ & _IMMUTABLE_TYPE_FLAG)
+    if getattr(attribute, "__func__", None) is method.__func__ and is_complete:
         return make_call(getattr, owner, name)
     return make_call(types.MethodType, method.__func__, owner)
 

@@ -12,6 +12,7 @@ from recell.formats.digest import Buffer
 from recell.formats.file_locks import open_preserving_locks
 from recell.formats.trace import EffectKind, Observation, ObservationKind, View
 from recell.formats.volatility import VolatileKind, VolatileReason
+from recell.tracing.dates.readings import observe_date
 from recell.tracing.environment.library_graph import resolve_providers
 from recell.tracing.environment.library_inputs import PROGRAM_PREFIX, SOURCE_PREFIX, LibraryInputs
 from recell.tracing.environment.programs import find_program, find_variable_subjects, uses_location
@@ -140,6 +141,13 @@ class _Resolver:
         observations += [
             observe_identity(note.subject, view) for note in log.notes if note.kind == NoteKind.IDENTITY
         ]
+        observations += {
+            (item.subject, item.state): item  # The first reading of each date.
+            for item in sorted(
+                (observe_date(note.subject, note.detail) for note in log.notes if note.kind == NoteKind.DATE),
+                reverse=True,
+            )
+        }.values()
         if self._depends_on_location(outputs):
             observations.append(observe_location(view))
         self._reasons += [

@@ -13,6 +13,7 @@ from recell.formats.errors import InvalidInputError
 from recell.formats.idle_work import run_idle_work
 from recell.formats.records import decode_record
 from recell.formats.trace import Observation, ObservationKind, View
+from recell.tracing.dates.readings import get_date_state
 from recell.tracing.environment.binaries import list_shared_libraries
 from recell.tracing.environment.library_inputs import (
     LIBRARY_KINDS,
@@ -79,12 +80,14 @@ class Validator:
 
     An `assumed` observation counts as unchanged where its input is absent; `used_assumptions`
     collects those that did. A cell's observation that lacked an assumed input counts as changed.
+    `date_readings` collects the observations of the date that were checked.
     """
 
     def __init__(
         self, view: View, files: FileSnapshot | FileDigests, assumed: Assumptions | None = None
     ) -> None:
         self.used_assumptions: set[Observation] = set()
+        self.date_readings: list[Observation] = []
         self._view = view
         self._files = (
             files if isinstance(files, FileSnapshot) else FileSnapshot(files, awaits_timestamps=False)
@@ -152,6 +155,8 @@ class Validator:
                 return f"{format_subject(subject)} {_get_field(observation).split('_')[1]}"
             case ObservationKind.IDENTITY:
                 return subject
+            case ObservationKind.DATE:
+                return f"the date (was {observation.state.decode()})"
             case ObservationKind.PROGRAM:
                 return f"program {subject}"
             case ObservationKind.ENVIRONMENT_VARIABLE:
@@ -306,6 +311,9 @@ class Validator:
                     return get_metadata_state(status, _get_field(observation))
                 case ObservationKind.IDENTITY:
                     return observe_identity(subject, self._view).state
+                case ObservationKind.DATE:
+                    self.date_readings.append(observation)
+                    return get_date_state(observation)
                 case ObservationKind.LOCATION:
                     return hash_location(self._view, subject)
                 case ObservationKind.SHARED_LIBRARIES:
@@ -327,6 +335,8 @@ class Validator:
             return UNAVAILABLE
 
     def _list_assumed_states(self, observation: Observation, state: bytes) -> list[bytes]:
+        if observation.kind is ObservationKind.DATE and self._assumptions and self._lacks_imported_file:
+            state = UNAVAILABLE  # Work that executed for another date would fail.
         is_metadata = observation.kind is ObservationKind.METADATA
         if self._view.namespace and is_metadata and _get_field(observation) in SITE_FIELDS:
             umask = self._view.account.umask if self._view.account else 0

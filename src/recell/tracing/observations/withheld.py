@@ -79,6 +79,8 @@ def add_withheld_variables(observation: Observation, view: View) -> Observation:
 
 def get_assumed_subject(observation: Observation) -> str:
     """Return the subject for a message. That of a library does not name the variables."""
+    if observation.kind is ObservationKind.DATE:
+        return f"the author's date {observation.state.decode()}"
     is_library = observation.kind in LIBRARY_READER_KINDS
     return "a withheld environment variable" if is_library else observation.subject
 

@@ -50,6 +50,7 @@ class NoteKind(enum.IntEnum):
     ALLOW_REMOVALS = 59
     COPY_BEFORE_CHANGE = 60  # the physical path is copied to `detail`, if any, before it is replaced
     FORKED_CALLS = 70  # a forked process submitted the calls whose fingerprints are the subject, in hex
+    DATE = 71  # work computed with the clock; the arguments of `observe_date`
     KEEP_STAGED = 30  # from now on, a call that would end staging fails
 
 

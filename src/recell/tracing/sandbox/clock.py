@@ -5,16 +5,15 @@ every field of the date differs, and each reading advances all clocks by more th
 the true time, which their timeouts and signed requests need.
 """
 
-import ctypes
 import datetime
 import functools
-import gc
 import itertools
 import sys
 import time
 from typing import Any
 
 from recell.fingerprint.modules import is_user_module
+from recell.libraries.native_types import patch_class_method
 from recell.libraries.patching import Function, patch_function
 from recell.tracing.scope import state, suspend_tracing
 
@@ -22,7 +21,12 @@ INITIAL_OFFSET = 400 * 86_400 + 5 * 3600
 OFFSET_PER_READING = 67
 
 _COUNTERS = ("time", "monotonic", "perf_counter", "process_time", "thread_time")
-_FORWARDING_MODULES = (__name__, patch_function.__module__)
+_FORWARDING_MODULES = (
+    __name__,
+    patch_function.__module__,
+    patch_class_method.__module__,
+    "recell.tracing.hooks.dates",
+)
 
 _offsets = itertools.count(INITIAL_OFFSET, OFFSET_PER_READING)
 _read_true_time = time.time
@@ -45,23 +49,15 @@ def shift_clock() -> None:
         "time", "strftime", lambda original, text, *fields: original(text, *fields or [time.localtime()])
     )
     for owner, name in ((datetime.datetime, "now"), (datetime.datetime, "utcnow"), (datetime.date, "today")):
-        _patch_constructor(owner, name)
+        patch_class_method(owner, name, _shift_datetime)
 
 
 def _convert_seconds(original: Function, seconds: float | None = None) -> Any:
     return original(_read_true_time() + _take_offset() if seconds is None else seconds)
 
 
-def _patch_constructor(owner: type, name: str) -> None:
-    """The type is immutable, and substituting a subclass would change how its instances are serialized."""
-    original = vars(owner)[name]
-
-    @functools.wraps(original)
-    def read_clock(cls: type, /, *arguments: Any, **keywords: Any) -> Any:
-        return original(cls, *arguments, **keywords) + datetime.timedelta(seconds=_take_offset())
-
-    gc.get_referents(vars(owner))[0][name] = classmethod(read_clock)
-    ctypes.pythonapi.PyType_Modified(ctypes.py_object(owner))
+def _shift_datetime(original: Function, /, *arguments: Any, **keywords: Any) -> Any:
+    return original(*arguments, **keywords) + datetime.timedelta(seconds=_take_offset())
 
 
 def _take_offset() -> int:

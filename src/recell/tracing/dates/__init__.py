@@ -1,0 +1,1 @@
+"""The date as an input of the work that computes with it."""

@@ -1,0 +1,63 @@
+"""Follows a reading of the clock from the cell that made it through the later cells.
+
+`start = datetime.now()` is a timer or a cutoff, depending on cells that can be edited after it was saved. Its
+observation therefore only names the call, and each check analyzes the notebook as it is now.
+"""
+
+import ast
+import functools
+from collections.abc import Callable, Iterable, Sequence
+
+from recell.formats.digest import hash_parts
+from recell.tracing.dates.flow import Form, SyntaxIndex, follow_reading
+
+# A reading in any other statement, such as the condition of an `if`, is a computation.
+_SIMPLE_STATEMENTS = (ast.Assign, ast.AnnAssign, ast.AugAssign, ast.Expr)
+
+
+def name_call(index: SyntaxIndex, call: ast.Call) -> str:
+    """Return a name for the top-level `call` that ignores layout and other statements, or "" for none."""
+    statement = index.find_statement(call)
+    if not isinstance(statement, _SIMPLE_STATEMENTS) or index.find_scope(call) is not index.module:
+        return ""
+    return hash_parts(ast.dump(statement).encode(), ast.dump(call).encode()).hex()[:16]
+
+
+class NotebookVersion:
+    """The `statements` of all cells, in one order."""
+
+    def __init__(self, statements: Iterable[ast.stmt]) -> None:
+        self._index = SyntaxIndex(ast.Module(list(statements), []))
+
+    def list_stamp_verdicts(self, call_name: str, form: Form) -> list[bool]:
+        """Return, for each call named `call_name`, whether its result is only a stamp."""
+        return [
+            follow_reading(self._index, call, form, has_all_globals=True) is not None
+            for call in self._calls.get(call_name, ())
+        ]
+
+    @functools.cached_property
+    def _calls(self) -> dict[str, list[ast.Call]]:
+        calls: dict[str, list[ast.Call]] = {}
+        for node in self._index.parents:
+            if isinstance(node, ast.Call):
+                calls.setdefault(name_call(self._index, node), []).append(node)
+        return calls
+
+
+class NotebookCode:
+    """`list_versions` returns the notebook, and then any other order of cells that this process has run.
+
+    While it returns nothing, every reading is an input.
+    """
+
+    def __init__(self) -> None:
+        self.list_versions: Callable[[], Sequence[NotebookVersion]] = list
+
+    def is_stamp(self, call_name: str, form: Form) -> bool:
+        """Return whether the notebook has a call named `call_name`, and no version computes with one."""
+        verdicts = [version.list_stamp_verdicts(call_name, form) for version in self.list_versions()]
+        return bool(verdicts and verdicts[0]) and all(map(all, verdicts))
+
+
+notebook_code = NotebookCode()

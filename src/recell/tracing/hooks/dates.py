@@ -1,0 +1,185 @@
+"""Observes user code that reads the clock and computes with the result. See tracing/dates.
+
+Readings by libraries are not inputs: they are the timeouts, logs and file headers of nearly all work.
+"""
+
+import ast
+import contextlib
+import datetime
+import functools
+import itertools
+import linecache
+import sys
+import time
+from types import CodeType, FrameType, ModuleType
+from typing import Any, NamedTuple
+
+from recell.formats.module_names import get_package
+from recell.libraries.import_hooks import call_after_import
+from recell.libraries.native_types import patch_class_method, patch_constructor
+from recell.libraries.patching import Function, replace_function
+from recell.tracing.dates.flow import Form, SyntaxIndex, follow_reading
+from recell.tracing.dates.notebook_code import name_call
+from recell.tracing.dates.readings import LOCAL_ZONE, format_time, truncate_to_date
+from recell.tracing.hooks.callers import is_library_code
+from recell.tracing.recording.access_log import NoteKind
+from recell.tracing.scope import add_note, is_recording, state, suspend_tracing
+
+_UTC_ZONE = "0"
+_DATE_KEYWORDS = ("now", "today")
+# By function of `time`: the zone and form of its result, and the number of arguments that supply a time.
+_TIME_FUNCTIONS = {
+    "time": (LOCAL_ZONE, Form.TIMER, 1),
+    "localtime": (LOCAL_ZONE, Form.PART, 1),
+    "gmtime": (_UTC_ZONE, Form.PART, 1),
+    "asctime": (LOCAL_ZONE, Form.TEXT, 1),
+    "ctime": (LOCAL_ZONE, Form.TEXT, 1),
+    "strftime": (LOCAL_ZONE, Form.TEXT, 2),
+}
+_ARGUMENT_TYPES = frozenset({float, int, str, tuple, time.struct_time, type(None)})
+
+_read_seconds = time.time
+
+
+class _Usage(NamedTuple):
+    """What one call site does with a reading. `call_name` is set if later cells may make it a stamp."""
+
+    is_computation: bool = False
+    call_name: str = ""
+    returned_forms: frozenset[Form] = frozenset()
+
+
+_usages: dict[tuple[CodeType, str, int, Form], _Usage] = {}
+
+
+def install_date_hooks() -> None:
+    for name, properties in _TIME_FUNCTIONS.items():
+        replace_function("time", name, functools.partial(_wrap_time_function, *properties))
+    patch_class_method(datetime.datetime, "now", functools.partial(_read_datetime, LOCAL_ZONE))
+    patch_class_method(datetime.datetime, "utcnow", functools.partial(_read_datetime, _UTC_ZONE))
+    patch_class_method(datetime.date, "today", functools.partial(_read_datetime, LOCAL_ZONE))
+    call_after_import("numpy", _patch_numpy)
+
+
+def _wrap_time_function(zone: str, form: Form, full_count: int, original: Function) -> Function:
+    tracing_state = state  # A finalizer may read the clock after Python has cleared this module's globals.
+
+    def read_clock(*arguments: Any) -> Any:
+        if arguments and type(arguments[0]) not in _ARGUMENT_TYPES and _has_method(arguments[0], read_clock):
+            arguments = arguments[1:]
+        if tracing_state.view is not None and (len(arguments) < full_count or arguments[-1] is None):
+            frame = sys._getframe().f_back
+            if frame is not None and not is_library_code(frame.f_code):
+                _record_reading(frame, form, zone, _read_seconds())
+        return original(*arguments)
+
+    return read_clock
+
+
+def _has_method(instance: object, function: Function) -> bool:
+    """Unlike a built-in function, its wrapper is bound after `logging.Formatter.converter = time.gmtime`."""
+    return any(value is function for base in type(instance).__mro__ for value in vars(base).values())
+
+
+def _read_datetime(zone: str, original: Function, /, *arguments: Any, **keywords: Any) -> Any:
+    seconds = _read_seconds()
+    reading = original(*arguments, **keywords)
+    if state.view is not None:
+        has_time = isinstance(reading, datetime.datetime)
+        if has_time and (offset := reading.utcoffset()) is not None:
+            zone = str(int(offset.total_seconds()))
+        _record_library_reading(sys._getframe(1).f_back, zone, seconds, has_time)
+    return reading
+
+
+def _patch_numpy(numpy: ModuleType) -> None:
+    patch_constructor(numpy.datetime64, _create_datetime64)
+
+
+def _create_datetime64(original: Function, /, *arguments: Any, **keywords: Any) -> Any:
+    """numpy reads the clock in C."""
+    if state.view is not None and arguments and _is_date_keyword(arguments[0]):
+        has_time = arguments[0].lower() == "now"
+        zone = _UTC_ZONE if has_time else LOCAL_ZONE
+        _record_library_reading(sys._getframe(1).f_back, zone, _read_seconds(), has_time)
+    return original(*arguments, **keywords)
+
+
+def _is_date_keyword(value: object) -> bool:
+    if type(value) is list:
+        return any(isinstance(item, str) and item in _DATE_KEYWORDS for item in value)
+    return isinstance(value, str) and value.lower() in _DATE_KEYWORDS
+
+
+def _record_library_reading(frame: FrameType | None, zone: str, seconds: float, has_time: bool) -> None:
+    """A reading by pandas counts if it parses "today" or "now" for user code."""
+    is_requested, function_name = True, ""
+    if frame is not None and is_library_code(frame.f_code):
+        if get_package(str(dict.get(frame.f_globals, "__name__"))) != "pandas":
+            return
+        is_requested = False
+        while frame is not None and is_library_code(frame.f_code) and frame.f_code.co_name != "<module>":
+            is_requested = is_requested or any(map(_is_date_keyword, frame.f_locals.values()))
+            function_name, frame = frame.f_code.co_name, frame.f_back
+    if is_requested:
+        # Any other function, such as `date_range` or `sel`, has computed with the reading.
+        caller = frame if function_name in ("", "to_datetime") else None
+        _record_reading(caller, Form.READING, zone, seconds, has_time)
+
+
+def _record_reading(
+    frame: FrameType | None, form: Form, zone: str, seconds: float, has_time: bool = True
+) -> None:
+    """Record the date, unless the call that `frame` is making gives a reading that is only a stamp."""
+    usage = _find_usage(frame, form) if frame and not is_library_code(frame.f_code) else None
+    if usage is not None and not usage.is_computation:
+        for returned_form in usage.returned_forms:
+            _record_reading(frame and frame.f_back, returned_form, zone, seconds, has_time)
+    elif (usage is not None or form is not Form.TIMER) and is_recording():
+        if zone == LOCAL_ZONE and state.staging_directory and not (state.view and "TZ" in state.view.environ):
+            zone = str(time.localtime(seconds).tm_gmtoff)  # The client's machine may be in another zone.
+        subject = f"{zone} {usage.call_name} {form.name}" if usage and usage.call_name else zone
+        formatted_time = format_time(zone, seconds)
+        add_note(NoteKind.DATE, subject, formatted_time if has_time else truncate_to_date(formatted_time))
+
+
+def _find_usage(frame: FrameType, form: Form) -> _Usage:
+    key = (frame.f_code, frame.f_code.co_filename, frame.f_lasti, form)
+    if (usage := _usages.get(key)) is None:
+        usage = _usages[key] = _analyze_call(frame, form)
+    return usage
+
+
+def _analyze_call(frame: FrameType, form: Form) -> _Usage:
+    index = _index_source(_read_source(frame))
+    _, end_line, _, end_column = next(itertools.islice(frame.f_code.co_positions(), frame.f_lasti // 2, None))
+    calls = [
+        node
+        for node in index.parents
+        if isinstance(node, ast.Call) and (node.end_lineno, node.end_col_offset) == (end_line, end_column)
+    ]
+    if len(calls) != 1:
+        return _Usage(is_computation=form is not Form.TIMER)
+    # A timer is followed only within its cell or module.
+    forms = follow_reading(index, calls[0], form, has_all_globals=form is Form.TIMER)
+    if forms is not None:
+        return _Usage(returned_forms=frozenset(forms))
+    is_cell = dict.get(frame.f_globals, "__name__") == "__main__" and form is not Form.TIMER
+    return _Usage(is_computation=True, call_name=name_call(index, calls[0]) if is_cell else "")
+
+
+def _read_source(frame: FrameType) -> str:
+    """Return the source of the cell or module of `frame`, or "" if it is unknown."""
+    file_name = frame.f_code.co_filename
+    if file_name.startswith("<timed ") and frame.f_code.co_name == "<module>" and frame.f_back:
+        return str(frame.f_back.f_locals.get("expr", ""))  # IPython's `%time` does not register its code.
+    with suspend_tracing():
+        linecache.checkcache(file_name)
+        return "".join(linecache.getlines(file_name))
+
+
+@functools.lru_cache(maxsize=16)
+def _index_source(source: str) -> SyntaxIndex:
+    with contextlib.suppress(SyntaxError, ValueError):
+        return SyntaxIndex(ast.parse(source))
+    return SyntaxIndex(ast.Module([], []))

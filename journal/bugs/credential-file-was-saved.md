@@ -14,7 +14,13 @@ input of the cell. A small text without a possible secret is [an exception](hidd
 
 **Cost.** The cell executes again if the file is changed or lost, also by a later cell.
 
-**Left.** A task's files reach its client through the store (`known_secret_is_exported.py --task-file`). No bundle holds this one.
+**Tasks.** A task's files reach its client through the store, so they cannot be withheld. The worker fails the task before the upload if the file may hold a
+credential (`find_credential_file`), and the error names three remedies. Failing for every hidden file would have broken tasks whose libraries fill `~/.cupy` or
+`~/.local/share/cartopy`, so the file must be small and have no data suffix, and the task must have had an input that the store lacks. `~/.wget-hsts` is now ignored, like `~/.netrc`.
+Tests: `test_task_that_writes_a_credential_file_fails_before_its_upload` and the one after it.
+
+**Rejected, not built.** Encrypting the file for its user: every comparison of an output's digest would need the key. Letting the worker put the file in place: the tasks of a map
+would change each other's input, and a worker under a service account cannot write there.
 
 **Failed attempt.** A task stopped staging when it opened such a file, so that nothing was saved. The script passed. But four tasks that write
 `~/.modelrc` then all ran again after an edit of the next cell, and their files would stay on a worker that does not share the home directory.

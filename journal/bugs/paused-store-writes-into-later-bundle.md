@@ -11,11 +11,16 @@
 **Fix.** A writer creates its temporary file, checks the marker again, writes and renames. Each attempt replaces the marker and then
 deletes the temporary files, so a stale writer fails either the check or the rename.
 
-**Still open.** An object store has no such rename. There a node that pauses between its last check and the end of its upload still
-writes the pack.
+**Object stores** have no such rename: a node that pauses after its last check still writes the pack. Nothing can stop it, so the later export is refused.
+The location cannot hold the evidence, because the author empties it first. The audit record has it: an export that started there and did not finish with every upload
+answered. Only the same command may resume, so the id of such an export includes its options.
+
+**Rejected.** Refusing every path that has had an export would forbid replacing a published bundle, which is safe after a clean export. Multipart uploads that only the
+client completes would fence the node, but exist only in S3's own API, not in fsspec's.
 
 **Test.** `tests/bundle/regressions/paused_store_writes_excluded_value_to_bundle.py`.
 
-**Cost.** One more read of the marker per pack; not measured.
+`test_object_store_path_is_not_reused_while_an_upload_may_reach_it` covers object stores.
 
-**Status of the open case.** `test_delayed_upload_does_not_reach_a_later_bundle` is expected to fail. No attempt is recorded.
+**Cost.** One more read of the marker per pack, and one of the audit record per export to a URL; not measured. A URL whose export was interrupted serves no other export
+until 10,000 later events have displaced that one.

@@ -409,6 +409,9 @@ def test_updated_input_is_not_included_beside_an_exclusion(author, bundle_path, 
     source += "\ndel records" * ("file" in option)
     author.run([UPDATE_FUNCTIONS, "import os", source])
     assert (
-        "rows.txt" in author.run_command("export", author.name, bundle_path, "--with-inputs", option).stderr
+        "rows.txt"
+        in author.run_command(
+            "export", author.name, bundle_path, "--with-inputs", option, "--allow-env=RECORDS"
+        ).stderr
     )
     assert marker.encode() not in read_bundle(bundle_path)

@@ -11,7 +11,6 @@ from recell.formats.blob import decode_blob
 from recell.formats.errors import CorruptDataError
 from recell.formats.pack import PACK_HEADER, read_pack
 from recell.storage.log import GROUP_HEADER_SIZE
-from recell.tracing.environment.variables import get_variable_state
 from tests.support.bundles import start_saving_kernel
 from tests.support.http_server import run_http_server
 from tests.support.notebooks import Project
@@ -104,7 +103,7 @@ def test_secret_is_neither_saved_nor_exported(cluster, tmp_path, request, name):
     paths = [f"t?token={secret}", f"t?k={secret}", "public", secret, file_secret, f"unversioned/{secret}"]
     with run_http_server({f"/{path}": b"data" for path in paths}) as url:
         project.run([f"import fsspec, os, recell\nURL = {url!r}\nmarker = {marker!r} * 5000", SOURCES[name]])
-    project.run_command("export", project.name, tmp_path / "bundle", "--with-inputs")
+    project.run_command("export", project.name, tmp_path / "bundle", "--with-inputs", "--allow-env=*")
     for data in (read_bundle(tmp_path / "bundle"), read_stores(cluster)):
         assert [text.encode() in data for text in (marker * 5000, secret, file_secret)] == [
             True,
@@ -130,7 +129,8 @@ def test_variable_that_is_not_saved_keeps_later_cells_reusable(cluster, tmp_path
         project.write_file(".env", content)
         project.check(cells, executed=expected_indexes)
     assert (
-        "possible secrets: cell 2" in project.run_command("export", project.name, tmp_path / "bundle").stderr
+        "possible secrets: cell 2"
+        in project.run_command("export", project.name, tmp_path / "bundle", "--allow-env=DB").stderr
     )
 
 
@@ -177,16 +177,53 @@ def test_copied_digits_are_neither_saved_nor_exported(cluster, author, tmp_path,
     author.write_file(".pin.hex", pin.encode().hex())
     author.write_file("logins.py", "PIN = open('.env').read()[4:]")
     author.run(["import logins, os", f"os.environ['LOGIN'] = {expression}"])
-    author.run_command("export", author.name, tmp_path / "bundle")
+    author.run_command("export", author.name, tmp_path / "bundle", "--allow-env=*")
     assert (read_bundle(tmp_path / "bundle") + read_stores(cluster)).count(pin.encode()) == 0
 
 
-@pytest.mark.xfail(strict=True, reason="a partner needs the hash to compare its own value")
-def test_pin_cannot_be_guessed_from_the_bundle(author, bundle_path):
-    author.environment["PIN"] = "7391"
-    author.run(["import os\nprint(len(os.environ['PIN']))"])
+@pytest.mark.parametrize(
+    ("source", "name"),
+    [
+        ("print(len(os.environ['PIN']))", "PIN"),
+        ("os.system('test -n $PIN')", "PIN"),
+        ("import netCDF4\nnetCDF4.default_fillvals['i1']", "NETCDF_PIN"),
+        ("os.system('tar --version')", "TAR_PIN"),
+        ("os.environ['LOGIN'] = open('.env').read()", "LOGIN"),
+        ("os.environ['LOGIN'] = bytes.fromhex(open('pin.hex').read()).decode()", "LOGIN"),
+        (
+            "os.environ['LOGIN'] = open('.env').read()\n"
+            "recell.task(lambda: len(os.environ['LOGIN'])).submit().result()\ndel os.environ['LOGIN']",
+            "LOGIN",
+        ),
+    ],
+    ids=["python", "shell", "library", "prefix", "loaded", "decoded", "task"],
+)
+def test_export_that_would_reveal_a_pin_is_refused(author, bundle_path, source, name):
+    author.environment |= {name: "7391"} if name != "LOGIN" else {}
+    author.write_file(".env", "7391")
+    author.write_file("pin.hex", b"7391462850".hex())
+    author.run(["import os, recell", source])
+    command = ("export", author.name, bundle_path)
+    assert author.run_command(*command, exit_code=2).stderr.endswith(f" with --allow-env {name}\n")
+    assert not any(bundle_path.glob("*/*"))
+    assert author.name not in author.run_command("export", "--list").stdout
+    assert "needs --allow-env" in author.run_command("export", author.name, "--dry-run").stdout
+    author.run_command(*command, "--allow-env", name)
+
+
+def test_export_needs_no_option_for_public_environment_variables(author, bundle_path):
+    author.environment |= {"SCRATCH": str(author.root), "LEVEL": "2", "TZ": "Europe/Paris", "UNREAD": "7391"}
+    reader = (
+        "[os.getenv(name) for name in ('SCRATCH', 'LEVEL', 'HOME', 'USER', 'SCENARIO', 'SEED', 'ABSENT')]"
+    )
+    author.run(
+        [
+            "import os, recell, netCDF4, xarray\nseed = 1000 + 234",
+            "os.environ['SCENARIO'], os.environ['SEED'] = 'ssp585', str(seed)",
+            f"{reader}, recell.task(lambda: {reader}).submit().result(), os.system('ls | sort')",
+        ]
+    )
     author.run_command("export", author.name, bundle_path)
-    assert get_variable_state("PIN", {"PIN": "7391"}) not in read_bundle(bundle_path)
 
 
 def test_hidden_home_file_is_an_input_of_its_writer(author):
@@ -307,7 +344,7 @@ def test_partner_restores_a_cell_that_loaded_secrets(author, partner, bundle_pat
         "region = os.environ['REGION']",
     ]
     author.run([*cells, "print(region)"])
-    author.run_command("export", author.name, bundle_path)
+    author.run_command("export", author.name, bundle_path, "--allow-env=*")
     assert read_bundle(bundle_path).count(b"horse") == 0
     partner.run_command("import", bundle_path, "--name", partner.name, "-o", partner.directory)
     assert partner.run().executed == []
@@ -334,7 +371,7 @@ def test_compiled_code_needs_a_withheld_variable(author, partner, bundle_path, e
     author.write_file(".env", "correct-horse")
     cells = ["import ctypes, netCDF4, os, recell", "os.environ['NETCDF_LOGIN'] = open('.env').read()"]
     author.run([*cells, f"factor = 1\nprint({expression})"])
-    author.run_command("export", author.name, bundle_path)
+    author.run_command("export", author.name, bundle_path, "--allow-env=*")
     partner.run_command("import", bundle_path, "--name", partner.name, "-o", partner.directory)
     if "ctypes" not in expression:  # `getenv` depends on all variables, and those of the two sites differ.
         assert partner.run().executed == []
@@ -350,7 +387,7 @@ def test_name_in_a_binary_is_no_read_of_a_withheld_variable(author, partner, bun
     author.write_file(".env", "correct-horse")
     cells = ["import os, recell, subprocess", "os.environ['TIME_STYLE'] = open('.env').read()"]
     author.run([*cells, "print(1)"])
-    author.run_command("export", author.name, bundle_path)
+    author.run_command("export", author.name, bundle_path, "--allow-env=*")
     partner.run_command("import", bundle_path, "--name", partner.name, "-o", partner.directory)
     source = f"run_ls = lambda: subprocess.call(['ls', '-d', '/'])\nprint({expression})"
     assert partner.run([*cells, source]).texts[-1].endswith("0\n")
@@ -362,7 +399,7 @@ def test_program_needs_a_withheld_variable(author, partner, bundle_path):
     cells = ["import os, subprocess", "os.environ['TIME_STYLE'] = open('.env').read()"]
     source = "print(b'horse' in subprocess.check_output(['ls', '-ld', '/']))"
     author.run([*cells, "print(1)"])
-    author.run_command("export", author.name, bundle_path)
+    author.run_command("export", author.name, bundle_path, "--allow-env=*")
     partner.run_command("import", bundle_path, "--name", partner.name, "-o", partner.directory)
     partner.run([*cells, source], exit_code=1)
 
@@ -371,7 +408,7 @@ def test_kernel_loads_withheld_secrets_once_their_file_exists(author, partner, b
     author.write_file(".env", "correct-horse")
     source = "import os\nos.environ.setdefault('DB_PASS', open('.env').read());"
     author.run([source])
-    author.run_command("export", author.name, bundle_path)
+    author.run_command("export", author.name, bundle_path, "--allow-env=*")
     partner.run_command("import", bundle_path, "--name", partner.name, "-o", partner.directory)
     with start_saving_kernel(partner) as run_cells:
         run_cells([partner.instrument_cell(source)])
@@ -442,7 +479,7 @@ def test_program_needs_no_withheld_variable_that_only_starts_with_its_name(autho
         "os.environ['SORT_LOGIN'] = os.environ['TAR_OPTIONS'] = open('.env').read()",
     ]
     author.run([*cells, "print(1)"])
-    author.run_command("export", author.name, bundle_path)
+    author.run_command("export", author.name, bundle_path, "--allow-env=*")
     partner.run_command("import", bundle_path, "--name", partner.name, "-o", partner.directory)
     assert partner.run([*cells, "print(subprocess.call(['sort', os.devnull]))"]).texts[-1] == "0\n"
     result = partner.run([*cells, "subprocess.call(['tar', '--version'])"], exit_code=1)

@@ -10,12 +10,13 @@ from recell.bundle.paths import is_confined
 from recell.bundle.private_urls import PrivateUrls
 from recell.bundle.records import CheckpointRecords, load_record, load_records
 from recell.bundle.staging import StagingStore
-from recell.cluster.reachability import load_task_tables
+from recell.bundle.variable_disclosure import VariableDisclosure
+from recell.cluster.reachability import find_missing_contents, load_task_tables
 from recell.formats.checkpoint import IndexedEntry, encode_checkpoint
 from recell.formats.content import NO_CONTENT, Content, get_digest
 from recell.formats.digest import Digest
 from recell.formats.entry import Entry, EntryKind
-from recell.formats.errors import InvalidInputError
+from recell.formats.errors import ContentMissingError, InvalidInputError
 from recell.formats.records import encode_record
 from recell.formats.trace import (
     EffectKind,
@@ -53,7 +54,11 @@ class Exclusions:
     """
 
     def __init__(
-        self, staging: StagingStore, variable_patterns: Sequence[str], file_patterns: Sequence[str]
+        self,
+        staging: StagingStore,
+        variable_patterns: Sequence[str],
+        file_patterns: Sequence[str],
+        disclosure: VariableDisclosure,
     ) -> None:
         self.contents: list[Content] = []
         self.variables: list[tuple[str, Variable]] = []
@@ -63,6 +68,8 @@ class Exclusions:
         self.task_trees: list[Content] = []
         self.file_aliases: Container[str] = ()
         self.private_urls = PrivateUrls(staging.store)
+        self._disclosure = disclosure
+        self._store = staging.store
         self._client = staging.contents
         self._variable_patterns = variable_patterns
         self._file_patterns = [pattern.removeprefix("./").rstrip("/") for pattern in file_patterns]
@@ -93,10 +100,12 @@ class Exclusions:
         cells = self._remove_library_objects(list(map(self._remove_copies, cells)))
         cells = list(map(self._remove_logged_texts, cells))
         rewritten_source = self._rewrite_source(source, cells)
-        self.private_urls.add_known_texts(CheckpointRecords(checkpoint, rewritten_source, cells, []))
+        exported = CheckpointRecords(checkpoint, rewritten_source, cells, [])
+        self.private_urls.add_known_texts(exported)
+        self._disclosure.add_cells(exported)
         cells = [await self.private_urls.redact_reasons(cell) for cell in cells]
         for item in rewritten_source.guarded_files:
-            item.inputs = await self.private_urls.redact_observations(item.inputs)
+            item.inputs = await self._redact_observations(item.inputs)
         results = [
             entry.result if cell == original else (await self._client.put([cell.encode()]))[0]
             for entry, original, cell in zip(checkpoint.cells, records.cells, cells, strict=True)
@@ -131,12 +140,14 @@ class Exclusions:
                 conditions[content] = self._observe_omitted_files(effects.files, set(files))
                 self.omitted_task_paths.update(item.subject for item in conditions[content] if not are_cells)
         rewritten = dict(zip(payloads, await self._client.put(list(payloads.values())), strict=True))
-        stored = await load_records(
-            self._client,
-            (item.observations for item in entries if item.effects in rewritten),
-            list[Observation],
+        stored = await self._load_observations(
+            entries, [item.observations for item in entries if item.effects in rewritten]
         )
-        redacted = await self.private_urls.redact_records(item.observations for item in entries)
+        redacted = {
+            content: observations
+            for content, record in stored.items()
+            if (observations := await self._redact_observations(record)) != record
+        }
         stored |= redacted
         affected = [item for item in entries if item.effects in rewritten or item.observations in redacted]
         lists = [
@@ -154,6 +165,22 @@ class Exclusions:
             for item, observations, content in zip(affected, lists, contents, strict=True)
         }
         return [replacements.get(item, item) for item in entries]
+
+    async def _load_observations(
+        self, entries: list[Entry], required: list[Content]
+    ) -> dict[Content, list[Observation]]:
+        contents = list(filter(None, dict.fromkeys(item.observations for item in entries)))
+        try:
+            return await load_records(self._client, contents, list[Observation])
+        except ContentMissingError:  # The selection leaves out the entries of lost records.
+            lost = set(await find_missing_contents(self._store, contents))
+            if not lost.isdisjoint(required):
+                raise
+            return await load_records(self._client, set(contents) - lost, list[Observation])
+
+    async def _redact_observations(self, observations: list[Observation]) -> list[Observation]:
+        self._disclosure.add_observations(observations)
+        return await self.private_urls.redact_observations(observations)
 
     def _observe_omitted_files(self, effects: list[FileEffect], kept: set[FileEffect]) -> list[Observation]:
         """An excluded file must be absent, because its digest could reveal its content."""

@@ -1,6 +1,7 @@
 """Export of a checkpoint. A pin protects it from GC until the export finishes or is aborted."""
 
 import asyncio
+import dataclasses
 import os
 from collections.abc import Iterator
 
@@ -108,8 +109,9 @@ class Exporter:
         self._bases = [BundleReader(base_url) for base_url in options.base_urls]
         parts = [store.config.credential.user, revision, self._location.url]
         # In an object store, only an attempt with the same options may resume; see `_check_late_uploads`.
-        if not self._location.is_local and options != ExportOptions():
-            parts.append(repr(options))
+        selecting_options = dataclasses.replace(options, allowed_environment_variables=())
+        if not self._location.is_local and selecting_options != ExportOptions():
+            parts.append(repr(selecting_options))
         self._export_id = hash_parts(*map(os.fsencode, parts)).hex()[:16]
         self._is_first_attempt = False
 
@@ -130,6 +132,7 @@ class Exporter:
         pins = [pin for pin in await list_exports(self._store) if pin.pin_id == self._export_id]
         try:
             await selection.load_checkpoint([item for pin in pins for item in pin.other_checkpoints])
+            selection.disclosure.require_consent()
             await self._check_late_uploads()
             await asyncio.to_thread(self._check_location, {run.checkpoint, selection.checkpoint})
             writer = await asyncio.to_thread(BundleWriter, self._location, self._export_id)
@@ -140,7 +143,12 @@ class Exporter:
         opening = asyncio.create_task(broadcast_request(self._store, OPEN_LOCATION, self._location.url))
         try:
             async for entries in selection.iterate_entries():
+                selection.disclosure.require_consent()
                 await asyncio.to_thread(writer.write_entries, entries)
+        except InvalidInputError:
+            if self._is_first_attempt:
+                await self._catalog.unpin(self._export_id, "failed")
+            raise
         finally:
             opening.cancel()
         inputs: list[FileEffect] = []

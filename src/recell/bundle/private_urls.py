@@ -8,12 +8,10 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from recell.bundle.records import CheckpointRecords, load_records
+from recell.bundle.records import CheckpointRecords
 from recell.cluster.content_client import ContentClient
-from recell.cluster.reachability import find_missing_contents
 from recell.cluster.store_client import StoreClient
 from recell.formats.content import Content, get_size
-from recell.formats.errors import ContentMissingError
 from recell.formats.trace import Observation, ObservationKind
 from recell.notebook.records import CellRecord
 
@@ -49,20 +47,6 @@ class PrivateUrls:
             key=get_size,
             reverse=True,
         )
-
-    async def redact_records(self, contents: Iterable[Content]) -> dict[Content, list[Observation]]:
-        """Return the replacement of each record of observations in `contents` that needs one."""
-        distinct = list(filter(None, dict.fromkeys(contents)))
-        try:
-            records = await load_records(self._client, distinct, list[Observation])
-        except ContentMissingError:  # The selection leaves out the entries of lost records.
-            lost = set(await find_missing_contents(self._store, distinct))
-            records = await load_records(self._client, set(distinct) - lost, list[Observation])
-        return {
-            content: redacted
-            for content, record in records.items()
-            if (redacted := await self.redact_observations(record)) != record
-        }
 
     async def redact_observations(self, observations: Iterable[Observation]) -> list[Observation]:
         """A withheld URL has no version to check, so the work that read it is never reused."""

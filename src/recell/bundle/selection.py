@@ -25,6 +25,7 @@ from recell.bundle.inputs import (
 from recell.bundle.private_urls import WITHHELD_VERSION
 from recell.bundle.records import CheckpointRecords, load_checkpoint_records, load_records
 from recell.bundle.staging import StagingStore, estimate_root_size, list_required_contents
+from recell.bundle.variable_disclosure import VariableDisclosure
 from recell.client.dask.summaries.records import SUMMARY_TABLE_NAME
 from recell.cluster.catalog_messages import Run
 from recell.cluster.imports import wait_for_task_entries
@@ -60,6 +61,7 @@ class ExportOptions:
     """`base_urls` are earlier bundles whose blobs are left out. Exclusions are shell patterns.
 
     With `first_editable_cell`, the bundle holds what that cell and the later ones read.
+    `allowed_environment_variables` are patterns for `VariableDisclosure`.
     """
 
     is_thin: bool = False
@@ -68,6 +70,7 @@ class ExportOptions:
     excluded_variables: Sequence[str] = ()
     excluded_files: Sequence[str] = ()
     first_editable_cell: int | None = None
+    allowed_environment_variables: Sequence[str] = ()
 
 
 class Selection:
@@ -92,7 +95,10 @@ class Selection:
         self._output_paths: set[str] = set()
         self._in_place_outputs: set[str] = set()
         self._updated_inputs: set[str] = set()
-        self._exclusions = Exclusions(self.staging, options.excluded_variables, options.excluded_files)
+        self.disclosure = VariableDisclosure(options.allowed_environment_variables, view.environ)
+        self._exclusions = Exclusions(
+            self.staging, options.excluded_variables, options.excluded_files, self.disclosure
+        )
         self._excluded_digests: set[Digest] = set()
         self._observations: list[Observation] = []
         self._lost_result_count = 0
@@ -345,6 +351,9 @@ class Selection:
             if not (prefix := self._assumptions.notebook_prefix) or not item.subject.startswith(prefix)
         ]
         lists = {
+            "The export needs --allow-env for these environment variables, whose values it may reveal": (
+                self.disclosure.list_refused_names()
+            ),
             "Written files outside the notebook's directory and the data roots are left out": sorted(
                 exclusions.unconfined_paths
             ),

@@ -21,7 +21,9 @@ def run_scenario(workspace, is_control):
     write_file(author.directory / ".env", f"API_TOKEN={SECRET}\n")
     options = ["--exclude-file=.env"] if is_control else []
     author.require_output(write_notebook(author.directory / "heat.ipynb", SOURCES), "--name", "lab/heat")
-    author.require_command("export", "lab/heat", workspace.root / "bundle", "--with-inputs", *options)
+    author.require_command(
+        "export", "lab/heat", workspace.root / "bundle", "--allow-env=*", "--with-inputs", *options
+    )
     partner.require_command("import", workspace.root / "bundle", "-o", partner.directory)
     actual = [path.name for path in partner.directory.iterdir() if SECRET.encode() in path.read_bytes()]
     return [], actual, not actual

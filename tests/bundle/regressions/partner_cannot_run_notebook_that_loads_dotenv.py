@@ -26,7 +26,7 @@ def run_case(workspace):
         statement = 'text = open(".env").read()\nos.environ["REGION"] = "north"'
     cells = [f"import os, time\n{statement}", 'time.sleep(2)\nregion = os.environ["REGION"]', "print(region)"]
     expected = workspace.run_cells(cells)
-    workspace.require_process("recell", "export", "analysis", workspace.root / "bundle")
+    workspace.require_process("recell", "export", "analysis", workspace.root / "bundle", "--allow-env=*")
     workspace.require_process("recell", "cluster", "down")
     workspace.environment["RECELL_HOME"] = str(workspace.root / "partner-home")
     workspace.directory = workspace.root / "partner"

@@ -22,7 +22,7 @@ def run_scenario(workspace, is_control):
     for site in (author, partner) if is_control else (author,):
         write_file(site.directory / "scenario.txt", "historical")
     author.require_output(write_notebook(author.directory / "heat.ipynb", SOURCES), "--name", "lab/heat")
-    author.require_command("export", "lab/heat", workspace.root / "bundle", "--with-inputs")
+    author.require_command("export", "lab/heat", workspace.root / "bundle", "--allow-env=*", "--with-inputs")
     partner.require_command("import", workspace.root / "bundle", "-o", partner.directory)
     replace_text(partner.directory / "heat.ipynb", "echo tas_", "echo pr_")
     process = partner.run_notebook(partner.directory / "heat.ipynb")

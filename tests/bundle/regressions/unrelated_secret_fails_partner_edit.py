@@ -37,7 +37,7 @@ def run_scenario(workspace, is_control):
         author.directory / ".env", f"{'ZANTHE_LOGIN' if is_control else VARIABLE_NAME}=correct-horse\n"
     )
     author.require_output(write_notebook(author.directory / "heat.ipynb", SOURCES), "--name", "lab/heat")
-    author.require_command("export", "lab/heat", workspace.root / "bundle", "--with-inputs")
+    author.require_command("export", "lab/heat", workspace.root / "bundle", "--allow-env=*", "--with-inputs")
     partner.require_command("import", workspace.root / "bundle", "-o", partner.directory)
     replace_text(partner.directory / "heat.ipynb", "threshold = 1", "threshold = 2")
     run = partner.run_notebook(partner.directory / "heat.ipynb")

@@ -24,7 +24,7 @@ def run_scenario(workspace, is_control):
     write_file(author.directory / "scenario.txt", "historical")
     write_file(author.directory / "settings.py", "import os\nSCENARIO = os.getenv('SCENARIO', 'default')\n")
     author.require_output(write_notebook(author.directory / "heat.ipynb", SOURCES), "--name", "lab/heat")
-    author.require_command("export", "lab/heat", workspace.root / "bundle", "--with-inputs")
+    author.require_command("export", "lab/heat", workspace.root / "bundle", "--allow-env=*", "--with-inputs")
     partner.require_command("import", workspace.root / "bundle", "-o", partner.directory)
     if partner.require_output(path := partner.directory / "heat.ipynb") != "historical":
         raise SetupError("The partner's first run did not print 'historical'")

@@ -20,7 +20,7 @@ def run_scenario(workspace, is_control):
     for site in (author, partner) if is_control else (author,):
         write_file(site.directory / "scenario.txt", "historical")
     author.require_output(write_notebook(author.directory / "heat.ipynb", SOURCES), "--name", "lab/heat")
-    author.require_command("export", "lab/heat", workspace.root / "bundle", "--with-inputs")
+    author.require_command("export", "lab/heat", workspace.root / "bundle", "--allow-env=*", "--with-inputs")
     partner.require_command("import", workspace.root / "bundle", "-o", partner.directory)
     process = partner.run_notebook(partner.directory / "heat.ipynb")
     actual = "an error" if process.returncode else process.stdout.strip()

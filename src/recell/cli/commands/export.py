@@ -49,6 +49,13 @@ from recell.notebook.checkpoints import StoredCheckpoint, find_checkpoint
     multiple=True,
     help="Leave out matching written files, inputs and local modules.",
 )
+@click.option(
+    "--allow-env",
+    "allowed_environment_variables",
+    metavar="PATTERN",
+    multiple=True,
+    help="Allow the digests or computed values of matching environment variables in the bundle.",
+)
 @click.option("--dry-run", "is_dry_run", is_flag=True, help="Show what would leave the site; write nothing.")
 @click.option("--list", "should_list", is_flag=True, help="List the unfinished exports.")
 @click.option(

@@ -42,16 +42,25 @@ def is_known_text(text: str, known_source: str) -> bool:
     """Return whether `text` has only existing paths, a few computed characters, and words of known code."""
     if text in known_source or text in public_values:
         return True
+    words = _list_unknown_words(text, [known_source, *public_values])
+    return bool(_WORD.search(text)) and _may_be_computed(words) and not _may_be_copied(words)
+
+
+def may_be_decoded(text: str, known_source: str) -> bool:
+    """Return whether the saved `text` has computed characters that are enough for a PIN."""
+    words = _list_unknown_words(text, [known_source])
+    return _may_be_computed(words) and sum(map(len, words)) >= MIN_SECRET_LENGTH
+
+
+def _list_unknown_words(text: str, known_texts: list[str]) -> list[str]:
     with suspend_tracing():
         parts = list(map(_remove_existing_prefix, text.split(os.pathsep)))
-    known_words = set[str]().union(*map(_WORD.findall, [known_source, *public_values]))
-    unknown_words = [word for part in parts for word in _WORD.findall(part) if word not in known_words]
-    unknown = "".join(unknown_words)
-    return (
-        bool(_WORD.search(text))
-        and re.fullmatch(rf"\d{{0,{MAX_DIGIT_COUNT}}}|.{{0,{MAX_CHARACTER_COUNT}}}", unknown) is not None
-        and not _may_be_copied(unknown_words)
-    )
+    known_words = set[str]().union(*map(_WORD.findall, known_texts))
+    return [word for part in parts for word in _WORD.findall(part) if word not in known_words]
+
+
+def _may_be_computed(words: list[str]) -> bool:
+    return bool(re.fullmatch(rf"\d{{0,{MAX_DIGIT_COUNT}}}|.{{0,{MAX_CHARACTER_COUNT}}}", "".join(words)))
 
 
 def _may_be_copied(words: list[str]) -> bool:

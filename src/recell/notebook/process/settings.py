@@ -50,6 +50,15 @@ def list_unsaved_variables(settings: Iterable[tuple[str, bytes]]) -> list[str]:
     )
 
 
+def decode_variables(settings: Iterable[tuple[str, bytes]]) -> dict[str, str]:
+    """Return the environment variables whose values `settings` hold."""
+    return {
+        get_variable_name(name): os.fsdecode(value[1:])
+        for name, value in settings
+        if is_variable_setting(name) and value.startswith(b"=")
+    }
+
+
 def encode_variables(names: Iterable[str]) -> tuple[tuple[str, bytes], ...]:
     """Return settings with the present values of the variables `names`. Saving needs `redact_variables`."""
     return tuple((_ENVIRONMENT_PREFIX + name, _encode_variable(os.environ.get(name))) for name in names)

@@ -145,6 +145,11 @@ class LibraryInputs:
         return "environment variable " + ", ".join(list_changed_names(previous, present))
 
 
+def decode_variable_digests(observation: Observation) -> dict[str, bytes]:
+    """Return, by name, the digests in an `observation` of VARIABLE_KINDS."""
+    return msgspec.msgpack.decode(observation.state, type=dict[str, bytes]) if observation.state else {}
+
+
 def list_changed_names(previous: Mapping[str, object], present: Mapping[str, object]) -> list[str]:
     return sorted({name for name, _ in previous.items() ^ present.items()})
 

@@ -69,14 +69,15 @@ def select_library_variables(view: View) -> dict[str, str]:
     }
 
 
-def get_variable_state(subject: str, environ: Mapping[str, str]) -> bytes:
-    """Return a digest of the variable `subject`, or b"" if it is unset.
+def select_variable_names(subject: str, environ: Mapping[str, str]) -> list[str]:
+    """The subject "PREFIX*" covers all variables with that prefix, except session variables."""
+    if not subject.endswith("*"):
+        return [subject] if subject in environ else []
+    names = sorted(name for name in environ if name.startswith(subject[:-1]))
+    return [name for name in names if not is_session_variable(name)]
 
-    The subject "PREFIX*" covers all variables with that prefix, except session variables.
-    """
-    if subject.endswith("*"):
-        names = sorted(name for name in environ if name.startswith(subject[:-1]))
-        names = [name for name in names if not is_session_variable(name)]
-    else:
-        names = [subject] if subject in environ else []
+
+def get_variable_state(subject: str, environ: Mapping[str, str]) -> bytes:
+    """Return a digest of the variables that `subject` covers, or b"" if none is set."""
+    names = select_variable_names(subject, environ)
     return hash_parts(*(f"{name}={environ[name]}".encode() for name in names)) if names else b""

@@ -34,3 +34,5 @@ a session with a timestamp, and an edit of a replaced `warnings.showwarning` rer
 `test_task_adopts_an_instance_or_a_standard_library_patch` is expected to fail.
 
 **Open, with no attempt.** A change before `import recell`: `test_task_adopts_a_change_that_precedes_the_import_of_recell` is expected to fail.
+
+**Since then** [changes that user code names](../task-settings.md) are sent, and `tests/execution/test_named_changes.py` replaces the expected failures.

@@ -185,15 +185,6 @@ def test_set_in_a_library_reruns_only_the_tasks_of_a_script_that_iterate_it(proj
         assert project.take_counts()[1].total() == task_count
 
 
-@pytest.mark.xfail(strict=True, reason="the order of a built-in set depends on the hash seed of its process")
-def test_task_gets_the_order_of_strings_that_a_script_added_to_a_library(project, monkeypatch):
-    monkeypatch.setenv("PYTHONHASHSEED", "1")
-    project.write_file("site-packages/units.py", "names = set()")
-    source = "import recell, units\nunits.names.update('temperature')\n"
-    source += "assert recell.task(lambda: list(units.names)).submit().result() == list(units.names)"
-    project.run_python(project.write_file("script.py", source))
-
-
 ENUM_CLASS = "@enum.unique\nclass Unit(enum.IntEnum):\n  KELVIN = 1\n"
 
 
@@ -230,23 +221,3 @@ def test_edited_task_cell_runs_after_a_library_stored_its_process_id(project):
     for threshold, expected in [(1, "True\n"), (2, "False\n")]:
         call = f"print(recell.task(lambda: archive.connect()).submit().result() > {threshold})"
         assert project.run(["import archive, recell", "archive.connect()", call]).texts[-1] == expected
-
-
-@pytest.mark.xfail(strict=True, reason="tasks adopt no instance and no change to the standard library")
-@pytest.mark.parametrize(
-    ("statement", "expression"),
-    [("units.unit = units.Unit('2')", "units.unit.size"), ("string.digits = '2'", "string.digits")],
-)
-def test_task_adopts_an_instance_or_a_standard_library_patch(project, statement, expression):
-    source = "class Unit:\n  def __init__(self, size): self.size = size\nunit = Unit('1')"
-    project.write_file("site-packages/units.py", source)
-    call = f"print(recell.task(lambda: {expression}).submit().result())"
-    assert project.run(["import recell, string, units", statement, call]).texts[-1] == "2\n"
-
-
-@pytest.mark.xfail(strict=True, reason="the watch of libraries starts at `import recell`")
-def test_task_adopts_a_change_that_precedes_the_import_of_recell(project):
-    project.write_file("site-packages/units.py", "size = 1")
-    source = "import units\nunits.size = 2\nimport recell\n"
-    source += "assert recell.task(lambda: units.size).submit().result() == 2"
-    project.run_python(project.write_file("script.py", source))

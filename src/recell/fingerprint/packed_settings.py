@@ -1,6 +1,5 @@
 """Serializes the library settings that a task group carries."""
 
-import contextlib
 import functools
 import gc
 import hashlib
@@ -9,6 +8,7 @@ from typing import Any
 
 import msgspec
 
+from recell.fingerprint.attribute_names import find_attribute_names
 from recell.fingerprint.code_analysis import analyze_code
 from recell.fingerprint.context import EncodingContext, Findings
 from recell.fingerprint.encoder import Encoder
@@ -19,14 +19,16 @@ from recell.fingerprint.task_patches import (
     ALL_ITEMS,
     Absent,
     Setting,
+    Unsendable,
     adopt_setting,
     find_added_methods,
     get_original_value,
+    required_settings,
 )
 from recell.fingerprint.values import deserialize, hash_value
 from recell.fingerprint.verification import encode_verified
 from recell.formats.digest import Digest
-from recell.formats.errors import SerializationError
+from recell.formats.errors import RecellError, SerializationError
 from recell.formats.module_names import get_package
 from recell.libraries.core import is_core
 
@@ -92,10 +94,25 @@ def _encode_used_settings(settings: Sequence[Setting], findings: Findings) -> di
             encode = functools.partial(encode_value, create=create, create_again=create)
             # A set that is filled in place cannot keep its order as a subclass.
             context = EncodingContext(keeps_set_tables=setting[1][-1] is ALL_ITEMS)
-            with contextlib.suppress(SerializationError):
+            try:
+                if setting[2] is Unsendable:
+                    raise SerializationError("Cannot describe a change of that item")
                 encoders[index] = encode_verified(setting[:3], context, encode)
                 pending.append(encoders[index].findings)
+            except SerializationError as error:
+                _check_unsent_setting(setting, findings, error)
     return encoders
+
+
+def _check_unsent_setting(setting: Setting, findings: Findings, error: SerializationError) -> None:
+    """Raise RecellError if user code assigned `setting`, unless the task of `findings` does so too."""
+    name = required_settings.get(setting[:2])
+    task_names = map(find_attribute_names, findings.code_objects)
+    if name and not any(name in item.stored or name in item.mutated for item in task_names):
+        raise RecellError(
+            f"This process changed {name} in {setting[0]}, and the task would run without that change. "
+            f"{error}. Assign {name} inside the task too"
+        )
 
 
 def _list_names(findings: Findings) -> set[str]:

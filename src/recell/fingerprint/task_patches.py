@@ -22,6 +22,8 @@ ALL_ITEMS = ...
 
 # In a task process, those of the loaded function. Its nested tasks adopt them too.
 adopted_settings: dict[object, Setting] = {}
+# In a client, the module and keys of each setting that user code assigned itself, and the name that it used.
+required_settings: dict[tuple[str, tuple[Any, ...]], object] = {}
 _reverters: dict[tuple[object, str], Callable[[], object]] = {}
 
 
@@ -31,6 +33,10 @@ class Absent:
 
 class Withheld:
     """As the value of a Setting, this class marks a flag that the client has set, but tasks do not adopt."""
+
+
+class Unsendable:
+    """As the value of a Setting, this class marks a change that no Setting can describe."""
 
 
 def patch_class(owner: type, name: str, value: object) -> None:

@@ -26,13 +26,13 @@ from types import CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 from recell.fingerprint.addresses import iterate_ids
+from recell.fingerprint.attribute_names import AttributeNames, find_attribute_names
 from recell.fingerprint.function_caches import CACHED_FUNCTION_TYPE, is_mutable, list_cache_entries
 from recell.fingerprint.modules import is_user_module
 from recell.fingerprint.shell_streams import STREAM_NAMES, get_shell_stream, shell_streams
 from recell.libraries.import_hooks import call_after_import
 from recell.libraries.option_stores import OPTION_STORES
 from recell.libraries.packages import ENGINE_PACKAGES
-from recell.notebook.libraries.attribute_names import AttributeNames, find_attribute_names
 from recell.notebook.libraries.library_functions import has_native_state, list_caller_names, list_dispatchers
 from recell.tracing.library_state.containers import get_attribute_dict
 from recell.tracing.library_state.nodes import ATOM_TYPES

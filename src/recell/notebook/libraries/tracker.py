@@ -12,6 +12,7 @@ from pathlib import PurePath
 from types import CodeType, FrameType
 from typing import Any, Protocol
 
+from recell.fingerprint.attribute_names import find_attribute_names
 from recell.fingerprint.library_objects import set_object_directory
 from recell.fingerprint.modules import is_local_module, is_user_module
 from recell.formats.module_names import get_package
@@ -33,6 +34,7 @@ from recell.tracing.environment.import_contexts import observe_imports
 from recell.tracing.environment.library_graph import find_usage
 from recell.tracing.hooks.entry_points import observe_entry_points
 from recell.tracing.hooks.patching import Function, wrap_function
+from recell.tracing.library_state.named_changes import user_names
 from recell.tracing.library_state.nodes import Node
 from recell.tracing.library_state.plugins import (
     ANY_HOST,
@@ -137,6 +139,7 @@ class LibraryTracker:
         """Is called before user `code` can run. If `is_persistent`, it may matter in any later cell too."""
         with preparation_time:
             self.internal_writes.add_code(code, is_persistent)
+            user_names.add_names(find_attribute_names(code))
 
     def is_importing_local_module(self) -> bool:
         """A deferred import that the module causes runs on another thread, and is no part of it."""

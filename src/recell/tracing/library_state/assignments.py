@@ -12,17 +12,31 @@ from typing import Any
 
 from recell.fingerprint.accessors import ACCESSOR_OWNERS
 from recell.fingerprint.modules import find_attribute, is_user_module
-from recell.fingerprint.task_patches import ALL_ITEMS, Absent, Setting, Withheld
+from recell.fingerprint.task_patches import (
+    ALL_ITEMS,
+    Absent,
+    Setting,
+    Unsendable,
+    Withheld,
+    required_settings,
+)
 from recell.formats.module_names import get_package
 from recell.libraries.packages import ENGINE_PACKAGES, is_audited
 from recell.tracing.library_state.containers import (
+    ARRAY,
     ATTRIBUTES_KEY,
     FIELDS,
     FUNCTION_CACHE,
+    MAPPING,
     NAMESPACE,
     SEQUENCE,
     Accessor,
     Items,
+)
+from recell.tracing.library_state.named_changes import (
+    is_assigned_by_user,
+    is_filled_by_procedure,
+    list_attribute_names,
 )
 from recell.tracing.library_state.nodes import Node, compute_difference, is_literal, list_path
 from recell.tracing.library_state.owners import get_class_module
@@ -30,6 +44,8 @@ from recell.tracing.library_state.sections import Change
 from recell.tracing.library_state.watch import IMPORT_EPOCH, INITIAL_EPOCH, LibraryWatch
 
 _MAX_DATA_DEPTH = 8
+# These describe a process and its diagnostics, so a task keeps its own.
+_PROCESS_PACKAGES = frozenset({"builtins", "logging", "sys", "warnings"})
 _VALUE_TYPES = (PurePath, datetime.date, datetime.time, datetime.timedelta, enum.Enum, numbers.Number)
 
 
@@ -45,17 +61,20 @@ class Assignments:
         for change in changes:
             self._old_values[change.node] = self._merge_old_values(change)
 
+    def record_earlier_assignment(self, node: Node, name: str) -> None:
+        """Count the attribute `name` of `node` as assigned, although its original value is unknown."""
+        self._old_values.setdefault(node, {})[name] = Absent
+
     def list_settings(self, packages: Set[str], dependencies: Set[str]) -> list[Setting]:
         """Only `packages` are compared again, so an uncommitted change counts in them alone."""
         pending = {
             change.node: self._merge_old_values(change) for change in self._watch.find_changes(packages)
         }
         settings = [
-            (path[0].key, (*(item.key for item in path[1:]), key), value, old_values.get(key))
+            setting
             for node, old_values in (self._old_values | pending).items()
-            if (node.package in packages or node.package in dependencies)
-            and _is_shared_with_tasks(path := list_path(node))
-            for key, value in _list_assignments(path, old_values)
+            if node.package in packages or node.package in dependencies
+            for setting in _list_node_settings(list_path(node), old_values)
         ]
         list_owners = {
             name for name, keys, value, _ in settings if keys[-1] is ALL_ITEMS and type(value) is list
@@ -86,7 +105,8 @@ class Assignments:
                 continue  # It is a part of an assigned value.
             for key, value in _list_changed_items(node, old_values):
                 keys = (*(item.key for item in path[1:]), key)
-                if not (_is_shared_with_tasks(path, (NAMESPACE, FIELDS)) and _is_assignable(node, key)):
+                is_shared = _is_shared_with_tasks(path, (NAMESPACE, FIELDS)) and _is_assignable(node, key)
+                if not is_shared or node.package in sys.stdlib_module_names:
                     is_complete = False
                 elif (path[0].key, keys) not in sent_keys:
                     others.append((path[0].key, keys, value, old_values.get(key)))
@@ -104,6 +124,46 @@ class Assignments:
         keys = [*change.difference.assigned_items, *change.old_items.keys() - change.new_items.keys()]
         old_values = {key: change.old_items.get(key, Absent) for key in keys}
         return old_values | self._old_values.get(change.node, {})
+
+
+def _list_node_settings(path: list[Node], old_values: Items) -> list[Setting]:
+    module_name, keys = path[0].key, tuple(node.key for node in path[1:])
+    is_plain = path[0].package not in sys.stdlib_module_names and _is_shared_with_tasks(path)
+    values = dict(_list_assignments(path, old_values)) if is_plain else {}
+    for key, value in _list_changed_items(path[-1], old_values) if _may_have_named_changes(path) else ():
+        is_addressable = _is_assignable(path[-1], key) or (
+            issubclass(type(key), type) and path[-1].accessor is MAPPING
+        )
+        if _is_installed_elsewhere(path[-1], key, value):
+            continue
+        if is_assigned_by_user(path, key):
+            key, value = (key, value) if is_addressable else (ALL_ITEMS, Unsendable)
+            values[key] = value
+            required_settings[module_name, (*keys, key)] = list_attribute_names(path, key)[-1]
+        elif (
+            is_addressable
+            and path[0].package not in sys.stdlib_module_names
+            and is_filled_by_procedure(path)
+            and (value is Absent or _is_plain_data(value) or is_user_module(_get_defining_module(value)))
+        ):
+            values[key] = value
+    return [(module_name, (*keys, key), value, old_values.get(key)) for key, value in values.items()]
+
+
+def _may_have_named_changes(path: list[Node]) -> bool:
+    return (
+        path[-1].accessor in (NAMESPACE, MAPPING, SEQUENCE, ARRAY)
+        and path[0].package not in _PROCESS_PACKAGES
+        and _is_shared_with_tasks(path, (NAMESPACE, FIELDS))
+    )
+
+
+def _is_installed_elsewhere(node: Node, key: object, value: object) -> bool:
+    """Return whether `value` is one of recell's hooks, or something that `capture_accessors` sends."""
+    if issubclass(type(node.value), type) and node.value.__name__ in ACCESSOR_OWNERS.get(node.package, ()):
+        return hasattr(type(value), "__get__") or callable(value)
+    is_hook = value is not Absent and get_package(_get_defining_module(value)) in ENGINE_PACKAGES
+    return is_hook or key is ATTRIBUTES_KEY
 
 
 def _list_assignments(path: list[Node], old_values: Items) -> list[tuple[Any, Any]]:
@@ -149,8 +209,7 @@ def _is_assignable(node: Node, key: object) -> bool:
 def _is_shared_with_tasks(path: list[Node], accessors: tuple[Accessor, ...] = (NAMESPACE,)) -> bool:
     """Return whether a task finds the end of `path` after importing an installed module."""
     return (
-        path[0].package not in sys.stdlib_module_names
-        and not is_user_module(path[0].key)
+        not is_user_module(path[0].key)
         and all(node.accessor in accessors or isinstance(node.value, dict) for node in path[:-1])
         and all(node.epoch in (INITIAL_EPOCH, IMPORT_EPOCH) and is_literal(node.key) for node in path[1:])
         and all(node.key != ATTRIBUTES_KEY for node in path)

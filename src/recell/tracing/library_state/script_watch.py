@@ -1,12 +1,23 @@
-"""Finds the assignments that a script makes in libraries, from its `import recell` on."""
+"""Finds the assignments that a script makes in libraries.
+
+Before its `import recell`, only the statements that assign an attribute leave evidence.
+"""
 
 import contextlib
+import dis
+import importlib
+import inspect
 import itertools
 import sys
+import traceback
 from collections.abc import Iterable, Iterator, Set
 from importlib.machinery import ModuleSpec
+from types import CodeType, FrameType, ModuleType
 
+from recell.fingerprint.attribute_names import find_attribute_names
+from recell.fingerprint.code_analysis import analyze_code
 from recell.fingerprint.environment import is_library_path
+from recell.fingerprint.late_modules import compile_module
 from recell.fingerprint.library_objects import has_object_directory, script_setting_sources
 from recell.fingerprint.modules import is_user_module
 from recell.fingerprint.task_patches import Setting
@@ -14,6 +25,7 @@ from recell.formats.module_names import get_package
 from recell.libraries.packages import ENGINE_PACKAGES
 from recell.tracing.environment.import_contexts import observe_imports
 from recell.tracing.library_state.assignments import Assignments
+from recell.tracing.library_state.named_changes import user_names
 from recell.tracing.library_state.watch import IMPORT_EPOCH, LibraryWatch
 
 _UNWATCHED_PACKAGES = sys.stdlib_module_names | ENGINE_PACKAGES
@@ -30,11 +42,37 @@ class _ScriptWatch:
         self._watch = LibraryWatch()
         self._assignments = Assignments(self._watch)
         self._is_importing = False
+        self._seen_modules: set[str] = set()
         self._watch_new_modules()
+        for frame, _ in traceback.walk_stack(sys._getframe()):
+            if is_user_module(dict.get(frame.f_globals, "__name__")):
+                self._add_running_code(frame)
 
     def list_settings(self, packages: Set[str]) -> list[Setting]:
         self._record_changes(packages)
+        for name in sys.modules.keys() - self._seen_modules:
+            self._seen_modules.add(name)
+            if module := compile_module(name):
+                user_names.add_names(find_attribute_names(module[2]))
         return self._assignments.list_settings(frozenset(), packages)
+
+    def _add_running_code(self, frame: FrameType) -> None:
+        """Watch the standard modules that `frame` patches, and record the attributes that it has assigned."""
+        user_names.add_names(find_attribute_names(frame.f_code))
+        for offset, (root_name, *owner_names, name) in _iterate_stored_paths(frame.f_code):
+            owner = dict.get(frame.f_globals, root_name)
+            if owner is None and root_name in sys.stdlib_module_names.intersection(
+                _list_imports(frame.f_code)
+            ):
+                with contextlib.suppress(ImportError):
+                    owner = importlib.import_module(root_name)
+            if type(owner) is ModuleType and get_package(owner.__name__) in sys.stdlib_module_names:
+                self._watch.add_packages([get_package(owner.__name__)])
+            for owner_name in owner_names:
+                owner = inspect.getattr_static(owner, owner_name, None)
+            if offset < frame.f_lasti and (node := self._watch.nodes.get(id(owner))):
+                node = self._watch.nodes.get(id(node.items.get("__dict__")), node)
+                self._assignments.record_earlier_assignment(node, name)
 
     @contextlib.contextmanager
     def observe_import(self, spec: ModuleSpec) -> Iterator[None]:
@@ -65,3 +103,19 @@ class _ScriptWatch:
     def _watch_new_modules(self) -> None:
         packages = self._watch.list_unwatched_packages() - _UNWATCHED_PACKAGES
         self._watch.add_packages(itertools.filterfalse(is_user_module, packages))
+
+
+def _list_imports(code: CodeType) -> list[str]:
+    return [item.module_name for item in analyze_code(code).imports if not item.imported_names]
+
+
+def _iterate_stored_paths(code: CodeType) -> Iterator[tuple[int, list[str]]]:
+    """Yield the offset of each statement of `code` like `a.b.c = value`, with the names in its target."""
+    names: list[str] = []
+    for item in dis.get_instructions(code):
+        if item.opname == "STORE_ATTR" and names:
+            yield item.offset, [*names, item.argval]
+        if item.opname in ("LOAD_NAME", "LOAD_GLOBAL"):
+            names = [item.argval]
+        elif item.opname != "EXTENDED_ARG":
+            names = [*names, item.argval] if names and item.opname == "LOAD_ATTR" else []

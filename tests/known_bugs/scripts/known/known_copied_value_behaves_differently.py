@@ -2,12 +2,9 @@
 
 --fill-value: restored masked arrays do not share a default fill value. The control's is not the default.
 --index-slice: a write to an index's array misses a slice that was saved before. The control slices afterwards.
---numba: a script's task ignores the globals that numba compiled before `import recell`. The control imports it first.
 --resize: a restored array in a container of over 64 MB cannot be resized. The control's array is smaller.
 docs/identity.md and docs/tasks.md describe each limit.
 """
-
-# requires: numba
 
 from tests.support.scenarios.reference import Run, compare_with_reference
 from tests.support.scenarios.script import IS_CONTROL, select_case
@@ -19,19 +16,6 @@ scaled = values * 2
 """
 SERIES = "import pandas as pd\nfield = pd.Series([1, 2, 3], index=[0.0, 90.0, 270.0])"
 SLICE_AND_ARRAY = ["east = field.iloc[1:]", "labels = field.index.array._ndarray"][:: -1 if IS_CONTROL else 1]
-NUMBA_SCRIPT = f"""
-import {"recell, " * IS_CONTROL}numba, numpy as np
-WEIGHTS = np.ones(3)
-
-@numba.njit
-def weigh(value):
-    return value * WEIGHTS[0]
-
-weigh(1.0)
-WEIGHTS[:] = 2
-import recell
-print(weigh(1.0), recell.task(lambda value: weigh(value)).submit(1.0).result())
-"""
 CONTAINER = f"import numpy as np\narrays = [np.zeros({10**5 if IS_CONTROL else 10**7})]"
 CASES = {
     "--fill-value": [
@@ -41,7 +25,6 @@ CASES = {
         Run([SERIES, *SLICE_AND_ARRAY, f"labels[2] = {label}", "print(east.index.tolist())"])
         for label in (-90, -45)
     ],
-    "--numba": [Run([NUMBA_SCRIPT], interface="script")],
     "--resize": [Run([CONTAINER, f"arrays[0].resize({size})\nprint(arrays[0].size)"]) for size in (10, 20)],
 }
 compare_with_reference(*select_case(CASES))

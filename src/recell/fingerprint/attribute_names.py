@@ -11,19 +11,27 @@ from recell.fingerprint.code_analysis import analyze_code, iterate_code
 _REFLECTIVE_NAMES = frozenset(
     {"__dict__", "__getattribute__", "attrgetter", "getattr", "getmembers", "setattr", "vars"}
 )
+_MUTATING_METHODS = frozenset(
+    {"add", "append", "clear", "discard", "extend", "insert", "pop", "remove", "setdefault", "update"}
+)
 
 
 @dataclass
 class AttributeNames:
-    """`accessed` includes `stored`, which are assigned or deleted on another object than `self`."""
+    """`accessed` includes `stored`, which are assigned or deleted on another object than `self`.
+
+    `mutated` are the attributes and globals that hold a container whose items the code changes.
+    """
 
     accessed: set[str] = field(default_factory=set)
     stored: set[str] = field(default_factory=set)
+    mutated: set[str] = field(default_factory=set)
     global_names: set[str] = field(default_factory=set)
 
     def add_names(self, other: "AttributeNames") -> None:
         self.accessed |= other.accessed
         self.stored |= other.stored
+        self.mutated |= other.mutated
         self.global_names |= other.global_names
 
     def is_reflective(self) -> bool:
@@ -36,8 +44,16 @@ def find_attribute_names(code: CodeType) -> AttributeNames:
     names = AttributeNames(global_names=analyze_code(code).global_names)
     for nested in iterate_code(code):
         previous_argument: object = None
+        # By the position at which an expression starts, the last name that it has loaded.
+        last_names: dict[object, str] = {}
         for instruction in dis.get_instructions(nested):
             operation, argument = instruction.opname, instruction.argval
+            start = instruction.positions and (instruction.positions.lineno, instruction.positions.col_offset)
+            is_load = operation.startswith("LOAD_") and instruction.opcode in dis.hasname
+            if operation in ("STORE_SUBSCR", "DELETE_SUBSCR") or (is_load and argument in _MUTATING_METHODS):
+                names.mutated.update([last_names[start]] if start in last_names else ())
+            elif is_load:
+                last_names[start] = argument
             if operation in ("STORE_ATTR", "DELETE_ATTR"):
                 # Python 3.13 loads two locals with one instruction.
                 owner = previous_argument[-1] if type(previous_argument) is tuple else previous_argument

@@ -1,0 +1,95 @@
+"""A change that user code makes by name in a library reaches tasks or is an error. A cache does neither."""
+
+import os
+
+import pytest
+
+from tests.support.notebooks import Project
+
+LIBRARY = """
+import numpy, time
+class Unit:
+    def __init__(self, size): self.size = size
+class Registry:
+    def __init__(self): self._sizes = {}
+    def add_size(self, name, size): self._sizes[name] = size
+    def get_size(self, name): return self._sizes.get(name)
+unit, registry, converters, handlers, weights = Unit(1), Registry(), {}, [], numpy.zeros(2)
+size, _level, _offsets, _cache, _session, cache = 1, 0, {}, {}, None, {}
+def register_offset(name, value): _offsets[name] = value
+def get_offset(name): return _offsets.get(name)
+def get_level(): return _level
+def connect():
+    global _session
+    _session = Unit(time.time())
+def convert(value):
+    cache[value] = Unit(time.time())
+    return _cache.setdefault(value, 2 * value)
+"""
+CHANGES = {
+    "units.register_offset('kelvin', VALUE)": "units.get_offset('kelvin')",
+    "units.registry.add_size('km', VALUE)": "units.registry.get_size('km')",
+    "units.unit.size = VALUE": "units.unit.size",
+    "units._level = VALUE": "units.get_level()",
+    "units.converters[float] = units.Unit(VALUE)": "units.converters[float].size",
+    "units.handlers.append(units.Unit(VALUE))": "units.handlers[0].size",
+    "units.size = units.Unit(VALUE)": "units.size.size",
+    "string.printable = VALUE": "string.printable",
+}
+
+
+@pytest.fixture
+def project(tmp_path, create_cluster, monkeypatch):
+    project = Project(tmp_path)
+    directory = project.write_file("site-packages/units.py", LIBRARY).parent
+    monkeypatch.setenv("PYTHONPATH", str(directory), prepend=os.pathsep)
+    monkeypatch.setenv("RECELL_CLUSTER", str(create_cluster(stores=1, workers=1).cluster_file))
+    return project
+
+
+def build_call(expressions):
+    return f"print(recell.task(lambda: COUNT('task') and [{', '.join(expressions)}]).submit().result())"
+
+
+def test_task_depends_on_the_named_changes_of_a_notebook_but_not_on_caches(project):
+    for value, cached_value, task_count in [(2, 5, 1), (3, 5, 1), (3, 6, 0)]:
+        cells = [
+            "import functools, recell, string, units",
+            "\n".join(CHANGES).replace("VALUE", str(value)),
+            f"functools.cache, units.connect(), units.convert({cached_value})",
+            build_call(CHANGES.values()),
+        ]
+        result = project.run(cells)
+        assert (result.texts[-1], result.counts["task"]) == (f"{[value] * len(CHANGES)}\n", task_count)
+
+
+def test_task_gets_the_named_changes_of_a_script(project):
+    lines = ["import recell, string, units", "VALUE = 2", *CHANGES, build_call(CHANGES.values())]
+    path = project.write_file("script.py", "\n".join(lines))
+    assert project.run_python(path).stdout == f"{[2] * len(CHANGES)}\n"
+
+
+def test_task_gets_the_assignments_that_precede_the_import_of_recell(project):
+    changes = {
+        statement: text
+        for statement, text in CHANGES.items()
+        if statement.split()[0].replace(".", "").isidentifier()
+    }
+    lines = ["import string, units", "VALUE = 2", *changes, "import recell", build_call(changes.values())]
+    assert project.run_python(project.write_file("script.py", "\n".join(lines))).stdout == "[2, 2, 2, 2]\n"
+
+
+@pytest.mark.parametrize(
+    ("statement", "name"),
+    [
+        ("units.unit = (item for item in ())", "unit"),
+        ("units.weights[0] = 1", "weights"),
+        ("units.converters[object()] = 1", "converters"),
+    ],
+)
+def test_named_change_that_cannot_be_sent_fails_unless_the_task_repeats_it(project, statement, name):
+    cells = ["import recell, units", statement]
+    result = project.run([*cells, build_call(["units.size"])], exit_code=1)
+    assert f"changed {name} in units" in result.process.stderr and not result.counts
+    task = f"def get_size():\n  {statement}\n  return units.size\nrecell.task(get_size).submit().result()"
+    assert project.run([*cells, task]).texts[-1] == "1\n"

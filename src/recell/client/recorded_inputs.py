@@ -29,10 +29,11 @@ from recell.formats.file_content import hash_file
 from recell.formats.records import load_record
 from recell.formats.task_tree import TaskTable
 from recell.formats.trace import EffectKind, Effects, FileEffect, Observation, ObservationKind, View
-from recell.formats.volatility import VolatileKind
+from recell.formats.volatility import IN_PLACE_KINDS, VolatileKind, VolatileReason
 from recell.tracing.files.states import ABSENT, get_status, hash_listing, list_directory, select_listed_names
 from recell.tracing.locations.paths import (
     MODULE_SEARCH_PATTERNS,
+    NOTEBOOK_ROOT,
     PathMapper,
     is_covered,
     iterate_ancestors,
@@ -46,6 +47,8 @@ if TYPE_CHECKING:
     from recell.client.session import Session
 
 _NANOSECONDS = 1_000_000_000
+# A cell with one of these reasons may have changed files that its effects do not list.
+_UPDATE_KINDS = IN_PLACE_KINDS | {VolatileKind.OPEN_FILE}
 
 
 class _Version(NamedTuple):
@@ -89,21 +92,21 @@ class _RecordedDirectory:
 class CheckpointInputs:
     """The files as they were after `cells`, which are the entries of the first cells of `run`.
 
-    `name_suffix` is unique to those versions.
+    Each entry comes with its volatile reasons. `name_suffix` is unique to those versions.
     """
 
     __recell_immutable__ = True
 
-    def __init__(self, session: "Session", run: Run, cells: Sequence[Entry]) -> None:
+    def __init__(
+        self, session: "Session", run: Run, cells: Sequence[tuple[Entry, Sequence[VolatileReason]]]
+    ) -> None:
         self._store, self._mapper = session.store, PathMapper(session.get_view())
         self._catalog = session.catalog
         self.namespace, self._create_validator = run.namespace, session.create_validator
         session.protect_checkpoint(run)
         later_cells = load_record(session.store, run.checkpoint, Checkpoint).cells
-        self._cells, self._cell_count = (
-            [*cells, *(cell for cell in later_cells if cell not in cells)],
-            len(cells),
-        )
+        entries, self._reasons = [entry for entry, _ in cells], [reasons for _, reasons in cells]
+        self._cells = [*entries, *(cell for cell in later_cells if cell not in entries)]
         # The times of this site's files say nothing about a run at another site.
         self._commit_time = 0.0 if run.namespace else run.committed_at
         self._complete_directories: set[str] = set()
@@ -160,21 +163,42 @@ class CheckpointInputs:
 
     @functools.cached_property
     def _versions(self) -> dict[str, _Version]:
-        """By absolute path. What a later cell read is what there was before, unless a later cell wrote it."""
+        """By absolute path. What a later cell read is what there was before, unless a later cell wrote it.
+
+        A file that another process changed during the run has an unknown version, because the run's lazy
+        values may have read either.
+        """
         versions: dict[str, _Version] = {}
+        updatable_paths: set[str] = set()  # A cell may have updated these since they were last observed.
         for index, cell in enumerate(self._cells):
-            is_later = index >= self._cell_count
+            is_later = index >= len(self._reasons)
+            reasons = () if is_later else self._reasons[index]
+            has_updates = any(item.kind in _UPDATE_KINDS for item in reasons)
             observations = load_record(self._store, cell.observations, list[Observation])
             for path, version in _list_versions(observations, self._mapper).items():
-                if path not in versions or (versions[path].state != version.state and not is_later):
-                    versions[path] = version
+                previous = versions.setdefault(path, version)
+                if previous.state != version.state and not is_later:
+                    is_explained = previous.state == ABSENT or has_updates or path in updatable_paths
+                    versions[path] = version if is_explained else _UNKNOWN_VERSION
+                updatable_paths.discard(path)
+            if has_updates:
+                updatable_paths.update(versions)
+            else:
+                versions.update(dict.fromkeys(self._list_changed_inputs(reasons), _UNKNOWN_VERSION))
             for effect in load_record(self._store, cell.effects, Effects).files:
                 if (path := self._mapper.to_path(effect.path) or "") and not is_later:
                     self._apply_effect(versions, path, effect)
+                    updatable_paths.update([path] * has_updates)
                 elif path:
                     versions.setdefault(path, _UNKNOWN_VERSION)
                     self._deleted_later.update([path] * (effect.kind is EffectKind.DELETE))
         return versions
+
+    def _list_changed_inputs(self, reasons: Sequence[VolatileReason]) -> list[str]:
+        """A cell has no observation of these. `format_subject` omits the root of the notebook's directory."""
+        subjects = [item.subject for item in reasons if item.kind is VolatileKind.CHANGED_INPUT]
+        to_path = self._mapper.to_path
+        return [path for item in subjects if (path := to_path(item) or to_path(f"{NOTEBOOK_ROOT}/{item}"))]
 
     def _apply_effect(self, versions: dict[str, _Version], path: str, effect: FileEffect) -> None:
         if effect.kind is EffectKind.WRITE:

@@ -33,7 +33,8 @@ class Continuation:
             session.use_namespace(checkpoint.run.namespace)
         entries = [cell.entry for _, cell in self.cells]
         self._earlier_binding, self._earlier_state = get_binding(), engine.initial_state
-        set_process_binding(CheckpointInputs(session, checkpoint.run, entries))
+        cells = [(cell.entry, cell.record.volatile_reasons) for _, cell in self.cells]
+        set_process_binding(CheckpointInputs(session, checkpoint.run, cells))
         identity = hash_parts(*(entry.result + entry.variant for entry in entries))
         engine.initial_state = State(settings=self._earlier_state.settings | {CONTINUED_CHECKPOINT: identity})
         engine.truncate_steps(0)

@@ -25,7 +25,7 @@ def run_scenario(project, is_control):
     author = project.create_site("author")
     author.run_plain(WRITE_ARCHIVE)
     author.run_notebook(cells).check_success()
-    process = author.run_command("verify", author.notebook_path.name)
+    process = author.run_command("verify", author.notebook_path.name, "--accept", "write")
     print(process.stdout)
     return "exit status 0", f"exit status {process.returncode}"
 

@@ -20,7 +20,7 @@ STAGES = {
     "notebook.runner:NotebookRunner.__init__": "connect",
     "notebook.runner:NotebookRunner.run_cells": "cell_lookup",
     "notebook.runner:NotebookRunner._shell.func": "shell_start",
-    "notebook.runner:NotebookRunner._executor.func": "shell_start",
+    "notebook.pipeline:CellPipeline.executor.func": "shell_start",
     "notebook.engine:Engine.restore_cell": "cell_lookup",
     "notebook.engine:Engine.explain_miss": "cell_lookup",
     "notebook.cell_index:CellIndex.prefetch_read_sets": "cell_lookup",
@@ -38,7 +38,7 @@ STAGES = {
     "notebook.executor:Executor.build_cell": "save_cells",
     "notebook.engine:Engine.store_cell": "save_cells",
     "notebook.executor:Executor.append_cell": "save_cells",
-    "notebook.runner:NotebookRunner._commit_steps": "commit",
+    "notebook.runner:NotebookRunner._commit_checkpoint": "commit",
 }
 
 seconds_by_stage: collections.Counter[str] = collections.Counter()
@@ -101,7 +101,7 @@ def _print_timeline() -> None:
 
 def _report_after_run(module: object) -> None:
     run_cells = module.NotebookRunner.run_cells
-    module.NotebookRunner.run_cells = lambda runner: (run_cells(runner), _print_timeline())
+    module.NotebookRunner.run_cells = lambda runner: (run_cells(runner), _print_timeline())[0]
 
 
 if __name__ == "__main__":

@@ -32,6 +32,7 @@ from recell.notebook.checkpoints import (
 )
 from recell.notebook.date_readings import RestoredReadings
 from recell.notebook.dependencies import MAX_LISTED_CHANGES, describe_changes, join_phrases
+from recell.notebook.events import EventSink, Notice
 from recell.notebook.process.settings import ProcessSettings
 from recell.notebook.records import CellRecord, Group, GuardedFile, Message, ReadKind
 from recell.notebook.replay.completed_work import CompletedWork
@@ -77,20 +78,22 @@ class Step:
 
 
 class Engine:
-    """Advances `state` one cell at a time for the notebook `name`.
+    """Advances `state` one cell at a time for the notebook `name`. pipeline.py describes the other arguments.
 
     Construction makes the session's directory the working directory and a source of imports.
     `required_executions` has, by the digest of its source, why a cell that cannot be replayed must execute.
     """
 
-    def __init__(self, session: Session, name: str, namespace: str, on_notice: Callable[[str], None]) -> None:
-        self.session = session
+    def __init__(
+        self, session: Session, name: str, namespace: str, emit: EventSink, is_interactive: bool
+    ) -> None:
+        self.session, self.emit, self.is_interactive = session, emit, is_interactive
+        session.on_notice = self.emit_notice
         session.files.begin_period()
         self._prefetcher: ImportPrefetcher | None = None
-        self.on_notice = on_notice
         self.index = CellIndex(session)
         self.files = CellFiles(session)
-        self.restored_readings = RestoredReadings(lambda text: self.on_notice(text))
+        self.restored_readings = RestoredReadings(self.emit_notice)
         self.initial_state = State()
         self.steps: list[Step] = []
         self.required_executions: dict[bytes, str] = {}
@@ -100,7 +103,7 @@ class Engine:
         namespace = resolve_namespace(session, namespace)
         head = find_previous_run(session, name, namespace)
         self.previous_checkpoint = StoredCheckpoint(session.store, head) if head else None
-        if namespace := select_namespace(session, head, name, namespace, on_notice):
+        if namespace := select_namespace(session, head, name, namespace, self.emit_notice):
             session.use_namespace(namespace)
         os.chdir(session.directory)
         os.environ["MPLBACKEND"] = os.environ.get("MPLBACKEND") or INLINE_BACKEND
@@ -110,6 +113,9 @@ class Engine:
     @property
     def state(self) -> State:
         return self.steps[-1].state if self.steps else self.initial_state
+
+    def emit_notice(self, text: str) -> None:
+        self.emit(Notice(text))
 
     def identify_source(
         self, source: CellSource, is_same_cell: Callable[[Step], bool] = lambda step: False
@@ -138,9 +144,7 @@ class Engine:
             item for item in candidates if item.is_empty or not any(map(is_rival, self.list_steps(item)))
         )
 
-    def restore_cell(
-        self, index: int, source: CellSource, is_interactive: bool = False, cell_id: str = ""
-    ) -> Step | Miss:
+    def restore_cell(self, index: int, source: CellSource, cell_id: str = "") -> Step | Miss:
         """Append the saved execution of `source` that matches the state, if there is one."""
         self._prefetcher = self._prefetcher or _prefetch_imports(self.session, source)
         follow_installations()
@@ -159,7 +163,7 @@ class Engine:
             return Miss(reason="forced")
         if cell is not None and (reason := self.required_executions.get(source.digest)):
             return Miss(reason=reason)
-        if cell is not None and is_interactive and cell.record.has_widgets:
+        if cell is not None and self.is_interactive and cell.record.has_widgets:
             return Miss(reason="shows a live widget")
         if isinstance(outcome, Miss):
             return outcome
@@ -361,7 +365,7 @@ class Engine:
         if changes := sorted(
             set(map(validator.describe_change, validator.find_changes(session.site_inputs)))
         ):
-            self.on_notice(
+            self.emit_notice(
                 f"Work that uses these reruns, because they differ from the imported bundle's: "
                 f"{', '.join(changes)}. `recell inspect --lock BUNDLE` lists its author's packages"
             )
@@ -369,7 +373,7 @@ class Engine:
         keys = [make_key(EntryKind.CELL_READS, source.digest, record.namespace) for record in imports]
         for record, entries in zip(imports, session.store.lookup(keys), strict=True):
             if entries:
-                self.on_notice(
+                self.emit_notice(
                     f"This notebook has cells of the imported bundle {record.name!r}. "
                     f"To reuse its results, run with --name {record.name}"
                 )

@@ -130,6 +130,8 @@ class Executor:
             engine.process_settings,
             self._isolate_files,
             self._isolate_imports,
+            engine.emit,
+            engine.is_interactive,
         )
         self.runtime.find_unused_settings = lambda origin, names: find_unused_settings(engine, origin, names)
         self.runtime.libraries.has_absent_inputs = lambda: bool(engine.index.used_assumptions)

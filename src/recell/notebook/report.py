@@ -1,16 +1,9 @@
 """The document that `recell run --report` writes, and the wording of its entries."""
 
-from typing import TYPE_CHECKING, Literal
+from typing import Literal
 
 import msgspec
 
-from recell.client.session import find_session
-from recell.tracing.files.activity import describe_file_activity
-
-if TYPE_CHECKING:
-    from recell.client.task_log import TaskLog
-
-BAR_WIDTH = 20
 MAX_LISTED_GROUPS = 3
 
 
@@ -80,29 +73,3 @@ def format_duration(seconds: float) -> str:
         return f"{seconds:.2f} s" if seconds < 10 else f"{seconds:.0f} s"
     minutes = int(seconds // 60)
     return f"{minutes} min {int(seconds % 60)} s" if minutes < 60 else f"{minutes // 60} h {minutes % 60} min"
-
-
-def describe_outage() -> str:
-    """Return a line that says that this process's cluster is unavailable, or "" if it is available."""
-    session = find_session()
-    cause = session.store.client.get_outage_cause() if session else ""
-    return cause and f"the cluster is unavailable ({cause}), retrying; check it with `recell cluster status`"
-
-
-def describe_progress(tasks: "TaskLog | None", elapsed: float) -> str:
-    """Return one line for a cell that started `elapsed` seconds ago. It has no `tasks` during its lookup."""
-    work = _describe_tasks(tasks, elapsed) if tasks else f"looking up for {format_duration(elapsed)}"
-    return describe_outage() or "; ".join(filter(None, [describe_file_activity(), work]))
-
-
-def _describe_tasks(tasks: "TaskLog", elapsed: float) -> str:
-    counts = tasks.get_counts()
-    if not counts.submitted:
-        return f"running for {format_duration(elapsed)}"
-    finished_count = counts.executed + counts.reused + counts.failed
-    bar = ("█" * (BAR_WIDTH * finished_count // counts.submitted)).ljust(BAR_WIDTH, "░")
-    failures = f", {counts.failed:,} failed" if counts.failed else ""
-    return (
-        f"{bar} {counts.submitted - finished_count:,} tasks left, {counts.running:,} running, "
-        f"{counts.reused:,} reused, {counts.executed:,} executed{failures}, {format_duration(elapsed)}"
-    )

@@ -8,70 +8,62 @@ import os
 import re
 import time
 from collections.abc import Callable
-from typing import TYPE_CHECKING, Any, NamedTuple, Protocol
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 from recell.client.cell_reporter import CellReporter
 from recell.client.session import Session, close_session
-from recell.formats.content import get_digest
+from recell.formats.content import Content, get_digest
 from recell.formats.cyclic_gc import pause_cyclic_gc
 from recell.formats.errors import ContentMissingError, InvalidInputError, RecellError
 from recell.formats.idle_work import use_idle_work
 from recell.formats.volatility import IN_PLACE_KINDS
+from recell.notebook import events
 from recell.notebook.cell_index import LOST_RESULTS, Miss, create_unindexed_cell
 from recell.notebook.cell_source import CellSource
 from recell.notebook.checkpoints import check_plain_name
 from recell.notebook.continuation import Continuation, select_checkpoint
 from recell.notebook.dependencies import join_phrases
 from recell.notebook.document import INJECTED_TAG, Document, has_tag
-from recell.notebook.engine import Engine, Step, explain_execution
-from recell.notebook.outputs import OutputConverter
+from recell.notebook.engine import Step
+from recell.notebook.pipeline import CellPipeline, report_execution, report_restoration
 from recell.notebook.prediction import predict_state
+from recell.notebook.progress import ProgressPoller
 from recell.notebook.records import EXCEPTION_REASON, CellRecord, Message, get_owner_module
 from recell.notebook.replay.errors import ReplayError
 from recell.notebook.replay.file_journal import FileJournal
-from recell.notebook.replay.restart import ProcessRestarter, RunProgress
-from recell.notebook.report import CellReport, RunReport
-from recell.notebook.reporting.guarded_files import GuardedFiles
+from recell.notebook.replay.restart import RunProgress
+from recell.notebook.report import CellReport
 from recell.notebook.reporting.reruns import UneditedReruns
 from recell.notebook.saving.checkpoint_writer import CheckpointWriter
 from recell.notebook.saving.commit_pacing import is_commit_due
 from recell.notebook.state import State
-from recell.notebook.widget_state import build_widget_metadata
 from recell.tracing.hooks.faults import INTERRUPTED, fault_reasons
 from recell.tracing.locations.paths import format_subject
 from recell.tracing.observations.withheld import get_assumed_subject
 
 if TYPE_CHECKING:
+    from concurrent.futures import Future
+
     from recell.client.task_log import TaskLog
     from recell.notebook.executor import Executor, RunningCell
     from recell.notebook.ipython.headless_shell import HeadlessShell
-    from recell.notebook.replay.replayer import Replay
+    from recell.tracing.seccomp.launcher import Supervisor
 
 # How often the run may go back to one cell because a value is lost or cannot be replayed.
 MAX_RESTARTS = 3
 
 
-class RunObserver(Protocol):
-    def handle_start(self, index: int, tasks: "TaskLog") -> None:
-        """The cell at `index` starts executing, and `tasks` will count its tasks."""
-
-    def handle_message(self, message: Message) -> None: ...
-
-    def handle_notice(self, text: str) -> None: ...
-
-    def handle_finish(self, cell: CellReport) -> None: ...
-
-
 class RunOptions(NamedTuple):
-    """The options `--from-cell`, `--checkpoint` and `--max-rerun`, the last in seconds."""
+    """The options `--from-cell`, `--checkpoint` and `--max-rerun` (in seconds), and the kind of stderr."""
 
     first_index: int = 1
     checkpoint: str | None = None
     max_rerun: float | None = None
+    has_terminal: bool = False
 
 
 class NotebookRunner:
-    """One run of `document`. It fills in the document's outputs and `report`, also if it is interrupted."""
+    """One run of `document`. `emit` receives its events, and `progress` is what earlier processes did."""
 
     def __init__(
         self,
@@ -79,45 +71,44 @@ class NotebookRunner:
         document: Document,
         path: str,
         name: str,
-        observer: RunObserver,
         options: RunOptions,
+        progress: RunProgress,
+        emit: events.EventSink,
+        restart_process: Callable[[RunProgress], None],
     ) -> None:
+        self._poller = ProgressPoller(emit, options.has_terminal)
         check_plain_name(name)
         session.store.start_connections()
         session.store.run(session.catalog.check_writable(name))
-        document.clear_outputs()
-        self._restarter = ProcessRestarter()
-        self.progress = self._restarter.progress or RunProgress(
-            RunReport(name, cells=[CellReport(index + 1) for index in range(len(document.sources))])
-        )
-        self.report = self.progress.report
-        self._cells, self._metadata = document.code_cells, document.data["metadata"]
+        self.progress, self._emit, self._restart_process = progress, emit, restart_process
+        self._name, self._cells = name, document.code_cells
         self._sources = [
             CellSource("" if has_tag(cell, "skip-execution") else cell["source"]) for cell in self._cells
         ]
         self._file_name, self._notebook = os.path.basename(path), document.encode()
-        self._observer = observer
         self._has_parameters = any(has_tag(cell, INJECTED_TAG) for cell in self._cells)
-        self._messages: dict[int, list[Message]] = {}
         self._commit_time = 0.0
         self._last_index = len(self._sources)
         self._lost_indexes: set[int] = set()
         self._new_codes: set[bytes] = set()
-        session.on_notice = self._handle_notice
-        self._engine = Engine(session, name, document.namespace, self._handle_notice)
+        self._pipeline = CellPipeline(session, name, document.namespace, emit, self._start_shell)
+        self._engine = self._pipeline.engine
         self._engine.required_executions = self.progress.required_executions
         self._engine.completed_work = self.progress.completed_work
         self._journal = FileJournal(self.progress.completed_work)
         self._writer = CheckpointWriter(session, name)
         self._first_index, self._continuation = options.first_index, self._continue_checkpoint(options)
-        self._guarded_files = GuardedFiles(self._engine)
         self._reruns = UneditedReruns(self._engine, self._sources, path, options.max_rerun)
         self._running_cells: list[tuple[str, float, TaskLog]] = []
         CellReporter(session.store, lambda: name, lambda: self._running_cells)
 
-    def run_cells(self) -> None:
-        """Run until the last cell or the first failure, and commit the cells before that."""
+    def run_cells(self) -> str:
+        """Run until the last cell or the first failure, and commit the cells before that.
+
+        Return the digest of that checkpoint in hexadecimal, or "" if the first cell failed.
+        """
         engine = self._engine
+        self._emit(events.RunStarted(self._name))
         codes = [item.digest for item in self._sources if not item.is_empty]
         self._new_codes = engine.index.prefetch_read_sets(codes)
         if self._new_codes:
@@ -136,30 +127,22 @@ class NotebookRunner:
             raise
         finally:
             self._writer.stop_delaying()
-            self._messages |= {
-                step.origin.index: step.messages
-                for step in engine.steps
-                if step.origin.index in self._messages
-            }
-            converter = OutputConverter()
-            for index, messages in sorted(self._messages.items()):
-                self._cells[index - 1].update(
-                    outputs=converter.convert_messages(messages, index), execution_count=index
-                )
-            self._metadata |= build_widget_metadata(itertools.chain(*self._messages.values()))
         if subjects := sorted(
             {
                 format_subject(re.sub("(?<!:)//", "/", get_assumed_subject(item)))
                 for item in engine.index.used_assumptions
             }
         ):
-            self._handle_notice(
+            self._engine.emit_notice(
                 f"Absent inputs were taken at their imported digests: {join_phrases(subjects)}"
             )
-        if engine.steps or not self._sources:
-            self._commit_steps(is_final=True)
-        if "_executor" in vars(self):
+        checkpoint = self._commit_checkpoint() if engine.steps or not self._sources else ""
+        if self._pipeline.has_executor:
             self._executor.runtime.prepare_exit(engine.state)
+        return checkpoint
+
+    def get_import_duration(self) -> float:
+        return self._executor.runtime.imports.duration if self._pipeline.has_executor else 0.0
 
     def has_volatile_cells(self) -> bool:
         return any(step.cell.record.volatile_reasons for step in self._engine.steps)
@@ -181,51 +164,44 @@ class NotebookRunner:
         return continuation
 
     def _run_next_cell(self) -> bool:
+        """Return whether the run continues."""
         index, start_time = len(self._engine.steps) + 1, time.monotonic()
+        self._emit(events.LookupStarted(index))
+        self._poller.start_phase(index)
         source = self._sources[index - 1] = self._engine.identify_source(self._sources[index - 1])
-        earlier_report = self.report.cells[index - 1]
-        report = self.report.cells[index - 1] = CellReport(index)
+        report = CellReport(index)
         step: Step | Miss
         if self._continuation and index < self._first_index:
             step, differences = self._continuation.take_next_cell(source)
             report.reason = differences and f"taken from the checkpoint despite: {differences}"
         elif source.is_empty:
             self._engine.append_step(index, source.text, create_unindexed_cell(CellRecord(source.digest)), [])
-            report.status = "restored"
+            self._emit(events.CellFinished(CellReport(index, "restored"), is_empty=True))
             return True
         else:
-            with use_idle_work(self._import_for_new_cells):
-                step = self._engine.restore_cell(index, source)
-        if isinstance(step, Miss) and step.rebase_candidate:
-            executor = self._executor
-            with self._shell.capture_streams():
-                step = executor.rebase_cell(index, source, step)
+            step = self._pipeline.resolve_cell(index, source, use_idle_work(self._import_for_new_cells))
         if isinstance(step, Miss):
             step.reason = LOST_RESULTS if index in self._lost_indexes else step.reason
-            if not any(cell.status == "executed" for cell in self.report.cells):
-                self._engine.suggest_import(source)
-            report.reason = self._engine.explain_miss(source, step)
+            report.reason = self._pipeline.explain_miss(source, step)
             self._reruns.check_execution(index, report.reason)
+            self._emit(events.ExecutionStarted(index, report.reason))
             report.status = "failed"
             self._execute_cell(source, report)
         elif index <= self.progress.shown_count:
-            self._messages[index], self.report.cells[index - 1] = step.messages, earlier_report
+            self._emit(events.OutputsRecorded(index, step.messages))
             return True
         else:
-            report.status, report.saved_s = "restored", step.cell.entry.duration
+            report_restoration(report, step)
             if step.cell.record.has_unseeded_draws and self._has_parameters:
-                self._handle_notice(
+                self._engine.emit_notice(
                     f"Cell {index} keeps the unseeded random numbers of its first run, whatever the "
                     "parameters. For another sample, seed its generator from a parameter"
                 )
-            self._messages[index] = step.messages
-            for message in step.messages:
-                self._observer.handle_message(message)
+            self._emit(events.OutputsRecorded(index, step.messages, are_new=True))
         report.wall_s = time.monotonic() - start_time
-        self._observer.handle_finish(report)
+        self._emit(events.CellFinished(report))
         for last_step in self._engine.steps[index - 1 :]:
-            for notice in self._guarded_files.check_step(last_step):
-                self._handle_notice(notice)
+            self._pipeline.check_files(last_step)
         return report.status != "failed"
 
     def _import_for_new_cells(self, is_finished: Callable[[], bool]) -> None:
@@ -241,7 +217,8 @@ class NotebookRunner:
         executor = self._executor
         self._undo_changes(self._engine.completed_work.prepare_execution, report.index)
         cell, error = self._run_source(report.index)
-        self._messages[report.index] = self._shell.output_recorder.get_messages()
+        messages = self._shell.output_recorder.get_messages()
+        self._emit(events.OutputsRecorded(report.index, messages))
         _raise_if_interrupted()
         is_expected = isinstance(error, Exception) and has_tag(
             self._cells[report.index - 1], "raises-exception"
@@ -250,11 +227,10 @@ class NotebookRunner:
             is_expected, self._last_index = True, report.index
         if cell is not None:
             cell.report_tasks(report)
-        self.report.import_s = executor.runtime.imports.duration
         if cell is None and is_expected and isinstance(error, SyntaxError):
             record = CellRecord(source.digest, volatile_reasons=[EXCEPTION_REASON])
             step = self._engine.append_step(
-                report.index, source.text, create_unindexed_cell(record), self._messages[report.index]
+                report.index, source.text, create_unindexed_cell(record), messages
             )
         else:
             capture = None
@@ -274,15 +250,14 @@ class NotebookRunner:
                 self._handle_failure(cell, error, report)
                 return
             try:
-                saved_cell = self._engine.store_cell(executor.build_cell(capture, cell))
+                step = self._pipeline.save_cell(cell.index, cell.source.text, capture, cell)
             except ContentMissingError as missing_error:
                 self._handle_failure(cell, missing_error, report)
                 return
-            step = executor.append_cell(cell.index, cell.source.text, capture, saved_cell)
-            cell.report_tasks(report)
-        self._messages[report.index], report.status = step.messages, "executed"
-        step.reason = report.reason = explain_execution(step.cell.record, report.reason)
-        step.task_reuse = report.tasks.describe_reuse()
+        if step.messages != messages:  # Another run saved the cell first.
+            self._emit(events.OutputsRecorded(report.index, step.messages))
+        report.status = "executed"
+        report_execution(report, step, cell)
         if report.index < len(self._sources) and is_commit_due(report.index, self._commit_time):
             self._commit_steps()
 
@@ -291,12 +266,12 @@ class NotebookRunner:
 
         def report_start(cell: "RunningCell") -> None:
             self._running_cells = [(f"{index} of {len(self._sources)}", cell.start_time, cell.tasks)]
-            self._observer.handle_start(index, cell.tasks)
+            self._poller.start_phase(index, cell.tasks)
 
         cell, error = run_cell(self._shell, self._executor, self._sources, index, report_start)
         self._running_cells = []
         for notice in cell.tasks.describe_unread_failures(has_raised=error is not None) if cell else ():
-            self._handle_notice(f"In cell {index}, {notice}")
+            self._engine.emit_notice(f"In cell {index}, {notice}")
         return cell, error
 
     def _handle_failure(
@@ -311,9 +286,11 @@ class NotebookRunner:
             index, counts = self._find_restart_index(error), self.progress.restart_counts
             counts[index] = counts.get(index, 0) + 1
             if index < self._first_index:
-                self._handle_notice(f"Cell {index} has to execute. To allow that, pass --from-cell {index}")
+                self._engine.emit_notice(
+                    f"Cell {index} has to execute. To allow that, pass --from-cell {index}"
+                )
             elif path := self._executor.find_replaced_input(index, cell):
-                self._handle_notice(
+                self._engine.emit_notice(
                     f"Cell {index} has to execute, but this run has already replaced or removed the input "
                     f"{path}. The next run executes that cell. Put the input back first if it needs that"
                 )
@@ -321,14 +298,14 @@ class NotebookRunner:
                     self._engine.index.discard_cell(step.cell)
             elif counts[index] <= MAX_RESTARTS:
                 report.status = "skipped"
-                self._handle_notice(f"{error}. The run continues from cell {index}")
+                self._engine.emit_notice(f"{error}. The run continues from cell {index}")
                 self._return_to_cell(index)
                 return
             self._preserve_temporary_files()
         report.error = f"{type(error).__name__}: {error}"
-        for message in self._messages[report.index]:
+        for message in self._shell.output_recorder.get_messages():
             if message.type == "error":
-                self._observer.handle_message(message)
+                self._emit(events.OutputProduced(message))
 
     def _find_restart_index(self, error: ContentMissingError) -> int:
         step_count = len(self._engine.steps)
@@ -350,7 +327,7 @@ class NotebookRunner:
             for reason in step.cell.record.volatile_reasons:
                 is_task_update = reason.task_names and reason.kind in IN_PLACE_KINDS
                 if is_task_update and not engine.completed_work.has_updated_files(step.origin.index):
-                    self._handle_notice(f"Cell {step.origin.index} {reason}. That update is made again")
+                    self._engine.emit_notice(f"Cell {step.origin.index} {reason}. That update is made again")
         engine.truncate_steps(index - 1)
         self.progress.shown_count = index - 1
         self._undo_changes(self._journal.truncate_logs, index)
@@ -369,7 +346,7 @@ class NotebookRunner:
                 self._preserve_temporary_files()
             self._writer.finish_commits()
             close_session()
-            self._restarter.replace_process(self.progress)
+            self._restart_process(self.progress)
         engine.files.reinstall_effects([step.cell for step in engine.steps])
 
     def _undo_changes(self, undo: Callable[[int], list[str]], index: int) -> None:
@@ -385,37 +362,25 @@ class NotebookRunner:
         if notices or self._engine.completed_work.entry_changes is not entry_changes:
             self._engine.session.files.invalidate_all()
         for notice in notices:
-            self._handle_notice(notice)
+            self._engine.emit_notice(notice)
 
     def _preserve_temporary_files(self) -> None:
         """This process ends where a fresh run would continue, and might move a file's only copy back."""
         from recell.notebook.temporary_directories import preserve_directories
 
         for path in preserve_directories():
-            self._handle_notice(f"The files of a temporary directory were kept in {path}")
-
-    def _report_replay(self, replay: "Replay") -> None:
-        report = self.report.cells[replay.cell_index - 1]
-        if report.status == "restored":
-            report.status, report.reason, report.saved_s = "replayed", replay.reason, 0.0
-        report.wall_s += replay.duration
-        self._observer.handle_notice(f"Cell {replay.cell_index} {replay.describe()}")
+            self._engine.emit_notice(f"The files of a temporary directory were kept in {path}")
 
     def _forward_message(self, message_type: str, content: dict[str, Any]) -> None:
         if message_type != "error":  # A traceback is shown once the failure is final.
-            self._observer.handle_message(Message(message_type, content))
+            self._emit(events.OutputProduced(Message(message_type, content)))
 
-    def _commit_steps(self, is_final: bool = False) -> None:
+    def _commit_checkpoint(self) -> str:
+        return get_digest(self._commit_steps().result()).hex()
+
+    def _commit_steps(self) -> "Future[Content]":
         self._commit_time = time.monotonic()
-        if (steps := self._engine.steps) or is_final:
-            commit = self._writer.commit_steps(steps, self._file_name, self._notebook)
-            if is_final:
-                self.report.checkpoint = get_digest(commit.result()).hex()
-
-    def _handle_notice(self, text: str) -> None:
-        if text not in self.report.notices:
-            self.report.notices.append(text)
-            self._observer.handle_notice(text)
+        return self._writer.commit_steps(self._engine.steps, self._file_name, self._notebook)
 
     @functools.cached_property
     def _shell(self) -> "HeadlessShell":
@@ -429,17 +394,20 @@ class NotebookRunner:
 
             return HeadlessShell.create(self._forward_message)
 
-    @functools.cached_property
-    def _executor(self) -> "Executor":
+    def _start_shell(self) -> tuple["HeadlessShell", "Supervisor | None"]:
         shell = self._shell
-        from recell.notebook.executor import Executor
+        # The exit handlers of cells run before this one.
+        atexit.register(self._release_values)
+        return shell, self._supervisor
 
-        executor = Executor(self._engine, shell, self._supervisor)
-        executor.runtime.replayer.on_notice = self._handle_notice
-        executor.runtime.replayer.on_replay = self._report_replay
-        # Releasing the notebook's values flushes their files. The exit handlers of cells run before this one.
-        atexit.register(lambda: executor.runtime.variables.activate_state(State()))
-        return executor
+    def _release_values(self) -> None:
+        """Flush the files that the notebook's variables hold."""
+        if self._pipeline.has_executor:
+            self._executor.runtime.variables.activate_state(State())
+
+    @property
+    def _executor(self) -> "Executor":
+        return self._pipeline.executor
 
 
 def _raise_if_interrupted() -> None:

@@ -18,6 +18,7 @@ from recell.libraries.core import is_core
 from recell.libraries.packages import ENGINE_PACKAGES
 from recell.libraries.patching import patch_function
 from recell.libraries.plugins import PLUGIN_SELECTORS
+from recell.notebook.events import EventSink
 from recell.notebook.held_files import FileHolders
 from recell.notebook.interrupts import defer_first_interrupt
 from recell.notebook.ipython.tracked_shell import TrackedShell
@@ -103,6 +104,8 @@ class Runtime:
         process_settings: ProcessSettings,
         isolate_files: Callable[[Origin], contextlib.AbstractContextManager[None]],
         isolate_imports: Callable[[Origin], contextlib.AbstractContextManager[None]],
+        emit: EventSink,
+        is_interactive: bool,
     ) -> None:
         self.shell = shell
         self.process_settings = process_settings
@@ -111,7 +114,9 @@ class Runtime:
         self.find_unused_settings: Callable[[Origin, list[str]], set[str]] = lambda origin, names: set()
         self.imports = DeferredImports()
         self.variables = self.create_variables()
-        self.replayer = Replayer(self.variables, functools.partial(execute_in_isolation, self, isolate_files))
+        self.replayer = Replayer(
+            self.variables, functools.partial(execute_in_isolation, self, isolate_files), emit, is_interactive
+        )
         self.freezer = LibraryFreezer(self.variables.collect_namespace_values)
         self.modules = ModuleState(shell.namespace.globals, directory)
         self.library_options = LibraryOptions(shell.namespace.globals)

@@ -7,9 +7,15 @@ from recell.cli.options import cluster_option, json_option
 from recell.cli.output import print_json
 from recell.notebook.date_readings import follow_notebook
 from recell.notebook.dependencies import join_phrases
-from recell.notebook.engine import Engine
+from recell.notebook.events import Event, Notice
+from recell.notebook.pipeline import CellPipeline
 from recell.notebook.planner import plan_cells
 from recell.notebook.report import format_duration
+
+
+def _print_notice(event: Event) -> None:
+    if isinstance(event, Notice):
+        click.echo(f"recell: {event.text}", err=True)
 
 
 @click.command()
@@ -25,7 +31,8 @@ def command(notebook: str, name: str | None, parameters: tuple[tuple[str, str], 
     """
     session, document, name = open_notebook(notebook, name, parameters)
     follow_notebook(lambda: [document.sources])
-    cells = plan_cells(Engine(session, name, document.namespace, session.on_notice), document.sources)
+    pipeline = CellPipeline(session, name, document.namespace, _print_notice)
+    cells = plan_cells(pipeline.engine, document.sources)
     if as_json:
         print_json({"name": name, "cells": cells})
         return

@@ -2,6 +2,7 @@
 
 import atexit
 import os
+import threading
 import time
 
 import click
@@ -13,9 +14,12 @@ from recell.cli.process_exit import close_writable_files, exit_without_finalizin
 from recell.cli.units import DURATION
 from recell.formats.errors import InvalidInputError
 from recell.notebook.document import write_file_atomically
+from recell.notebook.events import Event, Notice
+from recell.notebook.replay.restart import ProcessRestarter, RunProgress
 from recell.notebook.report import RunReport, format_duration
+from recell.notebook.run_record import RunRecord
 from recell.notebook.runner import NotebookRunner, RunOptions
-from recell.notebook.terminal import TerminalObserver
+from recell.notebook.terminal import Terminal
 
 
 def _resolve_output_path(context: click.Context, parameter: click.Parameter, path: str | None) -> str | None:
@@ -85,30 +89,42 @@ def command(
         raise InvalidInputError("--checkpoint needs --from-cell")
     atexit.register(close_writable_files)
     session, document, name = open_notebook(notebook, name, parameters)
-    observer = TerminalObserver(len(document.code_cells), shows_outputs=not quiet)
+    document.clear_outputs()
+    terminal, record = Terminal(len(document.code_cells), shows_outputs=not quiet), RunRecord(document)
+    restarter, lock = ProcessRestarter(), threading.RLock()
+    progress = restarter.progress or RunProgress(record.report)
+    record.report = progress.report
+
+    def handle_event(event: Event) -> None:
+        with lock:
+            if not (isinstance(event, Notice) and event.text in record.report.notices):
+                record.handle_event(event)
+                terminal.handle_event(event)
+
+    options = RunOptions(from_cell or 1, checkpoint, max_rerun, os.isatty(2))
     runner = NotebookRunner(
-        session, document, notebook, name, observer, RunOptions(from_cell or 1, checkpoint, max_rerun)
+        session, document, notebook, name, options, progress, handle_event, restarter.replace_process
     )
     try:
-        runner.run_cells()
+        record.report.checkpoint = runner.run_cells()
     except KeyboardInterrupt:
-        observer.stop_progress()
-        observer.write_line(
+        terminal.write_line(
             "Interrupted. Finished cells and tasks stay saved, and the next run continues from them."
         )
         raise click.exceptions.Exit(1) from None
     finally:
-        runner.report.wall_s = time.monotonic() - min(start_time, runner.progress.start_time)
+        record.report.wall_s = time.monotonic() - min(start_time, progress.start_time)
+        record.report.import_s = runner.get_import_duration()
         if output:
-            write_file_atomically(output, document.encode())
+            write_file_atomically(output, record.encode_notebook())
         if report:
-            write_file_atomically(report, msgspec.json.format(msgspec.json.encode(runner.report)) + b"\n")
-    if session.store.client.uses_import and runner.report.checkpoint:
+            write_file_atomically(report, msgspec.json.format(msgspec.json.encode(record.report)) + b"\n")
+    if session.store.client.uses_import and record.report.checkpoint:
         head = session.store.run(session.catalog.get_head(name))
         if head and describe_runs(session, [head])[0]["is_attached"]:
-            observer.write_line("The checkpoint is pending until `recell import --wait` returns.")
-    observer.write_line(_summarize_run(runner.report))
-    if runner.report.count_cells("failed"):
+            terminal.write_line("The checkpoint is pending until `recell import --wait` returns.")
+    terminal.write_line(_summarize_run(record.report))
+    if record.report.count_cells("failed"):
         raise click.exceptions.Exit(1)
     if not runner.has_volatile_cells():  # Those may have left connections or subprocesses to finalizers.
         exit_without_finalizing()

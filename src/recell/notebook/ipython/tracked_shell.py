@@ -122,6 +122,10 @@ class TrackedShell(InteractiveShell):
         sys.stdout.flush()
         sys.stderr.flush()
 
+    def capture_streams(self) -> contextlib.AbstractContextManager[None]:
+        """Return a context in which the standard streams are recorded. A kernel always records them."""
+        return contextlib.nullcontext()
+
     def evaluate_source(self, source: str) -> Any:
         """Execute a cell without history, events or display, and return the value of its last expression."""
         with self._hide_accesses():

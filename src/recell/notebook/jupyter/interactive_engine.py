@@ -22,8 +22,9 @@ from recell.notebook.cell_index import Miss
 from recell.notebook.cell_source import CellSource
 from recell.notebook.continuation import Continuation
 from recell.notebook.document import Document
-from recell.notebook.engine import Engine, Step, explain_execution
-from recell.notebook.executor import Executor, RunningCell
+from recell.notebook.engine import Step
+from recell.notebook.events import CellReplayed, Event, Notice
+from recell.notebook.executor import RunningCell
 from recell.notebook.interrupts import defer_first_interrupt, ignore_first_interrupt
 from recell.notebook.jupyter.checkpoint_names import choose_name
 from recell.notebook.jupyter.discarded_patches import DiscardedPatches
@@ -42,11 +43,11 @@ from recell.notebook.jupyter.startup_code import StartupCode
 from recell.notebook.jupyter.status_line import StatusLine
 from recell.notebook.libraries.imports import has_pending_local_imports
 from recell.notebook.outputs import OutputRecorder, has_timings
+from recell.notebook.pipeline import CellPipeline, report_execution, report_restoration
 from recell.notebook.records import Group, Message, ReadKind
 from recell.notebook.replay.errors import RepeatedImportError
 from recell.notebook.replay.nested_reads import predict_nested_reads
 from recell.notebook.report import CellReport
-from recell.notebook.reporting.guarded_files import GuardedFiles
 from recell.notebook.state import State
 from recell.notebook.variables.capture import needs_retry
 from recell.notebook.variables.live_classes import release_class_keys
@@ -97,25 +98,28 @@ class InteractiveEngine:
         supervisor: Supervisor | None,
         startup_code: StartupCode,
     ) -> None:
-        session.on_notice = self._add_notice
+        self._notices: list[str] = []
         self.notebook = notebook
         document = notebook.load_document()
         self.name = choose_name(session, notebook.path)
-        self.engine = Engine(session, self.name, document.namespace if document else "", self._add_notice)
-        self.engine.initial_state = State(settings=startup_code.settings)
-        self.executor = Executor(self.engine, shell, supervisor)
-        replayer = self.executor.runtime.replayer
-        replayer.is_interactive, replayer.on_notice = True, self._add_notice
-        replayer.on_replay = lambda replay: self._add_notice(
-            f"Cell [{replay.cell_index}] {replay.describe()}"
+        namespace = document.namespace if document else ""
+        self._pipeline = CellPipeline(
+            session,
+            self.name,
+            namespace,
+            self._handle_event,
+            lambda: (shell, supervisor),
+            is_interactive=True,
         )
+        self.engine = self._pipeline.engine
+        self.engine.initial_state = State(settings=startup_code.settings)
+        self.executor = self._pipeline.executor
         self.checkpoints = KernelCheckpoints(session, self.name, self.notebook)
         self.order = NotebookOrder(session.store, notebook)
         self.continuation: Continuation | None = None
         self.background_cells: list[RunningCell] = []
         self.idle_code = IdleCode(self.executor.runtime)
         self._stopped_cells = weakref.WeakSet[RunningCell]()
-        self._guarded_files = GuardedFiles(self.engine)
         self._races = LostRaces(self.engine)
         self._stale_modules = StaleModules(self.executor.runtime, startup_code.module_names)
         self._patches = DiscardedPatches(self.executor.runtime.libraries)
@@ -123,7 +127,6 @@ class InteractiveEngine:
         self._shell = shell
         self._request: CellRequest | None = None
         self._idle_execution: CellExecution | None = None
-        self._notices: list[str] = []
         self._unrecorded_index = 0
         self._commit_lock = threading.Lock()
         self.reporter = CellReporter(session.store, self.checkpoints.get_name, self._list_running_cells)
@@ -138,25 +141,22 @@ class InteractiveEngine:
         self._retire_classes(request.source)
         self.leave_idle_state(has_new_settings=self._release_array_labels(request))
         request.source = self._identify_source(request)
-        with import_during_checks(engine, self.executor, request.source):
-            step = engine.restore_cell(
-                report.index, request.source, is_interactive=True, cell_id=request.cell_id
-            )
-        if isinstance(step, Miss) and self._races.adopt_winners():  # The lookup waited for a cell that lost.
-            step = engine.restore_cell(report.index, request.source, is_interactive=True)
-        if isinstance(step, Miss):
-            step = self.executor.rebase_cell(report.index, request.source, step)
+        step = self._pipeline.resolve_cell(
+            report.index,
+            request.source,
+            import_during_checks(engine, self.executor, request.source),
+            request.cell_id,
+            self._races.adopt_winners,  # The lookup may have waited for a cell that lost a race.
+        )
         if not isinstance(step, Miss):
             step = self._verify_local_imports(step)
         if not isinstance(step, Miss):
             request.step = step
             self._shell.replay_messages(step.messages, report.index)
             return None
-        if not any(step.reason for step in engine.steps):
-            engine.suggest_import(request.source)
         if not step.examples and not step.reason:
             request.early_reads = EarlyReads(engine.state)
-        report.reason = engine.explain_miss(request.source, step)
+        report.reason = self._pipeline.explain_miss(request.source, step)
         executions = [
             item.origin for item in engine.list_steps(request.source) if item.cell_id == request.cell_id
         ]
@@ -173,7 +173,7 @@ class InteractiveEngine:
             if request.running is not None:
                 self._save_execution(request, request.running, error)
             elif request.step is not None:
-                request.report.status, request.report.saved_s = "restored", request.step.cell.entry.duration
+                report_restoration(request.report, request.step)
             self.engine.required_executions.pop(request.source.digest, None)
             if failure := self.executor.take_replay_failure():
                 remedy = (
@@ -190,7 +190,7 @@ class InteractiveEngine:
                 )
             if request.step is not None:
                 request.step.document, request.step.cell_id = request.document, request.cell_id
-                self._notices += self._guarded_files.check_step(request.step)
+                self._pipeline.check_files(request.step)
                 self._notices += describe_order_hazards(self.engine.steps, self.notebook.get_cell_indices())
                 self._notices += describe_outdated_inputs(self.engine.steps, self.order)
         except BaseException:
@@ -365,9 +365,7 @@ class InteractiveEngine:
         self, index: int, source: str, capture: CellCapture, cell: RunningCell | None
     ) -> Step:
         try:
-            return self.executor.append_cell(
-                index, source, capture, self.engine.store_cell(self.executor.build_cell(capture, cell))
-            )
+            return self._pipeline.save_cell(index, source, capture, cell)
         except (RecellError, KeyboardInterrupt) as error:
             return self._append_unsaved_cell(index, source, capture, error)
 
@@ -454,9 +452,7 @@ class InteractiveEngine:
         report, step = request.report, request.step
         report.wall_s = time.monotonic() - request.start_time
         if request.running is not None and step is not None:
-            request.running.report_tasks(report)
-            step.reason = report.reason = explain_execution(step.cell.record, report.reason)
-            step.task_reuse = report.tasks.describe_reuse()
+            report_execution(report, step, request.running)
             request.status_line.notices += request.running.tasks.describe_unread_failures(
                 has_raised=report.status == "failed"
             )
@@ -475,6 +471,13 @@ class InteractiveEngine:
                 self.checkpoints.commit_steps(
                     steps, is_idle=not self.background_cells and self._request is None
                 )
+
+    def _handle_event(self, event: Event) -> None:
+        match event:
+            case Notice():
+                self._add_notice(event.text)
+            case CellReplayed():
+                self._add_notice(f"Cell [{event.index}] {event.describe()}")
 
     def _add_notice(self, text: str) -> None:
         if text not in self._notices:

@@ -48,7 +48,7 @@ class LostRaces:
         if is_current:
             adopted = engine.adopt_cell(origin.index, origin.source, winner)
             adopted.document, adopted.cell_id = step.document, step.cell_id
-        engine.on_notice(
+        engine.emit_notice(
             f"Another kernel saved a different result of cell [{origin.index}] first. "
             f"{'It replaces the one of this kernel. ' * is_current}%recell update applies it to all cells."
         )

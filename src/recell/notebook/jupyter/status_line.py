@@ -20,8 +20,9 @@ from recell.client.session import find_session
 from recell.client.task_log import TaskCounts, TaskLog
 from recell.cluster.store_router import MIN_OUTAGE_DURATION
 from recell.notebook.jupyter.shell import KernelShell
+from recell.notebook.progress import describe_outage, describe_progress
 from recell.notebook.records import Message
-from recell.notebook.report import CellReport, describe_outage, describe_progress
+from recell.notebook.report import CellReport
 from recell.tracing.files.activity import describe_file_activity
 from recell.tracing.scope import suspend_thread
 

@@ -8,14 +8,15 @@ to execute for real, and its dependants after it.
 
 import contextlib
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
-from typing import Any, NamedTuple, NoReturn, Protocol
+from typing import Any, NoReturn, Protocol
 
 from recell.formats.class_keys import get_class_name
 from recell.formats.module_names import get_package
 from recell.formats.volatility import VolatileReason
 from recell.notebook.dependencies import join_phrases
+from recell.notebook.events import CellReplayed, EventSink, Notice
 from recell.notebook.records import CellRecord, Group, ReadKind, Variable
 from recell.notebook.replay.decision import (
     LibraryVersion,
@@ -42,7 +43,6 @@ from recell.notebook.replay.lineage import (
     get_use_setting,
     is_state_setting,
 )
-from recell.notebook.report import format_duration
 from recell.notebook.state import Binding, Origin, State
 from recell.notebook.variables.live_variables import GroupValues, LiveVariables
 from recell.notebook.variables.value_description import search_references
@@ -67,17 +67,6 @@ class ReplayOutcome:
 _DIVERGENCE_REASON = "it changes a library differently each time"
 
 
-class Replay(NamedTuple):
-    """A finished replay, for reports. `duration` is in seconds."""
-
-    cell_index: int
-    reason: str
-    duration: float
-
-    def describe(self) -> str:
-        return f"replayed in {format_duration(self.duration)}: {self.reason}"
-
-
 class IsolatedExecution(Protocol):
     def __call__(self, origin: Origin, inputs: GroupValues, describes_values: bool) -> ReplayOutcome:
         """Execute `origin` on the objects `inputs`, and on loaded copies of what else it reads."""
@@ -91,15 +80,15 @@ class Replayer:
     libraries, unless they were seen to change one outside the core that it used.
     """
 
-    def __init__(self, variables: LiveVariables, execute_cell: IsolatedExecution) -> None:
+    def __init__(
+        self, variables: LiveVariables, execute_cell: IsolatedExecution, emit: EventSink, is_interactive: bool
+    ) -> None:
         self.failure: ReplayError | None = None
         # The replays that failed before the running cell, and are not attempted again during it.
         self.deferred_failures: dict[Origin, ReplayError] = {}
-        self.is_interactive = False
+        self.is_interactive, self._emit = is_interactive, emit
         # The restored cells whose local modules this process has imported, with their writes discarded.
         self.imported_origins: set[Origin] = set()
-        self.on_replay: Callable[[Replay], None] = lambda replay: None
-        self.on_notice: Callable[[str], None] = lambda text: None
         self._variables, self._execute_cell = variables, execute_cell
         self._versions: set[LibraryVersion] = set()
         # The members of `_versions` that this process lacks, and that the running cell does not need.
@@ -197,9 +186,11 @@ class Replayer:
         """Stop replaying `origin` for its libraries, because its cell is about to execute again."""
         self._omitted_versions |= list_versions(origin.record)
         self._add_attempt(origin.record)
-        self.on_notice(
-            f"This execution replaces [{origin.index}], which cannot be replayed"
-            " and was not seen to change a library."
+        self._emit(
+            Notice(
+                f"This execution replaces [{origin.index}], which cannot be replayed"
+                " and was not seen to change a library."
+            )
         )
 
     def postpone_replays(self, origins: Iterable[Origin]) -> None:
@@ -360,7 +351,9 @@ class Replayer:
                 self._add_foreign_changes(list_seen_changes(record))
                 self._omitted_versions.update(() if is_repeated else list_versions(record))
                 raise
-            self.on_notice(f"{error}. It is assumed to have changed no library, as none was seen to change")
+            self._emit(
+                Notice(f"{error}. It is assumed to have changed no library, as none was seen to change")
+            )
             return None
         except BaseException:  # The libraries have an unknown part of the cell's changes.
             self._add_foreign_changes(record.library_changes)
@@ -389,7 +382,9 @@ class Replayer:
             )
         elif needs_equal_values:
             raise ReplayError("it gives other values each time, and changes a library", [origin])
-        self.on_replay(Replay(origin.index, _explain_replay(record, required), time.monotonic() - start_time))
+        self._emit(
+            CellReplayed(origin.index, _explain_replay(record, required), time.monotonic() - start_time)
+        )
         return outcome.result
 
     def _find_changed_libraries(self, origin: Origin) -> list[str]:

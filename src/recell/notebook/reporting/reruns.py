@@ -52,7 +52,7 @@ class UneditedReruns:
             and not (cell.record.volatile_reasons or self._is_announced)
         ):
             self._is_announced = True
-            self._engine.on_notice(
+            self._engine.emit_notice(
                 f"Cell {index} was not edited but reruns ({reason}), which took {format_duration(duration)} "
                 f"last time. {self._describe_alternative()}"
             )

@@ -17,10 +17,10 @@ from recell.notebook.cell_index import SavedCell
 from recell.notebook.cell_source import CellSource
 from recell.notebook.checkpoints import find_checkpoint
 from recell.notebook.dependencies import join_phrases
-from recell.notebook.engine import Engine
-from recell.notebook.executor import Executor
+from recell.notebook.events import Event, Notice
 from recell.notebook.ipython.headless_cells import run_cell
 from recell.notebook.ipython.headless_shell import HeadlessShell
+from recell.notebook.pipeline import CellPipeline
 from recell.notebook.records import CellRecord, Message, get_owner_module
 from recell.notebook.state import Origin, State
 from recell.notebook.verification.alignment import list_code_cells, list_saved_cells
@@ -44,16 +44,18 @@ class FreshExecution:
         if tracing_state.sandbox.shifts_clock:
             shift_clock()
         self._session = session = start_session(request.directory)
-        session.on_notice = _print_progress
         self._checkpoint = find_checkpoint(session, request.revision)
         run = self._checkpoint.run
-        self._engine = Engine(session, run.name, run.namespace, _print_progress)
-        self._shell = HeadlessShell.create(lambda message_type, content: None)
-        self._executor = Executor(self._engine, self._shell, None)
+        pipeline = CellPipeline(session, run.name, run.namespace, _print_notice, self._start_shell)
+        self._engine, self._executor = pipeline.engine, pipeline.executor
         start_tracer().observe(session.get_view())
         self._files = NotebookFiles(session)
         self._resolver = session.evaluator.resolver = SamplingResolver(session, self._files, request)
         self._saved_state = State()
+
+    def _start_shell(self) -> tuple[HeadlessShell, None]:
+        self._shell = HeadlessShell.create(lambda message_type, content: None)
+        return self._shell, None
 
     def verify_cells(self) -> list[CellVerification]:
         """Execute and compare the cells, up to the first that fails."""
@@ -140,6 +142,11 @@ class FreshExecution:
             else saved_groups.get(frozenset(group.variables), group)
             for group in fresh.groups
         ]
+
+
+def _print_notice(event: Event) -> None:
+    if isinstance(event, Notice):
+        _print_progress(event.text)
 
 
 def _print_progress(text: str) -> None:

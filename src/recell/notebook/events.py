@@ -1,0 +1,102 @@
+"""What the process that executes cells reports. Each event is data, so another process can consume it.
+
+Any thread may emit one. An `index` counts code cells from 1, or in a kernel is the execution count.
+"""
+
+from collections.abc import Callable
+from typing import Literal, TypeAlias
+
+import msgspec
+
+from recell.notebook.records import Message
+from recell.notebook.report import CellReport, format_duration
+
+
+class _Event(msgspec.Struct, tag=True, tag_field="event"):
+    pass
+
+
+class Notice(_Event):
+    """A sentence for the user. Consumers show equal ones once."""
+
+    text: str
+
+
+class CellReplayed(_Event):
+    """The restored cell at `index` executed silently for `duration` seconds."""
+
+    index: int
+    reason: str
+    duration: float
+
+    def describe(self) -> str:
+        return f"replayed in {format_duration(self.duration)}: {self.reason}"
+
+
+class RunStarted(_Event):
+    """The cluster has accepted a run of the notebook `name`."""
+
+    name: str
+
+
+class LookupStarted(_Event):
+    index: int
+
+
+class ExecutionStarted(_Event):
+    index: int
+    reason: str
+
+
+class ProgressUpdated(_Event):
+    index: int
+    text: str
+
+
+class OutputProduced(_Event):
+    """One output of the executing cell, as soon as it exists."""
+
+    message: Message
+
+
+class OutputsRecorded(_Event):
+    """All outputs of the cell at `index`, for the notebook. Unless `are_new`, the user has seen them."""
+
+    index: int
+    messages: list[Message]
+    are_new: bool = False
+
+
+class CellFinished(_Event):
+    """A cell that `is_empty` has no code. A `skipped` one stopped because an earlier one must execute."""
+
+    report: CellReport
+    is_empty: bool = False
+
+
+class RunEnded(_Event):
+    """`checkpoint` is the committed digest, if any. It `is_pending` while it reads from an attached bundle.
+
+    A run in which a cell failed is `completed` too. `error` describes the outcomes `error` and `bad_input`.
+    """
+
+    outcome: Literal["completed", "interrupted", "error", "bad_input"]
+    error: str = ""
+    checkpoint: str = ""
+    is_pending: bool = False
+    import_s: float = 0.0
+
+
+Event: TypeAlias = (
+    Notice
+    | CellReplayed
+    | RunStarted
+    | LookupStarted
+    | ExecutionStarted
+    | ProgressUpdated
+    | OutputProduced
+    | OutputsRecorded
+    | CellFinished
+    | RunEnded
+)
+EventSink: TypeAlias = Callable[[Event], None]

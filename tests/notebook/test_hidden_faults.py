@@ -3,13 +3,17 @@
 A fault occurs while the file "fault" exists. Its directory is ignored, so it is no input of the work.
 """
 
-import os
-import re
+import contextlib
+import platform
+import subprocess
+import sys
 
 import pytest
 
 from tests.fuzzing.campaign import create_project
 from tests.notebook.test_jupyter_kernel import open_kernel, run_cells
+from tests.support.cluster import RECELL_COMMAND, LocalCluster
+from tests.support.kernel_restrictions import get_command_prefix
 from tests.support.kernels import start_kernel
 from tests.support.serialization import install_library
 
@@ -83,32 +87,49 @@ def test_task_whose_program_was_killed_executes_again(project, launch):
     )
 
 
-LACKS_EXIT_STATUS = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) < (6, 15)
-needs_exit_status = pytest.mark.xfail(LACKS_EXIT_STATUS, reason="A pidfd has no exit status", strict=False)
+@pytest.fixture(params=["pidfd", "ptrace", "linux-6.1"])
+def exit_observer(request, project, monkeypatch):
+    """Each way in which the supervisor learns of an exit. The last has notifications, but no pidfd status."""
+    if request.param == "ptrace":
+        project.environment["RECELL_TRACER"] = "ptrace"
+    elif request.param == "linux-6.1":
+        if platform.machine() != "x86_64":
+            pytest.skip("the restrictions are filters for x86-64")
+        run_python, (_, *prefix) = project.run_python, get_command_prefix(request.param)
+        monkeypatch.setattr(
+            project,
+            "run_python",
+            lambda *arguments, **options: run_python(*prefix, sys.executable, "-P", *arguments, **options),
+        )
 
 
-@pytest.mark.parametrize("tracer", [pytest.param("seccomp", marks=needs_exit_status), "ptrace"])
 @pytest.mark.parametrize("command", ["sh model.sh; true", "sh model.sh | cat"])
-def test_killed_program_whose_status_the_shell_discards(project, command, tracer):
-    project.environment["RECELL_TRACER"] = tracer
+def test_killed_program_whose_status_the_shell_discards(project, command, exit_observer):
     check_killed_program(project, f"os.system({command!r})")
 
 
-@needs_exit_status
-def test_task_whose_shell_discards_the_status_executes_again(project):
+@pytest.mark.parametrize("restriction", ["none", "linux-6.1"])
+def test_task_whose_shell_discards_the_status_executes_again(project, restriction, tmp_path):
     del project.environment["PYTHONPATH"]
-    check_killed_program(
-        project, "recell.task(lambda: [COUNT('task'), os.system('sh model.sh; true')][0]).submit().result()"
-    )
+    with contextlib.ExitStack() as stack:
+        if restriction != "none":
+            stack.callback((cluster := LocalCluster(tmp_path / "cluster")).destroy)
+            options = ["cluster", "up", "--dir", cluster.path, "--stores", "1", "--workers", "1"]
+            subprocess.run([*get_command_prefix(restriction), *RECELL_COMMAND, *options], check=True)
+            project.environment["RECELL_CLUSTER"] = str(cluster.cluster_file)
+        task = "recell.task(lambda: [COUNT('task'), os.system('sh model.sh; true')][0])"
+        check_killed_program(project, f"{task}.submit().result()")
 
 
-def test_signals_that_are_part_of_the_work_do_not_prevent_reuse(project):
+def test_signals_that_are_part_of_the_work_do_not_prevent_reuse(project, exit_observer):
     project.run(
         [
             IMPORTS,
             "with subprocess.Popen(['sleep', '600']) as process:\n    process.terminate()\ndel process",
             "subprocess.run(['bash', '-o', 'pipefail', '-c', 'yes | head -n 1']);",
             "os.system('exit 3');",
+            "os.system('yes | head -n 1 > first.txt');",
+            "os.system('sleep 0.2 & kill -STOP $!; kill -CONT $!; wait');",
         ]
     )
     assert project.run().executed == []

@@ -303,7 +303,12 @@ class SyscallHandler:
             if os.WIFSIGNALED(status):
                 killed_programs.append((process_id, group_id, os.WTERMSIG(status)))
 
-        self._transport.watch_exit(process_id, record_status)
+        try:
+            self._transport.watch_exit(process_id, record_status)
+        except ProcessLookupError:
+            raise
+        except OSError as error:
+            self.recorder.log.mark_volatile(f"ran a program whose exit cannot be observed ({error.strerror})")
 
     def _handle_mkdir(self, call: Call) -> int | None:
         if not (path := self._read_path(call)):

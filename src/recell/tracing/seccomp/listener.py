@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import functools
 import os
 import struct
 import weakref
@@ -9,7 +10,7 @@ from collections.abc import Callable
 
 from recell.formats.system_calls import invoke_syscall
 from recell.tracing.seccomp.kernel import read_process_fields
-from recell.tracing.seccomp.transport import Notification
+from recell.tracing.seccomp.transport import Notification, Transport
 
 _IOCTL_RECEIVE, _IOCTL_SEND, _IOCTL_ADDFD, _IOCTL_SET_FLAGS = 0xC0502100, 0xC0182101, 0x40182103, 0x40082104
 _SYNC_WAKE_UP = 1
@@ -31,22 +32,41 @@ class _ExitWatch:
         weakref.finalize(self, os.close, self._descriptor)
 
     def report_exit(self) -> bool:
-        """Pass the status to the callback if there is one. Return False if there may be one later."""
+        """Pass the status to the callback and return True, if the process has been reaped."""
         try:
             reply = fcntl.ioctl(self._descriptor, _PIDFD_GET_INFO, _PIDFD_INFO.pack(_PIDFD_INFO_EXIT, 0))
-        except OSError:  # The kernel is older.
-            return True
+        except ProcessLookupError:  # It is being reaped, or the kernel keeps no status.
+            return False
         mask, status = _PIDFD_INFO.unpack(reply)
         if mask & _PIDFD_INFO_EXIT:
             self._callback(status)
         return bool(mask & _PIDFD_INFO_EXIT)
 
 
-class Listener:
-    """Implements `Transport` for the processes under one filter, whose listener is `descriptor`."""
+@functools.cache
+def _has_pidfd_statuses() -> bool:
+    """Test it on a child, because Linux 6.13 has the ioctl without statuses, and a container may deny it."""
+    if not (process_id := os.fork()):
+        os._exit(0)
+    try:
+        try:
+            watch = _ExitWatch(process_id, lambda status: None)
+        finally:
+            os.waitpid(process_id, 0)
+        return watch.report_exit()
+    except OSError:
+        return False
 
-    def __init__(self, descriptor: int) -> None:
+
+class Listener:
+    """Implements `Transport` for the processes under one filter, whose listener is `descriptor`.
+
+    Where a pidfd has no wait status, `ptrace` watches the programs. That keeps debuggers from attaching.
+    """
+
+    def __init__(self, descriptor: int, ptrace: Transport) -> None:
         self.descriptor = descriptor
+        self._ptrace = ptrace
         self._answered_id: int | None = None
         self._exit_watches: dict[int, _ExitWatch] = {}
         # Linux 6.6 and later switch directly between the two processes, on one core.
@@ -87,12 +107,15 @@ class Listener:
         self._add_descriptor(notification_id, replacement, int(fields["flags"], 8), descriptor)
 
     def watch_exit(self, process_id: int, callback: Callable[[int], None]) -> None:
+        if not _has_pidfd_statuses():
+            self._ptrace.watch_exit(process_id, callback)
+            return
         if process_id not in self._exit_watches:
             self.collect_exits()
-        with contextlib.suppress(OSError):  # A container's profile may deny pidfd_open.
-            self._exit_watches[process_id] = _ExitWatch(process_id, callback)
+        self._exit_watches[process_id] = _ExitWatch(process_id, callback)
 
     def collect_exits(self) -> None:
+        self._ptrace.collect_exits()
         watches = self._exit_watches.items()
         self._exit_watches = {process_id: watch for process_id, watch in watches if not watch.report_exit()}
 

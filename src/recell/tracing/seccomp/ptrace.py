@@ -129,6 +129,10 @@ class PtraceTransport:
         _check_call_result(self._run_instead(thread_id, _LSEEK, descriptor, offset, os.SEEK_SET))
 
     def watch_exit(self, process_id: int, callback: Callable[[int], None]) -> None:
+        """A process whose calls arrive as notifications is attached only for its signals and its exit."""
+        if process_id not in self._observers:
+            invoke_ptrace(_SEIZE, process_id, 0, 0)
+            self._observers[process_id] = _ignore_call
         self._exit_callbacks[process_id] = callback
 
     def collect_exits(self) -> None:
@@ -212,7 +216,7 @@ class _ThreadExited(BaseException):
 
 
 def _ignore_call(notification: Notification) -> None:
-    """The observer of a process whose creator was killed while creating it."""
+    """The observer of a process that is only watched, or whose creator was killed while creating it."""
 
 
 def _is_traced(thread_id: int) -> bool:

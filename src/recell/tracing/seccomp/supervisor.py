@@ -337,7 +337,7 @@ class _EventLoop:
                 return
             message, descriptors = tracee.channel.receive_message()
             for descriptor in descriptors:
-                tracee.listener = Listener(descriptor)
+                tracee.listener = Listener(descriptor, self._ptrace)
                 self._tracees[descriptor] = tracee
                 self._poller.register(descriptor, select.POLLIN)
             if message:

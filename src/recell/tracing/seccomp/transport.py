@@ -23,7 +23,7 @@ class Transport(Protocol):
         """Move `descriptor`, opened with `flags`, into the calling process, and return its number there."""
 
     def watch_exit(self, process_id: int, callback: Callable[[int], None]) -> None:
-        """Pass the wait status of `process_id` to `callback` after it ends, if the kernel reveals that."""
+        """Pass the wait status of `process_id` to `callback` after it ends, or raise OSError."""
 
     def collect_exits(self) -> None:
         """Call the callbacks of all watched processes that their parents have reaped."""

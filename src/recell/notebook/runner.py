@@ -22,6 +22,7 @@ from recell.notebook.cell_index import LOST_RESULTS, Miss, create_unindexed_cell
 from recell.notebook.cell_source import CellSource
 from recell.notebook.checkpoints import check_plain_name
 from recell.notebook.continuation import Continuation, select_checkpoint
+from recell.notebook.date_readings import follow_notebook
 from recell.notebook.dependencies import join_phrases
 from recell.notebook.document import INJECTED_TAG, Document, has_tag
 from recell.notebook.engine import Step
@@ -93,6 +94,7 @@ class NotebookRunner:
         self._new_codes: set[bytes] = set()
         self._pipeline = CellPipeline(session, name, document.namespace, emit, self._start_shell)
         self._engine = self._pipeline.engine
+        follow_notebook(lambda: [[source.text for source in self._sources]])
         self._engine.required_executions = self.progress.required_executions
         self._engine.completed_work = self.progress.completed_work
         self._journal = FileJournal(self.progress.completed_work)

@@ -15,6 +15,7 @@ from recell.formats.errors import InvalidInputError
 from recell.formats.trace import View
 from recell.formats.volatility import VolatileReason
 from recell.tracing.hooks.callers import get_library_prefixes
+from recell.tracing.hooks.dates import install_date_hooks
 from recell.tracing.hooks.environ import install_environ_hooks
 from recell.tracing.hooks.faults import record_killed_programs
 from recell.tracing.hooks.identity import install_identity_hooks
@@ -193,6 +194,7 @@ def install_hooks() -> None:
     install_signal_hooks()
     install_metadata_hooks()
     install_identity_hooks()
+    install_date_hooks()
 
 
 def _create_tracer(supervisor: Supervisor | None, gate: UpdateGate | None) -> Tracer:

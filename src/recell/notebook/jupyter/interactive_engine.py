@@ -21,6 +21,7 @@ from recell.notebook.cell_execution import CellCapture, CellExecution
 from recell.notebook.cell_index import Miss
 from recell.notebook.cell_source import CellSource
 from recell.notebook.continuation import Continuation
+from recell.notebook.date_readings import follow_notebook
 from recell.notebook.document import Document
 from recell.notebook.engine import Step
 from recell.notebook.events import CellReplayed, Event, Notice
@@ -130,6 +131,7 @@ class InteractiveEngine:
         self._unrecorded_index = 0
         self._commit_lock = threading.Lock()
         self.reporter = CellReporter(session.store, self.checkpoints.get_name, self._list_running_cells)
+        follow_notebook(self._list_notebook_versions)
         self.bind_startup_variables()
 
     def begin_request(self, request: CellRequest) -> CellExecution | None:
@@ -157,6 +159,7 @@ class InteractiveEngine:
         if not step.examples and not step.reason:
             request.early_reads = EarlyReads(engine.state)
         report.reason = self._pipeline.explain_miss(request.source, step)
+        engine.restored_readings.check_stamps()
         executions = [
             item.origin for item in engine.list_steps(request.source) if item.cell_id == request.cell_id
         ]
@@ -243,6 +246,12 @@ class InteractiveEngine:
         self._commit_saved_steps()
         if self._idle_execution is None:
             self._idle_execution = self.executor.begin_idle_period()
+
+    def _list_notebook_versions(self) -> list[list[str]]:
+        """Return the sources of the saved notebook, and those that this kernel has received."""
+        document, request = self.notebook.load_document(), self._request
+        received = [step.origin.source for step in self.engine.steps]
+        return [document.sources if document else [], received + ([request.source.text] if request else [])]
 
     def _account_for_discarded(self, steps: list[Step]) -> None:
         self._patches.discard_steps(steps)

@@ -1,0 +1,183 @@
+"""The date is an input of the work that computes with it, and of no other."""
+
+import os
+
+import pytest
+
+from tests.support.bundles import create_partner, run_json, start_saving_kernel
+from tests.support.dates import set_local_date
+from tests.support.kernels import start_kernel
+from tests.support.notebooks import Project
+
+IMPORTS = (
+    "import dataclasses, datetime, logging, time\nfrom datetime import date\nfrom time import strftime\n"
+    "import numpy as np\nimport pandas as pd\nimport recell\nimport helpers"
+)
+HELPERS = (
+    "import datetime\n"
+    "def get_today():\n    today = datetime.date.today()\n    return today\n"
+    "def log(text):\n    print(f'{get_today()} {text}')\n"
+)
+# Each gives today's local date, as a value whose text starts with YYYY-MM-DD.
+READINGS = [
+    "date.today()",
+    "datetime.datetime.now()",
+    "datetime.datetime.today()",
+    "datetime.datetime.fromtimestamp(time.time())",
+    "strftime('%Y-%m-%d')",
+    "date(*time.localtime()[:3])",
+    "pd.Timestamp.now()",
+    "pd.Timestamp('today')",
+    "pd.to_datetime('today')",
+    "pd.date_range(end=keyword, periods=1)[0]",
+    "np.datetime64('today')",
+    "np.datetime64(keyword)",
+    "helpers.get_today()",
+    "(lambda: date.today())()",
+    "Settings().end",
+]
+
+
+@pytest.fixture
+def project(cluster, tmp_path):
+    project = Project(tmp_path)
+    project.write_file("helpers.py", HELPERS)
+    set_local_date(project, is_next_day=False)
+    return project
+
+
+def test_cell_that_computes_with_the_date_executes_once_a_day(project):
+    definitions = (
+        "keyword = 'today'\ndef show(value): print(str(value)[:10])\n"
+        "@dataclasses.dataclass\nclass Settings:\n"
+        "    end: date = dataclasses.field(default_factory=date.today)"
+    )
+    cells = [IMPORTS, definitions, *(f"show({reading})" for reading in READINGS)]
+    project.run(cells)
+    assert project.run().executed == []
+    expected = set_local_date(project, is_next_day=True)
+    result = project.run()
+    assert dict(zip(READINGS, result.texts[2:], strict=True)) == dict.fromkeys(READINGS, f"{expected}\n")
+    assert result.executed == list(range(3, len(cells) + 1))
+    assert result.get_reason(3).startswith("the date (was ")
+
+
+def test_stamps_and_timers_are_restored(project):
+    stamps = [f"print({reading})" for reading in READINGS if "keyword" not in reading][:-1]
+    cells = [
+        IMPORTS,
+        *(stamp for stamp in stamps if "localtime" not in stamp),
+        "helpers.log('started')\nstart = datetime.datetime.now()\ntimer = time.time()",
+        "%%time\n\nprint(\n    datetime.datetime\n    .now()\n)\nend = datetime.datetime.now()",
+        "durations = [end - start, datetime.datetime.now() - start, time.time() - timer]",
+        "parsed = pd.to_datetime(['2020-01-01 12:00']), np.datetime64('2020-01-01', 'D')",
+    ]
+    project.run(cells)
+    set_local_date(project, is_next_day=True)
+    result = project.run()
+    assert (result.executed, result.report["notices"]) == ([], [])
+
+
+def test_stamp_becomes_an_input_when_a_later_cell_computes_with_it(project):
+    cells = [IMPORTS, "today = date.today()", "print('run of', today)"]
+    project.run(cells)
+    expected = set_local_date(project, is_next_day=True)
+    assert project.run().executed == []
+    plan = run_json(project, "plan", project.notebook_path, "--name", project.name)
+    assert {cell["status"] for cell in plan["cells"]} == {"restore"}
+    result = project.run([*cells, "print(today.toordinal() + 0)"])
+    assert (result.executed, result.texts[-1]) == ([2, 3, 4], f"{expected.toordinal()}\n")
+
+
+def test_date_that_a_local_module_reads_at_import_is_an_input(project):
+    project.write_file("settings.py", "import datetime\nTODAY = datetime.date.today()")
+    project.run(["import settings", "unrelated = 1", "print(settings.TODAY)"])
+    expected = set_local_date(project, is_next_day=True)
+    result = project.run()
+    assert (result.executed, result.texts[-1]) == ([1, 3], f"{expected}\n")
+
+
+def test_restored_cell_says_which_time_of_day_it_keeps(project):
+    project.run([IMPORTS, "print(datetime.datetime.now().hour < 12)", "print(date.today().day < 12)"])
+    (notice,) = project.run().report["notices"]
+    assert notice.startswith(
+        f"Cell 2 keeps the time that it read at {set_local_date(project, is_next_day=False)} 1"
+    )
+
+
+def test_only_a_task_that_computes_with_the_date_executes_again(tmp_path, create_cluster):
+    cluster, project = create_cluster(stores=1, workers=1), Project(tmp_path)
+    project.environment["RECELL_CLUSTER"] = str(cluster.cluster_file)
+    project.write_file("helpers.py", HELPERS)
+    project.write_file("settings.py", "import datetime\nTODAY = datetime.date.today()")
+    cells = [
+        IMPORTS,
+        "@recell.task\ndef stamp(index):\n    COUNT('stamp')\n    helpers.log(index)\n"
+        "    start = datetime.datetime.now()\n    return datetime.datetime.now() - start",
+        "@recell.task\ndef select(index):\n    COUNT('select')\n    return str(helpers.get_today())",
+        "@recell.task\ndef load(index):\n    COUNT('load')\n    import settings\n"
+        "    return str(settings.TODAY)",
+        "stamp.map(range(2)).result()\nprint(*select.map(range(2)).result(), *load.map(range(2)).result())",
+    ]
+    set_local_date(project, is_next_day=False)
+    project.run(cells)
+    cluster.kill_nodes("worker-0")  # The C library reads a zone file once.
+    cluster.start_nodes("worker-0")
+    expected = set_local_date(project, is_next_day=True)
+    result = project.run()
+    assert (result.counts, result.texts[-1].split()[-4:]) == ({"select": 2, "load": 2}, [str(expected)] * 4)
+
+
+def test_import_keeps_the_authors_date_only_while_inputs_are_absent(project, create_cluster, tmp_path):
+    project.write_file("data/value.txt", "1")
+    cells = [
+        "from datetime import date",
+        "print(open('data/value.txt').read(), date.today().toordinal() + 0)",
+    ]
+    expected_texts = project.run(cells).texts
+    partner = create_partner(project, create_cluster(stores=1, workers=1))
+    today = set_local_date(partner, is_next_day=True)
+    project.run_command("export", project.name, tmp_path / "bundle")
+    partner.run_command("import", tmp_path / "bundle", "--name", partner.name, "-o", partner.directory)
+    result = partner.run()
+    assert (result.executed, result.texts) == ([], expected_texts)
+    assert "the author's date" in result.process.stderr
+    partner.write_file("data/value.txt", "1")
+    assert partner.run().texts[-1] == f"1 {today.toordinal()}\n"
+
+
+def test_kernel_follows_a_reading_through_the_saved_notebook(project):
+    cells = ["import datetime", "COUNT('timer'); start = datetime.datetime.now()", "print(start)"]
+    cells += ["COUNT('cutoff'); today = datetime.date.today()", "ordinal = today.toordinal() + 0"]
+    for is_next_day, expected in ((False, {"timer": 1, "cutoff": 1}), (True, {"cutoff": 1})):
+        set_local_date(project, is_next_day=is_next_day)
+        with start_saving_kernel(project) as run_cells:
+            run_cells([project._expand_counts(cell) for cell in cells])
+        assert project.take_counts()[1] == expected
+
+
+def test_kernel_says_when_an_unsaved_cell_computes_with_an_earlier_date(project):
+    cells = ["import datetime", "today = datetime.date.today()", "print(today)"]
+    with start_saving_kernel(project) as run_cells:
+        run_cells(cells)
+    set_local_date(project, is_next_day=True)
+    variables = {"JPY_SESSION_NAME": str(project.notebook_path), "RECELL_NAME": project.name}
+    with start_kernel(project.directory, os.environ | project.environment | variables) as kernel:
+        executions = [
+            str(kernel.collect_execution(kernel.send_cell(source, f"cell-{index}")))
+            for index, source in enumerate([*cells, "today.toordinal() + 0"])
+        ]
+    assert ["which cell [2] restored" in text for text in executions] == [False, False, False, True]
+
+
+def test_clock_functions_behave_as_in_plain_python(project):
+    project.check(
+        [
+            IMPORTS + "\nimport pickle",
+            "class Formatter(logging.Formatter): converter = time.gmtime\n"
+            "clock, today = time.time, date.today",
+            "print(Formatter().converter(0)[:3], clock is time.time, type(today()))",
+            "print(pickle.loads(pickle.dumps([strftime, today])) == [strftime, date.today])",
+            "try: np.datetime64('never')\nexcept ValueError as error: print(error)\nnp.datetime64(1, 'D')",
+        ]
+    )

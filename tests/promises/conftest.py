@@ -47,10 +47,11 @@ def start_run(create_cluster, tmp_path, monkeypatch):
         patch_directory, history = tmp_path / "patches", History(tmp_path / "history" / "events.jsonl")
         history.path.parent.mkdir()
         patch_directory.mkdir()
-        for name in ("defects.py", "file_defects.py", "code_paths.py"):
+        for name in ("defects.py", "file_defects.py", "code_paths.py", "slowness.py"):
             (patch_directory / name).symlink_to(Path(__file__).with_name(name))
         (patch_directory / "sitecustomize.py").write_text(
             f"import defects\ndefects.patch_process({defect!r})\n"
+            + "import slowness\nslowness.patch_store_node()\n"
             + "defects.force_proxies()\n" * uses_proxies
             + f"import code_paths\ncode_paths.install_counters({str(history.path)!r})\n" * counts_paths
         )

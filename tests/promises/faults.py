@@ -17,11 +17,13 @@ from recell.server.etcd_member import call_gateway, is_member_healthy
 from tests.promises import disks
 from tests.promises.defects import WORKER_TMPDIR
 from tests.promises.history import History
+from tests.promises.slowness import slow_down_node
 from tests.support.cluster import LocalCluster, wait_until
 
 TARGETS = ("store", "worker", "etcd", "controller", "etcd-leader")
 ACTIONS = ("kill", "pause", "replace-disk", "corrupt-disk", "corrupt-index", "fill-disk", "flap")
-ACTIONS += ("copy-disk", "revert-disk")
+ACTIONS += ("copy-disk", "revert-disk", "slow-disk", "slow-cpu", "slow-link")
+SLOW_DELAYS = {"disk": 2.0, "cpu": 0.9, "link": 0.4}
 FLAPPING_DOWNTIME, FLAPPING_UPTIME = 2, 5
 RECOVERY_TIMEOUT = 12
 
@@ -86,6 +88,10 @@ class FaultInjector:
             cluster.pause_node(node_id)
             time.sleep(duration)
             cluster.resume_node(node_id)
+        elif action.startswith("slow-"):
+            resource = action.removeprefix("slow-")
+            with slow_down_node(cluster, node_id, resource, SLOW_DELAYS[resource]):
+                time.sleep(duration)
         elif action == "flap":
             while time.monotonic() < deadline:
                 self._apply_fault("kill", node_id, FLAPPING_DOWNTIME)

@@ -30,6 +30,15 @@ class Member(msgspec.Struct, array_like=True, frozen=True):
     is_draining: bool = False
 
 
+class Probation(msgspec.Struct, array_like=True, frozen=True):
+    """The process `boot_id` is slow. It is listed as down, unless a partition needs it or too many are."""
+
+    boot_id: str
+    reason: str
+    duration: float
+    """The seconds for which the node must be healthy without interruption."""
+
+
 class Partition(msgspec.Struct, array_like=True, frozen=True):
     epoch: int = 0
     """The placement version at which `replicas` or `sources` last changed or one of them restarted."""
@@ -116,6 +125,7 @@ class Placement(msgspec.Struct, frozen=True):
     """In a restored map, True for the cluster file's store nodes and False for the ones removed since."""
     down_versions: dict[NodeId, int] = {}
     """For each member that is down, the version since which it has been down without interruption."""
+    probations: dict[NodeId, Probation] = {}
 
     def list_awaited_nodes(self) -> list[NodeId]:
         """Return the nodes that must report before a restored map is used."""
@@ -126,6 +136,10 @@ class Placement(msgspec.Struct, frozen=True):
     def is_clean(self) -> bool:
         """Whether no partition is unavailable or recovering."""
         return all(partition.is_clean for partition in self.partitions)
+
+    @property
+    def unavailable_count(self) -> int:
+        return sum(not partition.replicas for partition in self.partitions)
 
     def get_indexes(self, names: Iterable[ObjectName]) -> list[int]:
         """Return the partition index of each name."""

@@ -281,6 +281,8 @@ class StoreRouter:
             address = self._preferred_address or self._replace_preferred_address("")
             if await self._poll_routes(address):
                 failure_time = None
+                if self.routes.addresses and address not in self.routes.addresses.values():
+                    self._replace_preferred_address(address)  # A slow node would report changes late.
             else:
                 failure_time = failure_time or loop.time()
                 self.record_failure("no store node answers", loop.time() - failure_time)

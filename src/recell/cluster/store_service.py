@@ -4,8 +4,9 @@ import asyncio
 import contextlib
 import functools
 import random
+import time
 from collections.abc import Callable, Mapping, Sequence
-from typing import cast
+from typing import Literal, cast
 
 import msgspec
 
@@ -20,8 +21,9 @@ from recell.cluster.replication.disk_generation import DiskGeneration
 from recell.cluster.replication.election import Election
 from recell.cluster.replication.heartbeats import log_until_joined, send_heartbeats
 from recell.cluster.replication.holdings import claim_disk
+from recell.cluster.replication.loop_delay import LoopMonitor
 from recell.cluster.replication.maintenance import MaintenanceWindow
-from recell.cluster.replication.messages import PEER_ROLES, REPAIR_BLOBS
+from recell.cluster.replication.messages import PEER_ROLES, REPAIR_BLOBS, Latencies
 from recell.cluster.replication.peers import Peers
 from recell.cluster.replication.planner import plan_member_change
 from recell.cluster.replication.primary import Primary
@@ -46,7 +48,7 @@ class StoreService:
     """Assembles the parts in `replication/`, and offers local operations to the node's other services.
 
     The local operations raise NotPrimaryError unless this node is the primary of every name. The caller runs
-    and closes `storage`. A simulation injects `create_pool` and `rng`.
+    and closes `storage`. A simulation injects `create_pool`, `rng` and `get_cpu_time`.
     A node that `accepts_any_disk` reports its disk as salvaged, which means that no better copy can return.
     """
 
@@ -60,6 +62,7 @@ class StoreService:
         rng: random.Random | None = None,
         *,
         accepts_any_disk: bool = False,
+        get_cpu_time: Callable[[], float] = time.process_time,
     ) -> None:
         create_pool = create_pool or (lambda: ConnectionPool(config.credential))
         rng = rng or random.Random()
@@ -78,6 +81,7 @@ class StoreService:
         self._election = Election(tracker, coordinator, peers, [seed.id for seed in config.store_nodes])
         self._generation = DiskGeneration(tracker, storage, peers)
         self._generation.is_disk_salvaged |= accepts_any_disk
+        self._loop_monitor = LoopMonitor(get_cpu_time)
         self._routes = RoutingTable()
         self._examined_version = -1
         self._lookup_count = self._publish_count = self._received_blob_bytes = 0
@@ -141,7 +145,9 @@ class StoreService:
                     self._backfill,
                     self.maintenance,
                     self.storage.engine,
+                    self._measure_latencies,
                 ),
+                self._loop_monitor.run(),
                 log_until_joined(self._tracker),
                 self._repair_corrupt_blobs(),
             ]
@@ -154,10 +160,13 @@ class StoreService:
 
     def get_metrics(self) -> dict[str, float]:
         partitions = self.placement.partitions
-        unavailable_count = sum(not partition.replicas for partition in partitions)
+        unavailable_count = self.placement.unavailable_count
+        latencies = self._measure_latencies()
         return {
             "ready": self._tracker.is_up,
             "store_is_controller": self._election.controller is not None,
+            "store_commit_latency_seconds": latencies.disk,
+            "store_event_loop_delay_seconds": latencies.loop_delay,
             "store_placement_version": self.placement.version,
             "store_primary_partitions": len(self._tracker.primary_indexes),
             "store_unavailable_partitions": unavailable_count,
@@ -169,6 +178,15 @@ class StoreService:
             "store_recovered_records_total": self._reconciler.copied_record_count,
             "store_recovered_blobs_total": self._reconciler.copied_blob_count,
         }
+
+    def get_degradation(self) -> tuple[Literal["slow"] | None, str]:
+        """Return the state that replaces "up", if any, and the reason for which this node is on probation."""
+        probation = self._tracker.probation
+        if probation is None:
+            return None, ""
+        if self._tracker.is_evicted:
+            return "slow", f"{probation.reason}; it returns once it is healthy for {probation.duration:g} s"
+        return None, f"{probation.reason}; it still serves, because the other nodes cannot replace it now"
 
     def is_primary(self, name: ObjectName) -> bool:
         return self.placement.get_indexes([name])[0] in self._tracker.primary_indexes
@@ -213,6 +231,11 @@ class StoreService:
 
         await self.client.route_items(digests, digests, send_batch)
         self.storage.engine.clear_corrupt_digests(digests)
+
+    def _measure_latencies(self) -> Latencies:
+        monitor = self._loop_monitor
+        disk_latency, round_trips = self.storage.measure_commit_latency(), self._peers.measure_round_trips()
+        return Latencies(disk_latency, round_trips, monitor.delay, monitor.is_busy)
 
     async def _repair_corrupt_blobs(self) -> None:
         while True:

@@ -25,7 +25,7 @@ from recell.server.platform_checks import (
     check_libraries,
     check_tracer,
 )
-from recell.server.status import LIST_ENVIRONMENTS, NodeStatus
+from recell.server.status import LIST_ENVIRONMENTS, RUNNING_STATES, NodeStatus
 
 _EXPIRY_WARNING = datetime.timedelta(days=30)
 _LOW_DISK_BYTES = 2 << 30
@@ -93,13 +93,14 @@ def _check_certificates(config: ClusterConfig, nodes: Sequence[NodeStatus]) -> I
 
 
 def _check_nodes(nodes: Sequence[NodeStatus]) -> Iterator[Finding]:
-    failed = [node for node in nodes if node.state != "up"]
+    failed = [node for node in nodes if node.state not in RUNNING_STATES]
     if not any("store" in node.roles and node.state == "up" for node in nodes):
         yield Finding("cluster", "error", f"no store node is up (tried {_list_ids(failed)})")
     elif failed:
         yield Finding("cluster", "warning", f"not up: {_list_ids(failed)}; run `recell cluster up`")
-    else:
+    elif not any(node.reason for node in nodes):
         yield Finding("cluster", "ok", f"all {len(nodes)} nodes are up")
+    yield from (Finding("cluster", "warning", f"{node.id}: {node.reason}") for node in nodes if node.reason)
     if different := [node for node in nodes if node.version not in ("", get_release())]:
         yield Finding("cluster", "warning", f"the release on {_list_ids(different)} is not {get_release()}")
 

@@ -30,6 +30,7 @@ from recell.server.administration import (
 from recell.server.cluster_status import fetch_cluster_status
 from recell.server.etcd_member import is_member_healthy
 from recell.server.hosts import Action, control_nodes
+from recell.server.status import RUNNING_STATES
 from recell.server.store_startup import check_fixed_settings
 
 READY_TIMEOUT = 120.0
@@ -128,13 +129,15 @@ def remove_node(
 def wait_until_ready(
     directory: ClusterDirectory, config: ClusterConfig, nodes: Sequence[NodeConfig], timeout: float
 ) -> None:
-    """Wait until `nodes` are up. Fails early if a local node exits."""
+    """Wait until `nodes` are up, slow or quarantined. Fails early if a local node exits."""
     node_ids = {node.id for node in nodes}
     deadline = time.monotonic() + timeout
     with asyncio.Runner() as runner, contextlib.closing(ConnectionPool(config.credential)) as pool:
         while True:
             statuses = runner.run(fetch_cluster_status(config, pool))
-            pending = [status for status in statuses if status.id in node_ids and status.state != "up"]
+            pending = [
+                status for status in statuses if status.id in node_ids and status.state not in RUNNING_STATES
+            ]
             if not pending:
                 return
             for status in pending:

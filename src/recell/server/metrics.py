@@ -22,7 +22,13 @@ class _StatusCollector:
                         f"recell_{name}", name.replace("_", " "), labels=["node", "roles"]
                     )
                 families[name].add_metric([status.id, ",".join(status.roles)], value)
-        return families.values()
+        degraded = GaugeMetricFamily(
+            "recell_node_degraded", "node degraded", labels=["node", "roles", "state", "reason"]
+        )
+        for status in self._statuses:
+            if status.reason:
+                degraded.add_metric([status.id, ",".join(status.roles), status.state, status.reason], 1)
+        return [*families.values(), degraded]
 
 
 def render_metrics(statuses: Sequence[NodeStatus]) -> bytes:

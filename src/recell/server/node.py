@@ -100,5 +100,11 @@ class Node:
         metrics = self.services.get_metrics()
         # A worker that loses one store node keeps running the tasks of the others.
         self._is_ready = bool(metrics["ready"]) or (self._is_ready and "store" not in self._node.roles)
-        state: NodeState = "draining" if self._drain_task else "up" if self._is_ready else "starting"
-        return replace(self._static_status, state=state, metrics=metrics)
+        degraded_state, reason = self.services.get_degradation()
+        state: NodeState = degraded_state or ("up" if self._is_ready else "starting")
+        return replace(
+            self._static_status,
+            state="draining" if self._drain_task else state,
+            metrics=metrics,
+            reason=reason,
+        )

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from typing import Any, TypeVar
 
 from recell.rpc.server import Server
+from recell.server.status import NodeState
 
 _CANCEL_TIMEOUT = 5.0
 _logger = logging.getLogger(__name__)
@@ -21,6 +22,7 @@ class ServiceGroup:
     - `async drain()` finishes or hands over its work before a graceful stop, while `run` continues.
     - `close()` releases its resources. Services close in the reverse order of `add`.
     - `get_metrics() -> dict[str, float]`. The node is starting while any service reports `ready` as 0.
+    - `get_degradation() -> (state or None, reason)` gives the node's status a reason, unless that is empty.
     """
 
     def __init__(self, server: Server) -> None:
@@ -37,6 +39,10 @@ class ServiceGroup:
         reports = [get_metrics() for get_metrics in self._get_methods("get_metrics")]
         metrics = {name: float(value) for report in reports for name, value in report.items()}
         return metrics | {"ready": float(all(report.get("ready", 1) for report in reports))}
+
+    def get_degradation(self) -> tuple[NodeState | None, str]:
+        reports = [get_degradation() for get_degradation in self._get_methods("get_degradation")]
+        return next((report for report in reports if report[1]), (None, ""))
 
     async def run_until(self, stop_event: asyncio.Event) -> None:
         """Run every service until `stop_event` is set, or re-raise the first failure."""

@@ -25,7 +25,9 @@ _STARTING_REPORT_INTERVAL = 0.1
 _REPORT_TIMEOUT = 3 * REPORT_INTERVAL
 _DEAD_WORKER_RETENTION = 3600.0
 
-NodeState = Literal["starting", "up", "draining", "unresponsive", "down"]
+NodeState = Literal["starting", "up", "draining", "slow", "quarantined", "unresponsive", "down"]
+RUNNING_STATES = ("up", "slow", "quarantined")
+"""The states of a node that has started and is not stopping."""
 
 
 class Volume(msgspec.Struct, frozen=True):
@@ -51,6 +53,8 @@ class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
     volume: Volume | None = None
     user_id: int | None = None
     """The Unix account that the node runs under."""
+    reason: str = ""
+    """Why the node is slow or quarantined. A slow store node that cannot be replaced is up with a reason."""
 
 
 REPORT_STATUS = Method("node.report_status", NodeStatus, frozenset[str])

@@ -269,6 +269,11 @@ class StorageEngine:
         group = self._sealed_group
         return lambda: self.files.write(*group.start, group.buffers)
 
+    @property
+    def commit_size(self) -> int:
+        """The bytes that the call from `begin_commit` writes."""
+        return self._sealed_group.size if self._sealed_group else 0
+
     def finish_commit(self) -> None:
         group, self._sealed_group = self._sealed_group, None
         assert group is not None

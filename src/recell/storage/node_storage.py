@@ -22,6 +22,7 @@ from recell.formats.pack import RECORD_HEADER_SIZE, get_record_size, parse_recor
 from recell.storage.engine import StorageEngine
 from recell.storage.files import PackDirectory
 from recell.storage.index import LmdbIndex, Steps
+from recell.storage.latency import LatencyWindow
 from recell.storage.pacing import IterationBudget, Pacer
 from recell.storage.reads import UnreadableBlobsError, parse_records, read_records
 from recell.storage.rows import Location
@@ -40,6 +41,8 @@ MIN_THREADED_BLOB_SIZE = 128 << 10
 # A busy event loop retakes the GIL more often than every 5 ms, the default interval, so a disk thread's
 # request for it would never time out (journal/storage-log.md).
 GIL_SWITCH_INTERVAL = 0.0002
+# A larger commit counts with its duration per this many bytes, so that bulk writes do not look slow.
+LATENCY_UNIT_BYTES = 4 << 20
 
 T = TypeVar("T")
 
@@ -61,6 +64,8 @@ class AsyncStorage:
         self._commit_requested = asyncio.Event()
         self._index_lock = asyncio.Lock()
         self._commit_count = 0
+        self._commit_latencies = LatencyWindow()
+        self._commit_start_time = math.inf
         engine.on_write = self._commit_requested.set
 
     async def run_blocking(self, function: Callable[[], T]) -> T:
@@ -88,6 +93,11 @@ class AsyncStorage:
             self._waiters.append((self.engine.write_position, future))
             self._commit_requested.set()
             await future
+
+    def measure_commit_latency(self) -> float:
+        """Return the recent duration of a durable write, in seconds."""
+        now = asyncio.get_running_loop().time()
+        return self._commit_latencies.compute_median(now, self._get_pending_latency(now))
 
     async def read_blobs(self, digests: Sequence[Digest], size: float = math.inf) -> list[Blob | None]:
         """Return each verified blob, or None if it is absent or corrupt.
@@ -203,6 +213,9 @@ class AsyncStorage:
             records |= await self.run_blocking(functools.partial(read_records, files.read, uncached))
         return records
 
+    def _get_pending_latency(self, now: float) -> float:
+        return (now - self._commit_start_time) / max(1.0, self.engine.commit_size / LATENCY_UNIT_BYTES)
+
     async def _commit_groups(self) -> None:
         while True:
             if self.engine.durable_position == self.engine.write_position:
@@ -210,7 +223,7 @@ class AsyncStorage:
                 await self._commit_requested.wait()
                 continue
             try:
-                await self.run_blocking(self.engine.begin_commit())
+                await self._write_group()
             except OSError as error:
                 _raise_unless_disk_full(error)
                 self._fail_waiters(StorageFullError(f"A store node's disk is full: {error}"))
@@ -220,6 +233,16 @@ class AsyncStorage:
             self._commit_count += 1
             self._wake_waiters()
             self.on_durable()
+
+    async def _write_group(self) -> None:
+        write_group, get_time = self.engine.begin_commit(), asyncio.get_running_loop().time
+        self._commit_start_time = get_time()
+        try:
+            await self.run_blocking(write_group)
+            now = get_time()
+            self._commit_latencies.add_sample(self._get_pending_latency(now), now)
+        finally:
+            self._commit_start_time = math.inf
 
     def _wake_waiters(self) -> None:
         for position, future in self._waiters:

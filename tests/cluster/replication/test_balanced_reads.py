@@ -30,7 +30,7 @@ async def test_backup_answers_while_the_primary_is_busy():
 
 @simulated
 async def test_blob_that_the_backup_lacks_is_read_from_the_primary():
-    async with SimulatedCluster() as cluster:
+    async with SimulatedCluster(store_count=2) as cluster:  # A third node would replace the slow primary.
         client, blob, slow_read = await start_slow_read(cluster)
         cluster.get_replicas(blob.digest)[1].storage.engine.delete_blobs([blob.digest])
         assert await client.get_blobs([blob.digest]) == await slow_read == [blob]

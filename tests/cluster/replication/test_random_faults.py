@@ -26,12 +26,17 @@ DEFECTS = {
     "stale records merged": (Holdings, "_erase_record_pages", lambda *arguments: iter(())),
 }
 # Few seeds detect these defects, so the search starts with one that does.
-FIRST_SEEDS = {"no fence": 56}
+FIRST_SEEDS = {"no fence": 60}
 
 
 @pytest.mark.parametrize("seed", range(24))
 def test_histories_are_linearizable_and_nothing_saved_is_lost(seed):
     run_simulation(simulate_faults(seed))
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_slow_nodes_cost_no_right_answer(seed):
+    run_simulation(simulate_faults(seed, has_slow_nodes=True))
 
 
 def test_seed_determines_the_history():
@@ -43,7 +48,7 @@ def test_seed_determines_the_history():
 def test_simulation_detects_a_seeded_defect(monkeypatch, defect):
     monkeypatch.setattr(*DEFECTS[defect])
     violations = []
-    for seed in sorted(range(60), key=lambda seed: seed != FIRST_SEEDS.get(defect)):
+    for seed in dict.fromkeys([FIRST_SEEDS.get(defect, 0), *range(60)]):
         try:
             run_simulation(simulate_faults(seed))
         except* AssertionError as group:

@@ -25,8 +25,10 @@ from recell.cluster.store_service import StoreService
 from recell.rpc.credential import Credential, Identity
 from tests.support.simulated_disk import SimulatedDisk, SimulatedStorage
 from tests.support.simulation.coordinator import COORDINATOR_HOST, CoordinatorState, SimulatedCoordinator
-from tests.support.simulation.loop import Process, wait_until
+from tests.support.simulation.loop import Process, schedule_event, wait_until
 from tests.support.simulation.network import Endpoint, Network
+
+DISK_DELAY = 0.001
 
 
 class SimulatedNode:
@@ -39,7 +41,9 @@ class SimulatedNode:
         self.cluster = cluster
         self.disk = cluster.create_disk()
         self.used_disks: list[SimulatedDisk] = []
-        self.disk_delay = 0.001
+        self.disk_delay = DISK_DELAY
+        self.cpu_time = 0.0
+        self._throttle = None
         self.process = Process(self.host)
         self.process.kill()
 
@@ -62,6 +66,27 @@ class SimulatedNode:
         """Block all links to other store nodes and the coordinator. Clients still reach the node."""
         self.cluster.network.partition_hosts([self.host], [*self.cluster.nodes, COORDINATOR_HOST])
 
+    def throttle_cpu(self, pause_duration: float, run_duration: float, *, is_busy: bool = False) -> None:
+        """Pause the process periodically until `end_slowness`. With `is_busy`, it uses the CPU meanwhile."""
+        throttle = self._throttle = object()
+
+        def pause_process() -> None:
+            if self._throttle is throttle:
+                self.process.pause()
+                schedule_event(pause_duration, resume_process)
+
+        def resume_process() -> None:
+            if self._throttle is throttle:
+                self.cpu_time += pause_duration * is_busy
+                self.process.resume()
+                schedule_event(run_duration, pause_process)
+
+        pause_process()
+
+    def end_slowness(self) -> None:
+        self.disk_delay, self._throttle = DISK_DELAY, None
+        self.process.resume()
+
     def copy_disk(self) -> SimulatedDisk:
         disk = self.cluster.create_disk()
         disk.packs, disk.rows = copy.deepcopy((self.disk.packs, self.disk.rows))
@@ -80,7 +105,13 @@ class SimulatedNode:
             self.disk.open_engine(), lambda: cluster.random.random() * self.disk_delay
         )
         self.store = StoreService(
-            cluster.config, self.config, self.coordinator, self.storage, self.create_pool, cluster.random
+            cluster.config,
+            self.config,
+            self.coordinator,
+            self.storage,
+            self.create_pool,
+            cluster.random,
+            get_cpu_time=lambda: self.cpu_time,
         )
         self.services = [self.storage, self.store, *cluster.add_services(self)]
         for service in self.services:
@@ -179,7 +210,7 @@ class SimulatedCluster:
         """End every fault, start every node and wait until the cluster is stable."""
         self.network.heal_links()
         for node in self.nodes.values():
-            node.process.resume()
+            node.end_slowness()
             node.start()
         await self.wait_until_stable()
 

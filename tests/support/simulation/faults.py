@@ -19,7 +19,7 @@ class FaultInjector:
         self._disk_copies = {}
         self._node_with_lost_disk: SimulatedNode | None = None
 
-    async def run(self, duration: float) -> None:
+    async def run(self, duration: float, *, has_slow_nodes: bool = False) -> None:
         """Inject faults for `duration` seconds. Call `cluster.recover()` afterwards."""
         weights = {
             self.crash_node: 4,
@@ -37,6 +37,8 @@ class FaultInjector:
             self.restore_disk: 2,
             self.end_all_faults: 5,
         }
+        if has_slow_nodes:  # They must last for several seconds, so the other faults are rarer.
+            weights |= {self.slow_disk: 12, self.slow_cpu: 12, self.slow_links: 12, self.end_slowness: 12}
         deadline = get_time() + duration
         while get_time() < deadline:
             await asyncio.sleep(self._random.random() * self._random.choice([0.05, 1.0, 4.0]))
@@ -83,6 +85,18 @@ class FaultInjector:
 
     def slow_disk(self, node: SimulatedNode) -> None:
         node.disk_delay = self._random.choice([0.001, 0.05, 0.5])
+
+    def slow_cpu(self, node: SimulatedNode) -> None:
+        node.throttle_cpu(*self._random.choice([(0.4, 0.02), (0.9, 0.1), (3.0, 1.0)]))
+
+    def slow_links(self, node: SimulatedNode) -> None:
+        hosts = self._random.sample(
+            list(self._cluster.nodes), self._random.randint(1, len(self._cluster.nodes))
+        )
+        self._network.delay_links([node.id], hosts, self._random.choice([0.1, 0.5]))
+
+    def end_slowness(self, node: SimulatedNode) -> None:
+        node.end_slowness()
 
     def replace_disk(self, node: SimulatedNode) -> None:
         self._lose_disk(node, self._cluster.create_disk())

@@ -29,6 +29,8 @@ class Network:
         self.connections: dict[SimulatedConnection, None] = {}
         self.blocked_links: set[tuple[str, str]] = set()
         """Pairs of (sending host, receiving host)."""
+        self.link_delays: dict[tuple[str, str], float] = {}
+        """Seconds that are added to each message, by (sending host, receiving host)."""
         self.is_held: Callable[[SimulatedConnection, bytes, bytes], bool] = lambda sender, method, body: False
         """Holds a message, and those behind it on its connection, for as long as it returns True."""
         self.handler_failures: list[Exception] = []
@@ -44,7 +46,13 @@ class Network:
         links = {link for link in itertools.product(hosts, other_hosts) if link[0] != link[1]}
         self.blocked_links |= links if one_way else links | {link[::-1] for link in links}
 
+    def delay_links(self, hosts, other_hosts, delay: float) -> None:
+        """Add `delay` seconds in both directions."""
+        for link in itertools.product(hosts, other_hosts):
+            self.link_delays[link] = self.link_delays[link[::-1]] = delay
+
     def heal_links(self) -> None:
+        self.link_delays.clear()
         self.blocked_links.clear()
 
     def reset_connections(self, host: str) -> None:
@@ -154,7 +162,9 @@ class SimulatedConnection:
         self, kind: str, request_id: int = 0, method_name: bytes = b"", body: bytes = b""
     ) -> None:
         if not self.is_closed and (self._owner.process.is_alive or kind == "close"):
-            latency = self._network.draw_latency()
+            latency = self._network.draw_latency() + self._network.link_delays.get(
+                (self.host, self.remote.host), 0
+            )
             self._in_flight.append((get_time() + latency, kind, request_id, method_name, body))
             if len(self._in_flight) == 1:
                 schedule_event(latency, self._transmit_message)

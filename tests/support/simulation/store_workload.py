@@ -154,7 +154,7 @@ class StoreWorkload:
             self._deleted_keys.append(key)
 
 
-async def simulate_faults(seed: int) -> StoreWorkload:
+async def simulate_faults(seed: int, *, has_slow_nodes: bool = False) -> StoreWorkload:
     """Run one seed. Raises AssertionError on a violation, or TimeoutError if the cluster does not recover."""
     store_count, replica_count = [(3, 2), (4, 2), (3, 2), (5, 3), (2, 2), (6, 2)][seed % 6]
     async with SimulatedCluster(seed, store_count, replica_count) as cluster:
@@ -167,7 +167,7 @@ async def simulate_faults(seed: int) -> StoreWorkload:
             async with asyncio.TaskGroup() as group:
                 tasks = [group.create_task(workload.run_client(client)) for client in clients]
                 tasks.append(group.create_task(workload.change_membership(admin)))
-                await injector.run(FAULT_DURATION)
+                await injector.run(FAULT_DURATION, has_slow_nodes=has_slow_nodes)
                 await cluster.recover()
                 for task in tasks:
                     task.cancel()
@@ -181,9 +181,11 @@ async def simulate_faults(seed: int) -> StoreWorkload:
 
 
 if __name__ == "__main__":
-    first_seed, last_seed = map(int, sys.argv[1:])
+    first_seed, last_seed = map(int, sys.argv[1:3])
     operation_count = 0
     for seed in range(first_seed, last_seed + 1):
-        histories = run_simulation(simulate_faults(seed)).histories.values()
+        histories = run_simulation(
+            simulate_faults(seed, has_slow_nodes="--slow" in sys.argv)
+        ).histories.values()
         operation_count += sum(op.result is not None for history in histories for op in history)
     print(f"seeds {first_seed} to {last_seed}: {operation_count} completed index operations, no violation")

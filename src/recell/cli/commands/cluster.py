@@ -178,6 +178,9 @@ def print_status(directory_path: str | None, as_json: bool) -> None:
             for node in statuses
         ],
     )
+    for node in statuses:
+        if node.reason:
+            click.echo(f"{node.id}: {node.reason}")
     if config.is_single_machine:
         click.echo("One machine holds all copies.")
 

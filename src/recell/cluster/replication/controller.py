@@ -6,7 +6,7 @@ Every new map is a conditional write, so two controllers at once cost time but n
 import asyncio
 import itertools
 import logging
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 
 import msgspec
 from msgspec.structs import replace
@@ -15,8 +15,9 @@ from recell.cluster.concurrency import Notifier, run_concurrently
 from recell.cluster.coordinator import Coordinator
 from recell.cluster.placement import NodeId, Placement
 from recell.cluster.replication.failure_detector import FailureDetector
-from recell.cluster.replication.messages import Heartbeat
+from recell.cluster.replication.messages import Heartbeat, HeartbeatReply
 from recell.cluster.replication.planner import plan_placement
+from recell.cluster.replication.probation import ProbationTracker
 from recell.cluster.replication.tracker import PlacementTracker
 from recell.formats.errors import ClusterUnavailableError
 from recell.rpc.connection import Connection
@@ -26,6 +27,8 @@ RENEWAL_INTERVAL = 0.35
 HEARTBEAT_INTERVAL = 0.25
 # How long the first placement waits for all configured nodes.
 BOOTSTRAP_TIMEOUT = 5.0
+# At most one of this many members is evicted as slow at a time. A smaller cluster evicts one.
+MEMBERS_PER_EVICTION = 4
 
 _TICK_INTERVAL = 0.1
 # Every member reads each new map from the coordinator, so finished recoveries are published in batches.
@@ -59,6 +62,7 @@ class Controller:
             tracker.node_id, previous.generations, len(tracker.placement.members)
         )
         self._detector.suspect_node(previous.node_id)
+        self._probations = ProbationTracker(asyncio.get_running_loop().time())
         self._lease_revision = 0
         self._connections: dict[NodeId, Connection] = {}
         self._node_joined = Notifier()
@@ -78,7 +82,7 @@ class Controller:
         """Raises ClusterUnavailableError when the term ends."""
         await run_concurrently([self._renew_lease(), self._advance_time(), self._reconfigure()])
 
-    async def receive_heartbeat(self, heartbeat: Heartbeat, peer: Connection | None) -> int:
+    async def receive_heartbeat(self, heartbeat: Heartbeat, peer: Connection | None) -> HeartbeatReply:
         tracker, node_id = self._tracker, heartbeat.node_id
         if peer is not None and self._connections.get(node_id) is not peer:
             self._connections[node_id] = peer
@@ -89,11 +93,14 @@ class Controller:
             self._node_joined.notify_all()
         if heartbeat.version == tracker.placement.version:
             await tracker.changed.wait(HEARTBEAT_INTERVAL)
-        return tracker.placement.version
+        return HeartbeatReply(tracker.placement.version, self._probations.should_probe_disks)
 
     async def _renew_lease(self) -> None:
+        was_evicted = self._tracker.is_evicted
         while True:
             await asyncio.sleep(RENEWAL_INTERVAL)
+            if self._tracker.is_evicted and not was_evicted:
+                raise ClusterUnavailableError("the controller is slow, and leaves the lease to another node")
             if len({*self._seed_ids, *self._tracker.placement.members}) > 1:
                 await self.write_lease(self._lease_revision)
 
@@ -140,26 +147,59 @@ class Controller:
         damaged_ids = {item.node_id for item in heartbeats if item.has_corrupt_blobs}
         needed_ids = {
             node_id
-            for partition in (placement.partitions if requests else ())
+            for partition in (placement.partitions if damaged_ids else ())
             if not damaged_ids.isdisjoint(partition.replicas + partition.sources)
             for node_id in partition.holders
         }
-        deferred = {
-            node_id: replace(members[node_id], is_up=False)
+        deferred_ids = {
+            node_id
             for node_id in itertools.chain.from_iterable(requests)
             if node_id in placement.members
             and not placement.members[node_id].is_up
             and node_id not in needed_ids
         }
-        deferred |= {
-            item.node_id: replace(members[item.node_id], is_up=False)
+        deferred_ids |= {
+            item.node_id
             for item in heartbeats
             if item.is_disk_full and item.node_id in members and _needs_recovery(placement, item.node_id)
         }
-        successor = plan_placement(placement, members | deferred, lost_disks, recovered_epochs, record_epochs)
-        if deferred and not all(partition.replicas for partition in successor.partitions):
-            return plan_placement(placement, members, lost_disks, recovered_epochs, record_epochs)
+        now = asyncio.get_running_loop().time()
+        probations = self._probations.assess_nodes(placement, members, self._detector.heartbeats, now)
+
+        def plan_without(node_ids: Collection[NodeId]) -> Placement:
+            planned = {
+                node: replace(item, is_up=False) if node in node_ids else item
+                for node, item in members.items()
+            }
+            return plan_placement(placement, planned, lost_disks, recovered_epochs, record_epochs, probations)
+
+        slow_ids = [node_id for node_id in probations if members[node_id].is_up and node_id not in needed_ids]
+        slow_ids.sort(key=lambda node_id: (node_id not in placement.down_versions, node_id))
+        return _plan_exclusions(
+            plan_without, deferred_ids, slow_ids, max(1, len(members) // MEMBERS_PER_EVICTION)
+        )
+
+
+def _plan_exclusions(
+    plan_without: Callable[[Collection[NodeId]], Placement],
+    deferred_ids: set[NodeId],
+    slow_ids: list[NodeId],
+    max_eviction_count: int,
+) -> Placement:
+    """Leave out `deferred_ids` and the first of `slow_ids`, as far as that makes no partition unavailable."""
+    successor = plan_without(deferred_ids.union(slow_ids[:max_eviction_count]))
+    if not (deferred_ids or slow_ids) or not successor.unavailable_count:
         return successor
+    successor, evicted_ids = plan_without(deferred_ids), set[NodeId]()
+    if deferred_ids and successor.unavailable_count:
+        successor, deferred_ids = plan_without(()), set()
+    for node_id in slow_ids:
+        if len(evicted_ids) < max_eviction_count:
+            candidate = plan_without({*deferred_ids, *evicted_ids, node_id})
+            if candidate.unavailable_count == successor.unavailable_count:
+                successor = candidate
+                evicted_ids.add(node_id)
+    return successor
 
 
 def _needs_recovery(placement: Placement, node_id: NodeId) -> bool:
@@ -180,3 +220,5 @@ def _log_member_changes(previous: Placement, placement: Placement) -> None:
         if member != previous.members.get(node_id):
             state = "up" if member.is_up else "down"
             _logger.info("placement %d: store node %s is %s", placement.version, node_id, state)
+    for node_id in placement.probations.keys() - previous.probations.keys():
+        _logger.warning("store node %s is on probation (%s)", node_id, placement.probations[node_id].reason)

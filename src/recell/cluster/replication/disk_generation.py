@@ -39,6 +39,8 @@ class DiskGeneration:
         """Whether the disk had blobs but no metadata when the node started."""
         self.is_disk_full = False
         """Whether the last fsync failed for lack of space."""
+        self.should_probe_disk = False
+        """Whether the controller needs the latency of this disk, which only writes reveal."""
         self._is_disk_slow = False
         self._peers = peers
         self._write_position = -1
@@ -84,8 +86,10 @@ class DiskGeneration:
         engine = self._storage.engine
         while True:
             await self._tracker.changed.wait(HEARTBEAT_INTERVAL)
-            is_faulty = self._is_disk_slow or self.is_disk_full
-            is_idle = engine.write_position == self._write_position and not is_faulty
+            is_faulty = self._is_disk_slow or self.is_disk_full or self._tracker.probation is not None
+            is_idle = engine.write_position == self._write_position and not (
+                is_faulty or self.should_probe_disk
+            )
             if not self._tracker.is_member or is_idle:
                 continue
             value = max(self.durable_value + 1, self._tracker.placement.version << GENERATION_COUNTER_BITS)

@@ -23,6 +23,8 @@ CONTACT_TIMEOUT = 0.6
 LEASE_TIMEOUT = 1.2
 # It takes a renewed lease if its holder has been out of contact with most nodes for this long.
 ISOLATION_TIMEOUT = 1.5
+# A node that was evicted as slow takes the lease only if no other has for this long.
+EVICTED_LEASE_TIMEOUT = 5.0
 
 _POLL_INTERVAL = 0.1
 _POLL_INTERVAL_PER_MEMBER = 0.002
@@ -56,14 +58,14 @@ class Election:
         server.register(messages.HEARTBEAT, self._receive_heartbeat, messages.PEER_ROLES)
         server.register(messages.PROBE, lambda request, peer: self.has_contact, messages.PEER_ROLES)
 
-    async def send_heartbeat(self, heartbeat: messages.Heartbeat) -> int:
-        """Return the controller's placement version. Raises ClusterUnavailableError if none answers."""
+    async def send_heartbeat(self, heartbeat: messages.Heartbeat) -> messages.HeartbeatReply:
+        """Raises ClusterUnavailableError if no controller answers."""
         if self.controller is not None or self._lease.node_id in ("", self._tracker.node_id):
-            version = await self._receive_heartbeat(heartbeat, None)
+            reply = await self._receive_heartbeat(heartbeat, None)
         else:
-            version = await self._call_controller(heartbeat)
+            reply = await self._call_controller(heartbeat)
         self._contact_time = self._get_time()
-        return version
+        return reply
 
     async def run(self) -> None:
         while True:
@@ -78,7 +80,7 @@ class Election:
             member_count = len(self._tracker.placement.members)
             await asyncio.sleep(_POLL_INTERVAL + _POLL_INTERVAL_PER_MEMBER * member_count)
 
-    async def _call_controller(self, heartbeat: messages.Heartbeat) -> int:
+    async def _call_controller(self, heartbeat: messages.Heartbeat) -> messages.HeartbeatReply:
         try:
             async with asyncio.timeout(None) as self._heartbeat_timeout:
                 return await self._peers.connections.call(
@@ -95,7 +97,9 @@ class Election:
             self._heartbeat_timeout.reschedule(self._get_time())
         self.controller_changed.notify_all()
 
-    async def _receive_heartbeat(self, heartbeat: messages.Heartbeat, peer: Connection | None) -> int:
+    async def _receive_heartbeat(
+        self, heartbeat: messages.Heartbeat, peer: Connection | None
+    ) -> messages.HeartbeatReply:
         if self.controller is None:
             raise ClusterUnavailableError(f"{self._tracker.node_id} is not the controller")
         return await self.controller.receive_heartbeat(heartbeat, peer)
@@ -113,6 +117,8 @@ class Election:
 
     async def _is_lease_available(self) -> bool:
         now = self._get_time()
+        if self._tracker.is_evicted:
+            return now - self._renewal_time >= EVICTED_LEASE_TIMEOUT
         if self._lease.node_id in ("", self._tracker.node_id) or now - self._renewal_time >= LEASE_TIMEOUT:
             return True
         if now - max(self._election_time, self._contact_time) < ISOLATION_TIMEOUT:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
@@ -11,7 +12,7 @@ from recell.cluster.replication.controller import HEARTBEAT_INTERVAL
 from recell.cluster.replication.disk_generation import DiskGeneration
 from recell.cluster.replication.election import Election
 from recell.cluster.replication.maintenance import MaintenanceWindow
-from recell.cluster.replication.messages import Heartbeat
+from recell.cluster.replication.messages import Heartbeat, Latencies
 from recell.cluster.replication.peers import Peers
 from recell.cluster.replication.tracker import PlacementTracker
 from recell.formats.errors import ClusterError, ClusterUnavailableError, RecellError
@@ -35,6 +36,7 @@ async def send_heartbeats(
     backfill: Backfill,
     maintenance: MaintenanceWindow,
     engine: StorageEngine,
+    measure_latencies: Callable[[], Latencies],
 ) -> None:
     """Join the cluster and follow the controller's placement version, until NodeReplacedError."""
     with contextlib.suppress(ClusterUnavailableError):
@@ -59,12 +61,16 @@ async def send_heartbeats(
             generation.is_disk_salvaged,
             bool(engine.corrupt_digests),
             generation.is_disk_full,
+            measure_latencies(),
         )
         try:
-            if await election.send_heartbeat(heartbeat) > tracker.placement.version:
+            reply = await election.send_heartbeat(heartbeat)
+            generation.should_probe_disk = reply.should_probe_disk
+            if reply.version > tracker.placement.version:
                 tracker.request_refresh()  # A slow refresh must not interrupt the heartbeats.
                 await tracker.changed.wait(HEARTBEAT_INTERVAL)
         except RecellError as error:
+            generation.should_probe_disk = False
             _logger.debug("heartbeat failed: %s", error)
             await election.controller_changed.wait(_RETRY_DELAY)
 

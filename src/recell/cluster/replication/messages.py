@@ -66,6 +66,20 @@ class ScanRequest(msgspec.Struct, array_like=True):
     limit: int
 
 
+class Latencies(msgspec.Struct, array_like=True, frozen=True):
+    """The recent medians that one store node has measured, in seconds."""
+
+    disk: float = 0.0
+    round_trips: dict[NodeId, float] = {}
+    loop_delay: float = 0.0
+    is_busy: bool = False
+    """Whether the node's own work explains `loop_delay`."""
+
+    @property
+    def load_delay(self) -> float:
+        return self.loop_delay if self.is_busy else 0.0
+
+
 class Heartbeat(msgspec.Struct):
     node_id: NodeId
     member: Member
@@ -89,6 +103,14 @@ class Heartbeat(msgspec.Struct):
     """If True, no other holder of the sender's partitions is deferred: it may have the only intact copy."""
     is_disk_full: bool = False
     """Whether the sender cannot write at all, and so cannot take part in a recovery."""
+    latencies: Latencies = Latencies()
+
+
+class HeartbeatReply(msgspec.Struct, array_like=True):
+    version: int
+    """The controller's placement version."""
+    should_probe_disk: bool
+    """Whether the node must measure its disk even while it is idle."""
 
 
 WRITE = Method("replica.write", WriteBatch, WriteReceipt)
@@ -106,5 +128,5 @@ REPAIR_BLOBS = Method("replica.repair_blobs", list[Digest], None)
 ANNOUNCE_GENERATION = Method("replica.announce_generation", tuple[NodeId, int], None)
 # Returns whether the receiver is in contact with a controller.
 PROBE = Method("replica.probe", None, bool)
-# Returns the controller's placement version, early if it exceeds the sender's.
-HEARTBEAT = Method("controller.heartbeat", Heartbeat, int)
+# Returns early if the controller's placement version exceeds the sender's.
+HEARTBEAT = Method("controller.heartbeat", Heartbeat, HeartbeatReply)

@@ -9,6 +9,7 @@ from recell.cluster.replication.tracker import PlacementTracker
 from recell.formats.errors import ClusterUnavailableError, RecellError
 from recell.rpc.method import Method, Request, Response
 from recell.rpc.pool import ConnectionPool
+from recell.storage.latency import LatencyWindow
 
 PROBE_INTERVAL = 0.25
 PROBE_TIMEOUT = 1.5
@@ -26,6 +27,7 @@ class Peers:
         self._live_addresses: set[str] = set()
         self._needed_members: dict[str, Member] = {}
         self._unreachable_boot_ids: set[str] = set()
+        self._round_trips: dict[str, LatencyWindow] = {}
         tracker.callbacks.append(self._apply_placement)
 
     async def call(
@@ -44,6 +46,15 @@ class Peers:
 
     def list_unreachable_boot_ids(self) -> list[str]:
         return sorted(self._unreachable_boot_ids)
+
+    def measure_round_trips(self) -> dict[NodeId, float]:
+        """Return the recent duration of an answered probe of each monitored node, in seconds."""
+        now = asyncio.get_running_loop().time()
+        return {
+            node_id: window.compute_median(now)
+            for node_id, member in self._tracker.placement.members.items()
+            if (window := self._round_trips.get(member.boot_id))
+        }
 
     async def poll_lost_contact(self, controller_id: NodeId) -> bool:
         """Return whether most of this node and its next few live members have no controller."""
@@ -73,7 +84,7 @@ class Peers:
         return gained_count > sum(member.is_up and answer is None for member, answer in answers)
 
     async def run(self) -> None:
-        """Probe the nodes that this one needs as a primary, and unreachable ones until they answer."""
+        """Probe the peers of this primary, its partners on probation, and unreachable nodes."""
         monitors: dict[str, asyncio.Task[None]] = {}
         async with asyncio.TaskGroup() as tasks:
             while True:
@@ -90,25 +101,36 @@ class Peers:
             self.connections.disconnect(address)
             self._bulk_connections.disconnect(address)
         self._live_addresses = live_addresses
+        own_id = self._tracker.node_id
+        needed_ids = [
+            node for index in self._tracker.primary_indexes for node in placement.partitions[index].peers
+        ]
+        if placement.probations and self._tracker.is_up:
+            targets = {partition.target for partition in placement.partitions if own_id in partition.target}
+            needed_ids += sorted(
+                {node for target in targets for node in target} & placement.probations.keys() - {own_id}
+            )
         self._needed_members = {
-            placement.members[node_id].boot_id: placement.members[node_id]
-            for index in self._tracker.primary_indexes
-            for node_id in placement.partitions[index].peers
+            placement.members[node].boot_id: placement.members[node] for node in needed_ids
         }
 
     async def _monitor_link(self, member: Member) -> None:
         get_time = asyncio.get_running_loop().time
         success_time, failure_count = get_time(), 0
+        round_trips = self._round_trips[member.boot_id] = LatencyWindow()
         while self._is_monitored(member.boot_id):
+            start_time = get_time()
             if await self._probe_member(member) is None:
                 failure_count += 1
                 if failure_count >= 2 and get_time() - success_time >= LINK_TIMEOUT:
                     self._unreachable_boot_ids.add(member.boot_id)
             else:
                 success_time, failure_count = get_time(), 0
+                round_trips.add_sample(success_time - start_time, success_time)
                 self._unreachable_boot_ids.discard(member.boot_id)
             await asyncio.sleep(PROBE_INTERVAL)
         self._unreachable_boot_ids.discard(member.boot_id)
+        del self._round_trips[member.boot_id]
 
     def _is_monitored(self, boot_id: str) -> bool:
         return boot_id in self._needed_members or (

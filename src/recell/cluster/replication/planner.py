@@ -4,7 +4,7 @@ from collections.abc import Collection, Mapping
 
 from msgspec.structs import replace
 
-from recell.cluster.placement import BLOBS_ONLY, Member, NodeId, Partition, Placement
+from recell.cluster.placement import BLOBS_ONLY, Member, NodeId, Partition, Placement, Probation
 from recell.cluster.replication.targets import Ring, assign_targets, select_distinct_machines
 from recell.cluster.store_messages import MemberAction
 from recell.formats.errors import ClusterUnavailableError, InvalidInputError
@@ -19,13 +19,19 @@ def plan_placement(
     lost_disks: Collection[NodeId] = (),
     recovered_epochs: Mapping[int, int] | None = None,
     record_epochs: Mapping[int, int] | None = None,
+    probations: Mapping[NodeId, Probation] | None = None,
 ) -> Placement:
     """Return the successor of `placement`, or `placement` itself if nothing changes.
 
     `lost_disks` are the nodes that returned without all that they had acknowledged. `recovered_epochs`
     gives, by partition index, the epoch in which the primary finished the backfill. `record_epochs` does the
-    same for the backfill of records alone.
+    same for the backfill of records alone. `probations` replace those of `placement`.
     """
+    probations = {
+        node_id: probation
+        for node_id, probation in (placement.probations if probations is None else probations).items()
+        if node_id in members
+    }
     partitions = list(placement.partitions)
     for index, epoch in (recovered_epochs or {}).items():
         if partitions[index].epoch == epoch:
@@ -44,14 +50,21 @@ def plan_placement(
             planner.plan_partition(replace(partition, target=targets[index]), index)
             for index, partition in enumerate(partitions)
         ]
-    elif partitions == placement.partitions:
+    elif (partitions, probations) == (placement.partitions, placement.probations):
         return placement
     down_versions = {
         node_id: placement.down_versions.get(node_id, version)
         for node_id, member in members.items()
         if not member.is_up
     }
-    return Placement(version, placement.replica_count, dict(members), partitions, down_versions=down_versions)
+    return Placement(
+        version,
+        placement.replica_count,
+        dict(members),
+        partitions,
+        down_versions=down_versions,
+        probations=probations,
+    )
 
 
 def plan_member_change(placement: Placement, node_id: NodeId, action: MemberAction) -> Placement:

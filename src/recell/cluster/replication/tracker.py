@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from recell.cluster.concurrency import Notifier, run_concurrently
 from recell.cluster.coordinator import Coordinator
 from recell.cluster.gc.guard import GC_STATE_KEY, GcGuard, GcState, decode_gc_state
-from recell.cluster.placement import Member, NodeId, Placement
+from recell.cluster.placement import Member, NodeId, Placement, Probation
 from recell.cluster.replication.holdings import Holdings
 from recell.cluster.store_messages import NotPrimaryError
 from recell.formats.errors import ClusterUnavailableError
@@ -76,6 +76,14 @@ class PlacementTracker:
     @property
     def is_up(self) -> bool:
         return self.is_member and self.placement.members[self.node_id].is_up
+
+    @property
+    def probation(self) -> Probation | None:
+        return self.placement.probations.get(self.node_id) if self.is_member else None
+
+    @property
+    def is_evicted(self) -> bool:
+        return self.probation is not None and not self.is_up
 
     @property
     def can_serve(self) -> bool:

@@ -1,0 +1,118 @@
+"""The controller's record of which slow nodes are on probation, and until when. It performs no I/O."""
+
+import dataclasses
+import math
+from collections.abc import Mapping
+
+from recell.cluster.placement import Member, NodeId, Placement, Probation
+from recell.cluster.replication.messages import Heartbeat
+from recell.cluster.replication.outliers import find_slow_disks, find_slow_responders
+
+# A node is slow once it has been an outlier for this long without interruption.
+CONFIRMATION_DURATION = 1.5
+# Each probation is twice as long as the previous one, unless that ended RELAPSE_INTERVAL ago.
+MIN_PROBATION_DURATION = 10.0
+MAX_PROBATION_DURATION = 1800.0
+RELAPSE_INTERVAL = 3600.0
+# A process is slow too if it is declared down this often in FAILURE_INTERVAL, and no other more than once.
+MAX_FAILURE_COUNT = 3
+FAILURE_INTERVAL = 60.0
+
+# A controller that was paused has outdated heartbeats, so the pause counts as at most this many seconds.
+_MAX_TIME_STEP = 1.0
+
+
+@dataclasses.dataclass
+class _NodeRecord:
+    """The times are those of `ProbationTracker._time`."""
+
+    boot_id: str = ""
+    was_up: bool = False
+    failure_times: list[float] = dataclasses.field(default_factory=list)
+    last_typical_time: float = 0.0
+    """When the node was last no outlier."""
+    last_unhealthy_time: float = 0.0
+    """When it was last slow or down."""
+    last_probation_time: float = -math.inf
+    probation_duration: float = 0.0
+
+
+class ProbationTracker:
+    def __init__(self, now: float) -> None:
+        self.should_probe_disks = False
+        """Whether a disk is an outlier that only current latencies of the idle nodes can confirm."""
+        self._records: dict[NodeId, _NodeRecord] = {}
+        self._time = 0.0
+        self._assessment_time = now
+
+    def assess_nodes(
+        self,
+        placement: Placement,
+        members: Mapping[NodeId, Member],
+        heartbeats: Mapping[NodeId, Heartbeat],
+        now: float,
+    ) -> dict[NodeId, Probation]:
+        """Return the successor of `placement.probations`. `members` is the failure detector's assessment."""
+        self._time += min(now - self._assessment_time, _MAX_TIME_STEP)
+        self._assessment_time = now
+        self._update_records(placement, members)
+        reports = {
+            node_id: heartbeats[node_id].latencies
+            for node_id, member in members.items()
+            if member.is_up and node_id in heartbeats
+        }
+        slow_disks = find_slow_disks(reports, placement.probations)
+        self.should_probe_disks = not slow_disks.keys() <= placement.probations.keys()
+        # A node that is denied the CPU also measures slow writes.
+        outliers = slow_disks | find_slow_responders(reports, placement.probations)
+        probations = {}
+        for node_id, record in self._records.items():
+            probation = placement.probations.get(node_id)
+            if probation and probation.boot_id != record.boot_id:
+                probation = None
+            if probation := self._assess_node(record, probation, outliers.get(node_id), node_id in reports):
+                probations[node_id] = probation
+        return probations
+
+    def _update_records(self, placement: Placement, members: Mapping[NodeId, Member]) -> None:
+        self._records = {node_id: self._records.get(node_id) or _NodeRecord() for node_id in members}
+        for node_id, record in self._records.items():
+            member = placement.members.get(node_id)
+            is_up = bool(member and member.is_up)
+            if record.boot_id != members[node_id].boot_id:
+                record.boot_id, record.failure_times = members[node_id].boot_id, []
+                record.last_typical_time, is_up = self._time, False
+            elif record.was_up and not is_up and node_id not in placement.probations:
+                record.failure_times.append(self._time)
+            record.was_up = is_up
+            record.failure_times = [
+                item for item in record.failure_times if item > self._time - FAILURE_INTERVAL
+            ]
+
+    def _assess_node(
+        self, record: _NodeRecord, probation: Probation | None, reason: str | None, is_live: bool
+    ) -> Probation | None:
+        if reason is None:
+            record.last_typical_time = self._time
+        elif self._time - record.last_typical_time < CONFIRMATION_DURATION:
+            reason = None
+        if is_live and not probation and self._is_unsteady(record):
+            reason = (
+                f"unsteady: it stopped answering {len(record.failure_times)} times in {FAILURE_INTERVAL:g} s"
+            )
+        if reason or not is_live:
+            record.last_unhealthy_time = self._time
+        if probation:
+            record.last_probation_time, record.probation_duration = self._time, probation.duration
+            record.failure_times.clear()
+            return probation if self._time - record.last_unhealthy_time < probation.duration else None
+        if reason is None:
+            return None
+        is_relapse = self._time - record.last_probation_time < RELAPSE_INTERVAL
+        duration = 2 * record.probation_duration if is_relapse else MIN_PROBATION_DURATION
+        return Probation(record.boot_id, reason, min(duration, MAX_PROBATION_DURATION))
+
+    def _is_unsteady(self, record: _NodeRecord) -> bool:
+        return len(record.failure_times) >= MAX_FAILURE_COUNT and all(
+            len(other.failure_times) <= 1 for other in self._records.values() if other is not record
+        )

@@ -4,11 +4,7 @@ import json
 
 import pytest
 
-from recell.notebook.replay.completed_work import CompletedWork
 from recell.notebook.replay.lineage import MAX_CHEAP_DURATION
-from recell.tracing.files.signatures import get_signature
-from recell.tracing.outputs.updates import hash_before_update
-from recell.tracing.recording.access_log import AccessLog
 from tests.notebook.test_jupyter_kernel import open_kernel, run_cells
 from tests.support.notebooks import Project
 
@@ -264,24 +260,32 @@ APPEND = "with open('runs.txt', 'a') as log: log.write('x')"
 UNREPEATABLE_CHANGE = "import os, sensors\nsensors.shift(os.urandom(8))"
 
 
+@pytest.mark.parametrize("first_cells", [[], ["import os\nprint(os.path.exists('runs.txt'))"]])
+def test_restart_repeats_no_earlier_append(project, first_cells):
+    project.run(cells := [*first_cells, APPEND, UNREPEATABLE_CHANGE])
+    result = project.check([*cells, "print(len(eval('sensors').offsets))"])
+    assert any("The run continues" in notice for notice in result.report["notices"])
+    assert (project.directory / "runs.txt").read_text() == "xx"
+
+
 @pytest.mark.parametrize(
-    ("cells", "reader", "execution_count"),
+    ("cells", "reader"),
     [
-        ([APPEND, UNREPEATABLE_CHANGE], "", 1),
-        (["import os\nprint(os.path.exists('runs.txt'))", APPEND, UNREPEATABLE_CHANGE], "", 1),
-        (["import atexit\natexit.register(int);", APPEND, UNREPEATABLE_CHANGE], "", 1),
-        (["import atexit\natexit.register(int)\n" + APPEND, APPEND, UNREPEATABLE_CHANGE], "", 2),
-        (["values = (x for x in 'a')\n" + APPEND, APPEND, UNREPEATABLE_CHANGE], "print(*values)", 2),
-        ([UNREPEATABLE_CHANGE, APPEND], "", 2),
-        ([UNREPEATABLE_CHANGE, APPEND], APPEND.replace("runs", "new"), 2),
+        (["import atexit\natexit.register(int);", APPEND, UNREPEATABLE_CHANGE], ""),
+        (["import atexit\natexit.register(int)\n" + APPEND, APPEND, UNREPEATABLE_CHANGE], ""),
+        (["values = (x for x in 'a')\n" + APPEND, APPEND, UNREPEATABLE_CHANGE], "print(*values)"),
+        ([UNREPEATABLE_CHANGE, APPEND], ""),
+        ([UNREPEATABLE_CHANGE, APPEND], APPEND.replace("runs", "new")),
     ],
 )
-def test_restart_doubles_no_append(project, cells, reader, execution_count):
+def test_run_stops_if_a_new_process_could_repeat_an_append(project, cells, reader):
     project.run(cells)
-    result = project.check([*cells, f"{reader}\nprint(len(eval('sensors').offsets))"])
-    assert any("The run continues" in notice for notice in result.report["notices"])
-    assert (project.directory / "runs.txt").read_text() == "xx" * sum(APPEND in cell for cell in cells)
-    assert result.executed.count(cells.index(APPEND) + 1) == execution_count
+    result = project.run([*cells, f"{reader}\nprint(len(eval('sensors').offsets))"], exit_code=1)
+    assert "modified runs.txt in place" in result.process.stderr
+    append_count = sum(APPEND in cell for cell in cells)
+    assert (project.directory / "runs.txt").read_text() == "xx" * append_count
+    assert not any("The run continues" in notice for notice in project.check().report["notices"])
+    assert (project.directory / "runs.txt").read_text() == "xxx" * append_count
 
 
 def test_restart_repeats_no_earlier_database_update(project):
@@ -293,24 +297,6 @@ def test_restart_repeats_no_earlier_database_update(project):
     project.run([insertion, UNREPEATABLE_CHANGE])
     result = project.run([insertion, UNREPEATABLE_CHANGE, "print(row_count, len(sensors.offsets))"])
     assert result.texts[2] == "2 1\n", result.process.stderr
-
-
-@pytest.mark.parametrize(("content", "later_content"), [(b"old+own", b"old+own+other"), (b"new+own", None)])
-def test_only_an_unchanged_append_is_undone(tmp_path, content, later_content):
-    path, work = tmp_path / "runs.txt", CompletedWork()
-    path.write_bytes(b"old")
-    version = get_signature(path.stat()), hash_before_update(str(path), path.stat())
-    path.write_bytes(content)
-    paths = [str(path)]
-    log = AccessLog(
-        opened_for_update=paths, modified_in_place=paths, versions_before_update={str(path): version}
-    )
-    work.record_updates(1, log)
-    if later_content:
-        path.write_bytes(later_content)
-    (notice,) = work.discard_cells(1)
-    assert "cannot be undone" in notice
-    assert path.read_bytes() == (later_content or content)
 
 
 def test_printed_text_shows_that_a_replay_differs(project):

@@ -2,7 +2,6 @@
 
 import pytest
 
-from recell.tracing.outputs.previous_entries import MAX_CONTENT_SIZE
 from tests.fuzzing.campaign import create_project
 from tests.notebook.test_kernel_replays import LATE_READ, find_refusal, restore_and_execute
 from tests.notebook.test_replay import EXPENSIVE
@@ -291,7 +290,7 @@ REFUSED_CELL = "import os, pathlib, shutil\nsample = os.urandom(8)\nitems = (x f
 )
 @pytest.mark.parametrize("uses_kernel", [False, True])
 def test_cleanup_after_refusal_keeps_moved_input(project, removal, uses_kernel):
-    content = bytes(MAX_CONTENT_SIZE + 1)
+    content = b"original"
     (project.directory / "input").write_bytes(content)
     cell = f"""os.mkdir('work'); os.rename('input', 'work/input')
 try: {LATE_READ}; shutil.copy('work/input', 'output')
@@ -300,8 +299,8 @@ finally: {removal}"""
         assert "cannot be replayed" in find_refusal(project, [REFUSED_CELL], [cell])
     else:
         project.run([REFUSED_CELL])
-        project.run([REFUSED_CELL, cell])
-    (path,) = project.directory.glob("work*/input*" if uses_kernel else "output")
+        assert "cannot go back" in project.run([REFUSED_CELL, cell], exit_code=1).process.stderr
+    (path,) = project.directory.glob("work*/input*")
     assert path.read_bytes() == content
 
 

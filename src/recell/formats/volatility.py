@@ -16,6 +16,7 @@ class VolatileKind(enum.StrEnum):
 
     OTHER = "other"  # The subject is a description, which is only displayed.
     EXTERNAL_ACCESS = "external_access"  # As OTHER, for an access that leaves no state in the process.
+    UNTRACKED_CHANGE = "untracked_change"  # As OTHER, if the work may have changed files beyond its effects.
     EXCEPTION = "exception"
     INTERRUPT = "interrupt"
     KILLED_PROGRAM = "killed_program"  # The subject is the name of the signal.
@@ -34,6 +35,7 @@ class VolatileKind(enum.StrEnum):
 _TEMPLATES = {
     VolatileKind.OTHER: "{}",
     VolatileKind.EXTERNAL_ACCESS: "{}",
+    VolatileKind.UNTRACKED_CHANGE: "{}",
     VolatileKind.EXCEPTION: "raised an exception",
     VolatileKind.INTERRUPT: "was interrupted",
     VolatileKind.KILLED_PROGRAM: "ran a program that was killed by {}",
@@ -113,7 +115,7 @@ def decode_reason(stored: VolatileReason | str) -> VolatileReason:
 
 
 def format_reasons(reasons: Iterable[VolatileReason]) -> list[str]:
-    return list(map(str, reasons))
+    return list(dict.fromkeys(map(str, reasons)))
 
 
 def sort_reasons(reasons: Iterable[VolatileReason]) -> list[VolatileReason]:

@@ -4,7 +4,7 @@ import contextlib
 import os
 import sys
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -47,13 +47,12 @@ from recell.notebook.process.library_options import add_task_options
 from recell.notebook.process.settings import list_unsaved_variables
 from recell.notebook.read_handles import observe_handles
 from recell.notebook.records import EXCEPTION_REASON, compute_cell_fingerprint
-from recell.notebook.replay.completed_work import FileUpdate
 from recell.notebook.replay.decision import is_reproduction
 from recell.notebook.replay.errors import RepeatedImportError, ReplayError
+from recell.notebook.replay.file_changes import collect_accesses, list_unrepeatable_changes
 from recell.notebook.replay.files import isolate_files, isolate_imports
 from recell.notebook.replay.input_guard import InputGuard
 from recell.notebook.replay.lineage import extend_lineages
-from recell.notebook.replay.replaced_inputs import find_replaced_input
 from recell.notebook.replay.unused_settings import find_unused_settings
 from recell.notebook.report import CellReport, TaskGroupReport, TaskReport
 from recell.notebook.reporting.task_explanations import explain_task_groups
@@ -65,7 +64,6 @@ from recell.notebook.variables.capture import retry_serialization
 from recell.notebook.variables.rebasing import is_worth_rebasing, rebase_record
 from recell.notebook.variables.value_description import is_widget
 from recell.tracing.environment.variables import withheld_variables
-from recell.tracing.files.signatures import read_entry_version
 from recell.tracing.hooks.faults import INTERRUPTED
 from recell.tracing.hooks.patching import call_untraced, wrap_function
 from recell.tracing.locations.paths import NOTEBOOK_ROOT, PathMapper, strip_selector
@@ -330,25 +328,11 @@ class Executor:
         capture.variables.trees += files.take_trees()
         return capture
 
-    def record_updates(self, cell: RunningCell) -> AccessLog:
-        """Note the files that the captured `cell` and its tasks updated in place, and return its log."""
-        log, mapper = self._tracer.log or AccessLog(), PathMapper(cell.view)
-        task_updates = [
-            FileUpdate(cell.index, path, item.signature, item.digest)
-            for item in cell.tasks.list_updated_files()
-            if (path := mapper.to_path(item.path))
-        ]
-        self._engine.completed_work.record_updates(cell.index, log, task_updates)
-        log.unstaged_creations = [
-            path
-            for item in cell.tasks.list_unstaged_creations()
-            if (path := mapper.to_path(item.path)) and read_entry_version(path) == item.signature
-        ]
-        return log
-
-    def find_replaced_input(self, first_index: int, cell: RunningCell | None) -> str | None:
-        """Return an input of the cells from `first_index` to the failed `cell` that one of them replaced."""
-        return find_replaced_input(self._engine, first_index, self._tracer.log if cell else None)
+    def list_unrepeatable_changes(self, first_index: int, cell: RunningCell | None) -> list[str]:
+        """Describe what keeps the cells from `first_index` to the failed `cell` from executing again."""
+        log = self._tracer.log or AccessLog()
+        accesses = collect_accesses(self._engine, log, cell.tasks, cell.view) if cell else None
+        return list_unrepeatable_changes(self._engine, first_index, accesses)
 
     def build_cell(self, capture: CellCapture, cell: RunningCell | None) -> SavedCell:
         """Wait for the tasks of `cell`, and return `capture` in the form that `Engine.store_cell` takes."""
@@ -460,6 +444,8 @@ class Executor:
         else:
             step = self._engine.adopt_cell(index, source, saved)
             self.runtime.replayer.substitute_execution(capture.record, saved.record)
+        if capture.record.has_volatile_kind(VolatileKind.MODIFIED_FILE):
+            self._engine.completed_work.updating_indexes.add(index)
         self._keep_live_values(step, capture)
         return step
 
@@ -476,14 +462,20 @@ class Executor:
             self._engine.require_execution(failure)
         if isinstance(failure, RepeatedImportError):
             # The new execution must not lose a race to the saved one, whose modules cannot be rebuilt.
-            for step in self._engine.steps:
-                # Without its inputs, an imported cell cannot be repeated.
-                if step.origin in failure.origins and not (
-                    step.is_unchecked
-                    or self._engine.index.has_absent_file(step.cell.entry, includes_variables=True)
-                ):
-                    self._engine.index.discard_cell(step.cell)
+            self._discard_saved_cells(step for step in self._engine.steps if step.origin in failure.origins)
         return failure
+
+    def discard_required_cells(self) -> None:
+        """Make the next run execute the cells that this one cannot replay."""
+        codes = self._engine.required_executions
+        self._discard_saved_cells(step for step in self._engine.steps if step.cell.record.code in codes)
+
+    def _discard_saved_cells(self, steps: Iterable[Step]) -> None:
+        """Keep those that lack their inputs, as imported cells may, because they cannot execute here."""
+        index = self._engine.index
+        for step in steps:
+            if not (step.is_unchecked or index.has_absent_file(step.cell.entry, includes_variables=True)):
+                index.discard_cell(step.cell)
 
     def rebase_cell(self, index: int, source: CellSource, miss: Miss) -> Step | Miss:
         """Restore the `rebase_candidate` of `miss`. Return `miss` if that is not possible."""

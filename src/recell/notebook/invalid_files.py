@@ -1,17 +1,21 @@
 """Undoes the file changes of a cell that lacked an input of an import. A later run would use them."""
 
 import contextlib
+import functools
 import os
-from collections.abc import Iterable
-
-from msgspec.structs import replace
+from collections.abc import Callable, Collection, Iterable
 
 from recell.formats.trace import EffectKind, ObservationKind
-from recell.notebook.replay.completed_work import CompletedWork
-from recell.notebook.replay.file_journal import FileJournal
-from recell.notebook.replay.file_rollback import FileRollback
-from recell.tracing.locations.paths import is_covered, iterate_ancestors
-from recell.tracing.recording.access_log import AccessLog
+from recell.formats.volatility import VolatileKind, VolatileReason
+from recell.notebook.file_rollback import EntryChange, FileRollback
+from recell.notebook.temporary_directories import is_removed_at_exit
+from recell.tracing.files.signatures import read_entry_version
+from recell.tracing.locations.paths import is_covered, is_utf8, iterate_ancestors
+from recell.tracing.outputs.previous_entries import PreviousEntries
+from recell.tracing.outputs.publisher import change_listeners
+from recell.tracing.outputs.trees import map_requests
+from recell.tracing.recording.access_log import AccessLog, PreviousEntry
+from recell.tracing.scope import state
 
 
 class CellFileChanges(contextlib.ExitStack):
@@ -19,31 +23,73 @@ class CellFileChanges(contextlib.ExitStack):
 
     def __init__(self) -> None:
         super().__init__()
-        self._work = CompletedWork()
-        self._journal = FileJournal(self._work)
-        self.enter_context(self._journal.record_changes())
+        # By physical path, what the publications of tasks replaced, and the versions that they left.
+        self._published, self._published_versions = PreviousEntries(), dict[str, bytes]()
+        self.callback(setattr, state, "captures_previous_entries", state.captures_previous_entries)
+        state.captures_previous_entries = True
+        change_listeners.append(self._capture_destinations)
+        self.callback(change_listeners.remove, self._capture_destinations)
 
     def undo_changes(self, log: AccessLog, task_paths: Iterable[str]) -> str | None:
         """Undo the changes of `log` and to `task_paths`. Return the backup directory, if it was needed.
 
-        In a kernel, the tasks of earlier cells may have published other files meanwhile. Raises OSError.
+        Raises OSError.
         """
-        self._journal.finish_cell(0, log)
-        trees = {
-            os.path.join(os.path.realpath(parent), name) for parent, name in map(os.path.split, task_paths)
-        }
-        parents = {parent for path in trees for parent in iterate_ancestors(path)}
-        rollback = FileRollback(
-            {
-                path: replace(changes[0], is_published=False)  # No checkpoint keeps the published content.
-                for path, changes in self._work.entry_changes.items()
-                if path in log.previous_entries or path in parents or is_covered(path, trees)
-            }
-        )
+        rollback = FileRollback(self._list_changes(log, task_paths))
         backup_directory = rollback.restore_entries()
         backup_directory = rollback.remove_unrestored_files(_list_rewritten_files(log)) or backup_directory
         rollback.remove_directories()
         return backup_directory
+
+    def _list_changes(self, log: AccessLog, task_paths: Iterable[str]) -> dict[str, EntryChange]:
+        """In a kernel, the tasks of earlier cells may have published other files meanwhile."""
+        trees = {
+            os.path.join(os.path.realpath(parent), name) for parent, name in map(os.path.split, task_paths)
+        }
+        parents = {parent for path in trees for parent in iterate_ancestors(path)}
+        entries = {
+            path: entry
+            for path, entry in self._published.entries.copy().items()
+            if path in log.previous_entries or path in parents or is_covered(path, trees)
+        }
+        own_entries = _list_own_entries(log)
+        for path, entry in own_entries.items():
+            entries[path] = min(entries.get(path, entry), entry, key=lambda item: item.capture_time)
+        paths = [path for path in entries if path in own_entries or path not in self._published_versions]
+        versions = self._published_versions | _read_versions(paths)
+        return {
+            path: EntryChange(entry, versions[path])
+            for path, entry in entries.items()
+            if entry.mode or not is_removed_at_exit(path)  # Its finalizer may run at any time.
+        }
+
+    def _capture_destinations(
+        self, paths: Iterable[str], new_directories: Collection[str]
+    ) -> Callable[[], None]:
+        resolve_directory = functools.cache(os.path.realpath)
+        physical_paths = []
+        for path in (*new_directories, *paths):
+            parent, name = os.path.split(path)
+            if is_utf8(physical_path := os.path.join(resolve_directory(parent), name)):
+                physical_paths.append(physical_path)
+                if path in new_directories or parent in new_directories:
+                    self._published.entries.setdefault(physical_path, PreviousEntry())
+        map_requests(self._published.capture_entry, physical_paths)
+        return lambda: self._published_versions.update(_read_versions(physical_paths))
+
+
+def _read_versions(paths: list[str]) -> dict[str, bytes]:
+    return dict(zip(paths, map_requests(read_entry_version, paths), strict=True))
+
+
+def _list_own_entries(log: AccessLog) -> dict[str, PreviousEntry]:
+    """An open lock file or write-ahead log is shared with other processes, so it has to stay."""
+    open_paths = {
+        os.path.realpath(path)
+        for path in log.transient_paths
+        if VolatileReason(path, VolatileKind.OPEN_FILE) in log.volatile_reasons
+    }
+    return {path: entry for path, entry in log.previous_entries.items() if path not in open_paths}
 
 
 def _list_rewritten_files(log: AccessLog) -> set[str]:

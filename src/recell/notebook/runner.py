@@ -14,9 +14,8 @@ from recell.client.cell_reporter import CellReporter
 from recell.client.session import Session, close_session
 from recell.formats.content import Content, get_digest
 from recell.formats.cyclic_gc import pause_cyclic_gc
-from recell.formats.errors import ContentMissingError, InvalidInputError, RecellError
+from recell.formats.errors import ContentMissingError, InvalidInputError
 from recell.formats.idle_work import use_idle_work
-from recell.formats.volatility import IN_PLACE_KINDS
 from recell.notebook import events
 from recell.notebook.cell_index import LOST_RESULTS, Miss, create_unindexed_cell
 from recell.notebook.cell_source import CellSource
@@ -30,8 +29,8 @@ from recell.notebook.pipeline import CellPipeline, report_execution, report_rest
 from recell.notebook.prediction import predict_state
 from recell.notebook.progress import ProgressPoller
 from recell.notebook.records import EXCEPTION_REASON, CellRecord, Message, get_owner_module
+from recell.notebook.replay.completed_work import may_execute_again
 from recell.notebook.replay.errors import ReplayError
-from recell.notebook.replay.file_journal import FileJournal
 from recell.notebook.replay.restart import RunProgress
 from recell.notebook.report import CellReport
 from recell.notebook.reporting.reruns import UneditedReruns
@@ -97,7 +96,6 @@ class NotebookRunner:
         follow_notebook(lambda: [[source.text for source in self._sources]])
         self._engine.required_executions = self.progress.required_executions
         self._engine.completed_work = self.progress.completed_work
-        self._journal = FileJournal(self.progress.completed_work)
         self._writer = CheckpointWriter(session, name)
         self._first_index, self._continuation = options.first_index, self._continue_checkpoint(options)
         self._reruns = UneditedReruns(self._engine, self._sources, path, options.max_rerun)
@@ -119,10 +117,8 @@ class NotebookRunner:
             self._reruns.check_plan()
         engine.files.postpones_deletions = True
         try:
-            with self._journal.record_changes():
-                while len(engine.steps) < self._last_index and self._run_next_cell():
-                    self._journal.finish_cell(len(engine.steps))
-                    _raise_if_interrupted()
+            while len(engine.steps) < self._last_index and self._run_next_cell():
+                _raise_if_interrupted()
             engine.files.apply_deletions()
         except SystemExit:
             _raise_if_interrupted()
@@ -217,7 +213,7 @@ class NotebookRunner:
 
     def _execute_cell(self, source: CellSource, report: CellReport) -> None:
         executor = self._executor
-        self._undo_changes(self._engine.completed_work.prepare_execution, report.index)
+        self._engine.completed_work.prepare_execution(report.index)
         cell, error = self._run_source(report.index)
         messages = self._shell.output_recorder.get_messages()
         self._emit(events.OutputsRecorded(report.index, messages))
@@ -245,7 +241,6 @@ class NotebookRunner:
                 # Capturing loads the holders of a mutated class, which may need a replay.
                 with contextlib.suppress(ReplayError):
                     capture = executor.capture_cell(cell, error)
-                self._journal.finish_cell(cell.index, executor.record_updates(cell))
             if failure := executor.take_replay_failure():
                 error, is_expected = failure, False
             if cell is None or capture is None or (error is not None and not is_expected):
@@ -291,13 +286,15 @@ class NotebookRunner:
                 self._engine.emit_notice(
                     f"Cell {index} has to execute. To allow that, pass --from-cell {index}"
                 )
-            elif path := self._executor.find_replaced_input(index, cell):
+            elif changes := self._executor.list_unrepeatable_changes(
+                self._find_first_repeated_index(index), cell
+            ):
                 self._engine.emit_notice(
-                    f"Cell {index} has to execute, but this run has already replaced or removed the input "
-                    f"{path}. The next run executes that cell. Put the input back first if it needs that"
+                    f"Cell {index} has to execute, but this run cannot go back to it, because "
+                    f"{join_phrases(changes)}. Check those files and run the notebook again. That run "
+                    "executes the cell in its turn, and makes those changes a second time"
                 )
-                for step in self._engine.steps[index - 1 : index]:
-                    self._engine.index.discard_cell(step.cell)
+                self._executor.discard_required_cells()
             elif counts[index] <= MAX_RESTARTS:
                 report.status = "skipped"
                 self._engine.emit_notice(f"{error}. The run continues from cell {index}")
@@ -318,53 +315,34 @@ class NotebookRunner:
         self._lost_indexes.add(index)
         return index
 
-    def _return_to_cell(self, index: int) -> None:
-        engine = self._engine
-        has_module_data = any(
-            get_owner_module(name)
-            for step in engine.steps[index - 1 :]
-            for name in step.cell.record.list_written_names()
+    def _needs_new_process(self, index: int) -> bool:
+        """Return whether the cells from `index` on have changed this process irreversibly."""
+        steps, runtime = self._engine.steps[index - 1 :], self._executor.runtime
+        state = steps[0].origin.state if steps else self._engine.state
+        return bool(
+            any(get_owner_module(name) for step in steps for name in step.cell.record.list_written_names())
+            or runtime.modules.list_unknown_modules(state)
+            or runtime.replayer.has_foreign_changes(state)
         )
-        for step in engine.steps[index - 1 :]:
-            for reason in step.cell.record.volatile_reasons:
-                is_task_update = reason.task_names and reason.kind in IN_PLACE_KINDS
-                if is_task_update and not engine.completed_work.has_updated_files(step.origin.index):
-                    self._engine.emit_notice(f"Cell {step.origin.index} {reason}. That update is made again")
+
+    def _find_first_repeated_index(self, index: int) -> int:
+        """Return the index of the first cell that may execute again if the run goes back to `index`."""
+        steps = self._engine.steps[: index - 1] if self._needs_new_process(index) else []
+        return next((step.origin.index for step in steps if may_execute_again(step.cell.record)), index)
+
+    def _return_to_cell(self, index: int) -> None:
+        engine, needs_new_process = self._engine, self._needs_new_process(index)
         engine.truncate_steps(index - 1)
+        engine.completed_work.discard_cells(index)
         self.progress.shown_count = index - 1
-        self._undo_changes(self._journal.truncate_logs, index)
-        self._undo_changes(engine.completed_work.discard_cells, index)
-        runtime = self._executor.runtime
-        if (
-            has_module_data
-            or runtime.modules.list_unknown_modules(engine.state)
-            or runtime.replayer.has_foreign_changes(engine.state)
-        ):
+        if needs_new_process:
             for step in engine.steps:
                 engine.session.store.put_trees(step.cell.unsaved_trees)
                 engine.completed_work.add_cell(step.origin.index, step.cell)
-            self._undo_changes(self._journal.truncate_logs, 1)  # The new process writes every line again.
-            if engine.completed_work.has_uncaptured_removals():
-                self._preserve_temporary_files()
             self._writer.finish_commits()
             close_session()
             self._restart_process(self.progress)
         engine.files.reinstall_effects([step.cell for step in engine.steps])
-
-    def _undo_changes(self, undo: Callable[[int], list[str]], index: int) -> None:
-        """Call `undo` with `index`, and show the notices that it returns."""
-        entry_changes = self._engine.completed_work.entry_changes
-        try:
-            notices = undo(index)
-        except OSError as error:
-            self._preserve_temporary_files()
-            raise RecellError(
-                f"Cannot put back the files as they were before cell {index}: {error}"
-            ) from None
-        if notices or self._engine.completed_work.entry_changes is not entry_changes:
-            self._engine.session.files.invalidate_all()
-        for notice in notices:
-            self._engine.emit_notice(notice)
 
     def _preserve_temporary_files(self) -> None:
         """This process ends where a fresh run would continue, and might move a file's only copy back."""

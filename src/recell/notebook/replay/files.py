@@ -65,7 +65,7 @@ def isolate_files(
 def check_replay_files(engine: Engine, origin: Origin) -> dict[str, str]:
     """Raise ReplayError if files prevent a replay of `origin`. Return the input copies to stage, by path."""
     step, *later_steps = engine.steps[origin.position :]
-    if engine.completed_work.has_updated_files(origin.index):
+    if origin.index in engine.completed_work.updating_indexes:
         raise ReplayError("it updates a file in place", [origin])
     written_paths = _list_written_paths(engine, step)
     copies: dict[str, str] = {}
@@ -98,7 +98,7 @@ def isolate_imports(
 ) -> Iterator[None]:
     """As `isolate_files`, for the imports of `origin`. Only the files that they read must be unchanged."""
     step, inputs = engine.steps[origin.position], list[Observation]()
-    if engine.completed_work.has_updated_files(origin.index):
+    if origin.index in engine.completed_work.updating_indexes:
         raise ReplayError("it updates a file in place", [origin])
     _reject_updates(engine, step)
     with _discard_writes(engine, tracer, background_work, origin, inputs.extend):

@@ -270,11 +270,6 @@ def _start_event_reader(process_id: int) -> _EventReader:
     return _EventReader()
 
 
-def is_file_closed(path: str) -> bool:
-    """Return True only if Linux confirms that no process has `path` open."""
-    return _request_lease(path) is None
-
-
 def _is_file_open(path: str) -> bool:
     return isinstance(_request_lease(path), BlockingIOError)
 

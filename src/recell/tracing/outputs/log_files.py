@@ -66,30 +66,6 @@ def write_log_text(handler: Any, text: str) -> None:
         logged_sizes[handler.baseFilename] += os.fstat(handler.stream.fileno()).st_size - initial_size
 
 
-def get_log_sizes() -> dict[str, tuple[int, int]]:
-    """Return the size and the `logged_sizes` value of each file that has an open handler."""
-    sizes = {}
-    for path in list(logged_sizes):
-        with contextlib.suppress(OSError, ValueError):
-            if handler := get_handler(path):
-                sizes[path] = os.fstat(handler.stream.fileno()).st_size, logged_sizes[path]
-    return sizes
-
-
-def truncate_log(path: str, size: int, logged_size: int) -> bool:
-    """Return `path` to an earlier item of `get_log_sizes`. Return False if more than its handler wrote."""
-    if not (handler := get_handler(path)):
-        return False
-    with handler.lock:
-        present_size, present_logged_size = get_log_sizes().get(path, (-1, -1))
-        if present_size < size or present_size - size != present_logged_size - logged_size:
-            return False
-        handler.stream.truncate(size)
-        handler.stream.seek(0, os.SEEK_END)
-        logged_sizes[path] = logged_size
-    return True
-
-
 def take_logged_texts() -> dict[str, str]:
     """Return, by path, what was logged during observations since the last call outside a replay."""
     return {} if _is_muted else {path: "".join(_logged_texts.pop(path)) for path in list(_logged_texts)}

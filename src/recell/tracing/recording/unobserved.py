@@ -7,6 +7,7 @@ import collections
 import contextlib
 import threading
 
+from recell.formats.volatility import VolatileKind
 from recell.tracing.outputs.update_gate import UpdateGate
 from recell.tracing.recording.access_log import AccessLog, Note, PausedWork
 from recell.tracing.recording.policy import PathPolicy
@@ -36,7 +37,9 @@ class UnobservedBackend:
         with self._lock:
             recorder, self._recorder = self._recorder, None
         log = recorder.finish_log() if recorder else AccessLog()
-        log.mark_volatile(f"ran where file access cannot be observed ({self._reason})")
+        log.mark_volatile(
+            f"ran where file access cannot be observed ({self._reason})", VolatileKind.UNTRACKED_CHANGE
+        )
         return log
 
     def pause_observation(self) -> contextlib.AbstractContextManager[PausedWork]:

@@ -151,7 +151,7 @@ class SyscallHandler:
 
     def _release_unobserved(self, reason: str) -> int | None:
         """The kernel runs a call that cannot be decoded, so it must find the staged files in place."""
-        self.recorder.log.mark_volatile(reason)
+        self.recorder.log.mark_volatile(reason, VolatileKind.UNTRACKED_CHANGE)
         return self._stage_change(lambda: self._stop_staging(reason)) or None
 
     def _redirect_unrecorded(self, call: Call) -> int | None:
@@ -524,7 +524,7 @@ class SyscallHandler:
                 self.recorder.log.mark_volatile(f"could not stage a file ({error!a})")
             return -(error.errno or errno.EIO)
 
-    def _stop_staging(self, subject: str, kind: VolatileKind = VolatileKind.OTHER) -> None:
+    def _stop_staging(self, subject: str, kind: VolatileKind = VolatileKind.UNTRACKED_CHANGE) -> None:
         """Continue on the real file system, for an operation that the overlay cannot represent."""
         self._boundary.stop_staging(subject, kind)
 

@@ -55,7 +55,7 @@ class StagingBoundary:
     def stop_staging(
         self,
         subject: str,
-        kind: VolatileKind = VolatileKind.OTHER,
+        kind: VolatileKind = VolatileKind.UNTRACKED_CHANGE,
         *,
         can_postpone: bool = False,
         can_keep_open: bool = False,
@@ -245,7 +245,7 @@ class StagingBoundary:
         if not (self.is_staging and self._is_enabled()) or self._must_stay_staged():
             return
         if path := min(self._recorder.outputs.list_hard_links(), default=""):  # Publishing would copy it.
-            self._log.mark_volatile(f"created the hard link {path}")
+            self._log.mark_volatile(f"created the hard link {path}", VolatileKind.UNTRACKED_CHANGE)
             with contextlib.suppress(AccountError):  # The user's own account repeats the attempt.
                 self._recorder.check_unstaging()
                 self._apply_changes()

@@ -1,7 +1,7 @@
-"""Returns the entries that discarded cells created, replaced, moved or removed to their previous state.
+"""Returns the entries that a failed cell created, replaced, moved or removed to their previous state.
 
 No bytes are lost, at whichever step the process is killed. A moved file is moved back, and any other file
-that a cell wrote is first put in a backup directory. Only files that came from the store are deleted.
+that the cell wrote is first put in a backup directory.
 """
 
 import contextlib
@@ -20,11 +20,10 @@ from recell.tracing.recording.access_log import PreviousEntry
 
 
 class EntryChange(msgspec.Struct, array_like=True):
-    """A path had the entry `previous`, and was left with `version`. If `is_published`, the store has that."""
+    """A path had the entry `previous`, and was left with `version`."""
 
     previous: PreviousEntry
     version: bytes
-    is_published: bool
 
 
 class FileRollback:
@@ -56,7 +55,6 @@ class FileRollback:
         self.paths -= {location for path, location in self._moved_files.items() if path not in self.paths}
         # An output may be all that remains of a file that cannot be restored, as after a compression.
         lost_paths = [path for path in changes.keys() - self.paths if changes[path].previous.mode]
-        self._needs_all_backups = bool(lost_paths)
         if replaced_trees or not all(map(os.path.lexists, lost_paths)):
             self.paths = {path for path in self.paths if changes[path].previous.mode}
 
@@ -146,11 +144,7 @@ class FileRollback:
             os.utime(path, ns=(previous.modification_time, previous.modification_time))
 
     def _remove_file(self, path: str) -> None:
-        if not os.path.lexists(path):
-            return
-        if self._changes[path].is_published and not self._needs_all_backups:
-            os.unlink(path)
-        else:
+        if os.path.lexists(path):
             shutil.move(path, self._prepare_backup(path), copy_function=copy_file)
 
     def _prepare_backup(self, path: str) -> str:

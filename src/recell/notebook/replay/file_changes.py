@@ -1,0 +1,101 @@
+"""Finds the file changes that prevent a run from going back to an earlier cell.
+
+Nothing is undone, so the cells that execute again find the files as their first executions left them. That
+equals a fresh run only if they updated no file in place, and all that they observed of files still holds.
+journal/going-back.md compares this rule with undoing the changes.
+"""
+
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
+
+from recell.client.task_log import TaskLog
+from recell.formats.records import load_record
+from recell.formats.trace import EffectKind, Effects, Observation, ObservationKind, View
+from recell.formats.volatility import IN_PLACE_KINDS, VolatileKind, VolatileReason
+from recell.notebook.engine import Engine
+from recell.tracing.locations.paths import PathMapper, format_subject, is_covered, strip_selector
+from recell.tracing.observations.assumptions import PATH_KINDS
+from recell.tracing.observations.resolution import resolve_trace
+from recell.tracing.recording.access_log import AccessLog
+
+
+class FileAccesses(NamedTuple):
+    """What one cell and its tasks did to files. `logs` are the subjects of the files that it logged to."""
+
+    reasons: list[VolatileReason]
+    changed_observations: list[Observation]
+    logs: Iterable[str]
+    has_writes: bool
+
+
+def collect_accesses(engine: Engine, log: AccessLog, tasks: TaskLog, view: View) -> FileAccesses:
+    """Describe a cell that has stopped and will not become a step."""
+    engine.session.files.invalidate_all()
+    trace = resolve_trace(log, view, engine.session.digests)
+    observations = set(trace.observations).union(*(batch.observations for batch in tasks.batches))
+    return FileAccesses(
+        trace.volatile_reasons
+        + [
+            reason.attribute_to_task(batch.name)
+            for batch in tasks.batches
+            for reasons in batch.volatile_reasons.values()
+            for reason in reasons
+        ],
+        engine.session.create_validator().find_changes(filter(_is_file_observation, observations)),
+        map(PathMapper(view).to_subject, log.logged_texts),
+        bool(log.writes or tasks.written_files.list_changed_paths()),
+    )
+
+
+def list_unrepeatable_changes(engine: Engine, first_index: int, failed: FileAccesses | None) -> list[str]:
+    """Describe what keeps the steps from `first_index` on, and the `failed` cell, from executing again."""
+    engine.session.files.invalidate_all()
+    mapper, descriptions = PathMapper(engine.session.get_view()), list[str]()
+    has_writes = bool(failed and failed.has_writes) or any(
+        step.cell.entry.effects for step in engine.steps[first_index - 1 :]
+    )
+    # The outputs of earlier cells are installed or written again before a cell sees them.
+    outputs: set[str] = set()
+    for step in engine.steps:
+        record, entry = step.cell.record, step.cell.entry
+        if step.origin.index >= first_index:
+            changes = engine.index.find_changed_inputs(entry) if has_writes else []
+            accesses = FileAccesses(record.volatile_reasons, changes, record.logged_texts, has_writes)
+            descriptions += _describe_changes(step.origin.index, accesses, outputs, mapper)
+        effects = load_record(engine.session.store, entry.effects, Effects).files
+        outputs.update(
+            _format_path(item.path, mapper) for item in effects if item.kind is not EffectKind.MAKE_DIRECTORY
+        )
+    if failed:
+        accesses = failed._replace(has_writes=has_writes)
+        descriptions += _describe_changes(len(engine.steps) + 1, accesses, outputs, mapper)
+    return list(dict.fromkeys(descriptions))
+
+
+def _describe_changes(
+    index: int, accesses: FileAccesses, outputs: set[str], mapper: PathMapper
+) -> Iterator[str]:
+    paths = [
+        _format_path(strip_selector(item.subject), mapper)
+        for item in filter(_is_file_observation, accesses.changed_observations)
+    ]
+    for reason in accesses.reasons:
+        if reason.kind in IN_PLACE_KINDS or reason.kind is VolatileKind.UNTRACKED_CHANGE:
+            yield f"cell {index} {reason}"
+        elif reason.kind is VolatileKind.CHANGED_INPUT:
+            paths.append(reason.subject)
+    for subject in accesses.logs:
+        yield f"cell {index} logged to {format_subject(subject)}"
+    for path in sorted(paths) if accesses.has_writes else ():  # Otherwise another process changed them.
+        if not is_covered(path, outputs):
+            yield f"{path} has changed since cell {index} used it"
+
+
+def _is_file_observation(item: Observation) -> bool:
+    return item.kind in PATH_KINDS or item.kind is ObservationKind.LISTING
+
+
+def _format_path(subject: str, mapper: PathMapper) -> str:
+    """Return one name for the file, whether `subject` is relative to a root or absolute."""
+    path = mapper.to_path(subject)
+    return format_subject(mapper.to_subject(path) if path else subject)

@@ -16,7 +16,7 @@ from recell.__main__ import main
 from recell.libraries.import_hooks import call_after_import
 
 STAGES = {
-    "cli.notebook_options:open_notebook": "connect",
+    "notebook.checkpoints:start_notebook_session": "connect",
     "notebook.runner:NotebookRunner.__init__": "connect",
     "notebook.runner:NotebookRunner.run_cells": "cell_lookup",
     "notebook.runner:NotebookRunner._shell.func": "shell_start",

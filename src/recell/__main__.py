@@ -3,18 +3,18 @@
 import os
 import sys
 
-from recell.formats.command_start import record_command_start
-from recell.libraries.thread_spinning import limit_thread_spinning
+from recell.notebook.controller.launcher import DESCRIPTORS_VARIABLE, CellProcess, exit_with_controller
 
 
 def main() -> None:
-    # Restored and executed cells must iterate over a set of strings in the same order.
+    if descriptors := os.environ.pop(DESCRIPTORS_VARIABLE, ""):
+        _run_cell_process(list(map(int, descriptors.split())))
+        return
     subcommand = _find_subcommand(sys.argv[1:])
-    if subcommand in ("run", "plan", "verify") and os.environ.get("PYTHONHASHSEED") != "0":
+    # Restored and executed cells must iterate over a set of strings in the same order.
+    if subcommand in ("plan", "verify") and os.environ.get("PYTHONHASHSEED") != "0":
         os.execve(sys.executable, [sys.executable, *sys.orig_argv[1:]], {**os.environ, "PYTHONHASHSEED": "0"})
-    if subcommand == "run":
-        record_command_start()
-        limit_thread_spinning()
+    process = CellProcess() if subcommand == "run" else None
 
     from recell.formats.cyclic_gc import pause_cyclic_gc
     from recell.formats.frame_stack import call_with_large_stack
@@ -24,14 +24,28 @@ def main() -> None:
 
         if subcommand == "run":
             import recell.cli.commands.run  # noqa: F401
-    call_with_large_stack(run_command)
+    call_with_large_stack(run_command, obj=process)
+
+
+def _run_cell_process(descriptors: list[int]) -> None:
+    from recell.formats.command_start import record_command_start
+    from recell.formats.cyclic_gc import pause_cyclic_gc
+    from recell.formats.frame_stack import call_with_large_stack
+    from recell.libraries.thread_spinning import limit_thread_spinning
+
+    exit_with_controller(descriptors.pop())
+    record_command_start()
+    limit_thread_spinning()
+    with pause_cyclic_gc():
+        from recell.notebook.cell_process import run_cell_process
+    call_with_large_stack(run_cell_process, *descriptors)
 
 
 def _find_subcommand(arguments: list[str]) -> str:
     """Skip --cluster and its value, without importing click."""
     while arguments and arguments[0].startswith("--cluster"):
         arguments = arguments[1 if "=" in arguments[0] else 2 :]
-    return arguments[0] if arguments else ""
+    return next((argument for argument in arguments if argument != "--"), "")
 
 
 if __name__ == "__main__":

@@ -95,6 +95,6 @@ def test_directory_of_a_killed_run_is_taken_over(project):
     creation = "import os, tempfile\nscratch = tempfile.TemporaryDirectory(dir='scratch')"
     project.run([creation])
     project.write_notebook([creation, "os.mkdir(scratch.name + '/old')\nos.kill(os.getpid(), 9)"])
-    project.run_command("run", project.notebook_path, exit_code=-9)
+    project.run_command("run", project.notebook_path, exit_code=1)
     result = project.run([creation, "print(os.listdir(scratch.name))"])
     assert (result.texts[-1], result.executed) == ("[]\n", [2])

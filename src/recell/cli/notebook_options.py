@@ -1,28 +1,14 @@
-"""Options and output fields that the notebook subcommands share."""
+"""Opening a notebook, and the output fields that the notebook subcommands share."""
 
 import datetime
-import os
 from collections.abc import Sequence
 from typing import Any
 
-import click
-
-from recell.client.session import Session, start_session
+from recell.client.session import Session
 from recell.cluster.catalog_messages import Run, is_run_pending
 from recell.formats.content import get_digest
-from recell.notebook.checkpoints import get_default_name
+from recell.notebook.checkpoints import start_notebook_session
 from recell.notebook.document import Document, read_document
-
-name_option = click.option("--name", help="Name of the notebook's checkpoints. Default: <user>/<file stem>.")
-parameters_option = click.option(
-    "-p",
-    "--parameter",
-    "parameters",
-    nargs=2,
-    multiple=True,
-    metavar="KEY VALUE",
-    help="Assign a variable after the cell tagged `parameters`, as papermill does.",
-)
 
 
 def open_notebook(
@@ -31,8 +17,8 @@ def open_notebook(
     """Read the notebook at `path`, start a session in its directory and resolve its name."""
     document = read_document(path)
     document.inject_parameters(parameters)
-    session = start_session(os.path.realpath(os.path.dirname(os.path.abspath(path))))
-    return session, document, get_default_name(session, path) if name is None else name
+    session, name = start_notebook_session(path, name)
+    return session, document, name
 
 
 def describe_runs(session: Session, runs: Sequence[Run]) -> list[dict[str, Any]]:

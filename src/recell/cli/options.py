@@ -19,3 +19,13 @@ cluster_option = click.option(
     help="Cluster file. Default: $RECELL_CLUSTER, or the embedded cluster.",
 )
 json_option = click.option("--json", "as_json", is_flag=True, help="Print one JSON document.")
+name_option = click.option("--name", help="Name of the notebook's checkpoints. Default: <user>/<file stem>.")
+parameters_option = click.option(
+    "-p",
+    "--parameter",
+    "parameters",
+    nargs=2,
+    multiple=True,
+    metavar="KEY VALUE",
+    help="Assign a variable after the cell tagged `parameters`, as papermill does.",
+)

@@ -8,7 +8,7 @@ import re
 import sys
 from collections.abc import Callable, Iterable
 
-from recell.client.session import Session
+from recell.client.session import Session, start_session
 from recell.cluster.catalog_messages import NotebookNotFoundError, Run, strip_nonce
 from recell.formats.checkpoint import Checkpoint, IndexedEntry
 from recell.formats.content import ContentStore, get_digest
@@ -98,6 +98,12 @@ def report_early_release(name: str, records: Iterable[CellRecord]) -> None:
 
 def get_default_name(session: Session, notebook_path: str) -> str:
     return f"{session.user}/{os.path.splitext(os.path.basename(notebook_path))[0]}"
+
+
+def start_notebook_session(path: str, name: str | None) -> tuple[Session, str]:
+    """Start a session in the directory of the notebook at `path`, and return it with the resolved `name`."""
+    session = start_session(os.path.realpath(os.path.dirname(os.path.abspath(path))))
+    return session, get_default_name(session, path) if name is None else name
 
 
 def check_plain_name(name: str) -> None:

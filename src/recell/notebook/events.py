@@ -3,6 +3,7 @@
 Any thread may emit one. An `index` counts code cells from 1, or in a kernel is the execution count.
 """
 
+import signal
 from collections.abc import Callable
 from typing import Literal, TypeAlias
 
@@ -87,6 +88,31 @@ class RunEnded(_Event):
     import_s: float = 0.0
 
 
+class RestartRequested(_Event):
+    """The run must continue in a new process, which needs the encoded RunProgress `progress`."""
+
+    progress: bytes
+
+
+class InterruptHandled(_Event):
+    """The process has received a SIGINT."""
+
+
+class ProcessExited(_Event):
+    """The parent of a cell process sends it. A negative `status` is a signal; `peak_size` is in bytes."""
+
+    status: int
+    peak_size: int
+
+    def describe(self) -> str:
+        if self.status >= 0:
+            return f"exited with status {self.status}"
+        cause = f"was killed by signal {-self.status} ({signal.strsignal(-self.status)})"
+        if self.status == -signal.SIGKILL:
+            cause += f", probably for lack of memory: it had used up to {self.peak_size / 1e6:,.0f} MB"
+        return cause
+
+
 Event: TypeAlias = (
     Notice
     | CellReplayed
@@ -98,5 +124,8 @@ Event: TypeAlias = (
     | OutputsRecorded
     | CellFinished
     | RunEnded
+    | RestartRequested
+    | InterruptHandled
+    | ProcessExited
 )
 EventSink: TypeAlias = Callable[[Event], None]

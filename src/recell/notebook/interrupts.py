@@ -12,6 +12,8 @@ from typing import Any
 from recell.tracing.hooks.faults import INTERRUPTED, fault_reasons
 from recell.tracing.hooks.patching import Function, wrap_permanently
 
+# Each is called for every SIGINT that has a handler in Python.
+interrupt_listeners: list[Callable[[], None]] = []
 # The signal numbers that the outermost `ignore_first_interrupt` has received, while there is one.
 _held_signals: list[int] | None = None
 
@@ -21,6 +23,8 @@ class _RecordingHandler:
         self.handler = handler
 
     def __call__(self, signal_number: int, frame: FrameType | None) -> None:
+        for listener in interrupt_listeners:
+            listener()
         if _held_signals is not None and not _held_signals:
             _held_signals.append(signal_number)
         else:

@@ -8,7 +8,7 @@ import os
 import re
 import time
 from collections.abc import Callable
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import TYPE_CHECKING, Any, NoReturn
 
 from recell.client.cell_reporter import CellReporter
 from recell.client.session import Session, close_session
@@ -21,6 +21,7 @@ from recell.notebook.cell_index import LOST_RESULTS, Miss, create_unindexed_cell
 from recell.notebook.cell_source import CellSource
 from recell.notebook.checkpoints import check_plain_name
 from recell.notebook.continuation import Continuation, select_checkpoint
+from recell.notebook.controller.protocol import RunRequest
 from recell.notebook.date_readings import follow_notebook
 from recell.notebook.dependencies import join_phrases
 from recell.notebook.document import INJECTED_TAG, Document, has_tag
@@ -53,39 +54,31 @@ if TYPE_CHECKING:
 MAX_RESTARTS = 3
 
 
-class RunOptions(NamedTuple):
-    """The options `--from-cell`, `--checkpoint` and `--max-rerun` (in seconds), and the kind of stderr."""
-
-    first_index: int = 1
-    checkpoint: str | None = None
-    max_rerun: float | None = None
-    has_terminal: bool = False
-
-
 class NotebookRunner:
-    """One run of `document`. `emit` receives its events, and `progress` is what earlier processes did."""
+    """This process's part of the run `request` of the notebook `name`. `emit` receives its events.
+
+    `restart_process` continues the run in a new process, from an encoded RunProgress.
+    """
 
     def __init__(
         self,
         session: Session,
-        document: Document,
-        path: str,
         name: str,
-        options: RunOptions,
-        progress: RunProgress,
+        request: RunRequest,
         emit: events.EventSink,
-        restart_process: Callable[[RunProgress], None],
+        restart_process: Callable[[bytes], NoReturn],
     ) -> None:
-        self._poller = ProgressPoller(emit, options.has_terminal)
+        self._poller = ProgressPoller(emit, request.has_terminal)
         check_plain_name(name)
         session.store.start_connections()
         session.store.run(session.catalog.check_writable(name))
-        self.progress, self._emit, self._restart_process = progress, emit, restart_process
+        self._emit, self._restart_process = emit, restart_process
+        self.progress, document = RunProgress.decode(request.progress), Document(request.notebook)
         self._name, self._cells = name, document.code_cells
         self._sources = [
             CellSource("" if has_tag(cell, "skip-execution") else cell["source"]) for cell in self._cells
         ]
-        self._file_name, self._notebook = os.path.basename(path), document.encode()
+        self._file_name, self._notebook = os.path.basename(request.path), document.encode()
         self._has_parameters = any(has_tag(cell, INJECTED_TAG) for cell in self._cells)
         self._commit_time = 0.0
         self._last_index = len(self._sources)
@@ -97,8 +90,8 @@ class NotebookRunner:
         self._engine.required_executions = self.progress.required_executions
         self._engine.completed_work = self.progress.completed_work
         self._writer = CheckpointWriter(session, name)
-        self._first_index, self._continuation = options.first_index, self._continue_checkpoint(options)
-        self._reruns = UneditedReruns(self._engine, self._sources, path, options.max_rerun)
+        self._first_index, self._continuation = request.first_index, self._continue_checkpoint(request)
+        self._reruns = UneditedReruns(self._engine, self._sources, request.path, request.max_rerun)
         self._running_cells: list[tuple[str, float, TaskLog]] = []
         CellReporter(session.store, lambda: name, lambda: self._running_cells)
 
@@ -142,19 +135,21 @@ class NotebookRunner:
     def get_import_duration(self) -> float:
         return self._executor.runtime.imports.duration if self._pipeline.has_executor else 0.0
 
-    def has_volatile_cells(self) -> bool:
-        return any(step.cell.record.volatile_reasons for step in self._engine.steps)
+    def can_skip_finalizers(self) -> bool:
+        """A failed or volatile cell may have left connections or subprocesses to finalizers."""
+        steps = self._engine.steps
+        return len(steps) == self._last_index and not any(step.cell.record.volatile_reasons for step in steps)
 
-    def _continue_checkpoint(self, options: RunOptions) -> Continuation | None:
-        if options.first_index > len(self._sources) + 1:
+    def _continue_checkpoint(self, request: RunRequest) -> Continuation | None:
+        if request.first_index > len(self._sources) + 1:
             raise InvalidInputError(
-                f"--from-cell is {options.first_index}, but the notebook has {len(self._sources)} code cells"
+                f"--from-cell is {request.first_index}, but the notebook has {len(self._sources)} code cells"
             )
-        if options.first_index == 1:
+        if request.first_index == 1:
             return None
-        revision = self.progress.continued_checkpoint or options.checkpoint
-        checkpoint = select_checkpoint(self._engine, revision, options.first_index)
-        continuation = Continuation(self._engine, checkpoint, options.first_index - 1)
+        revision = self.progress.continued_checkpoint or request.checkpoint
+        checkpoint = select_checkpoint(self._engine, revision, request.first_index)
+        continuation = Continuation(self._engine, checkpoint, request.first_index - 1)
         self._writer.continuation, self.progress.continued_checkpoint = (
             continuation.record,
             checkpoint.revision,
@@ -341,7 +336,7 @@ class NotebookRunner:
                 engine.completed_work.add_cell(step.origin.index, step.cell)
             self._writer.finish_commits()
             close_session()
-            self._restart_process(self.progress)
+            self._restart_process(self.progress.encode())
         engine.files.reinstall_effects([step.cell for step in engine.steps])
 
     def _preserve_temporary_files(self) -> None:

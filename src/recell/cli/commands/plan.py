@@ -2,8 +2,8 @@
 
 import click
 
-from recell.cli.notebook_options import name_option, open_notebook, parameters_option
-from recell.cli.options import cluster_option, json_option
+from recell.cli.notebook_options import open_notebook
+from recell.cli.options import cluster_option, json_option, name_option, parameters_option
 from recell.cli.output import print_json
 from recell.notebook.date_readings import follow_notebook
 from recell.notebook.dependencies import join_phrases

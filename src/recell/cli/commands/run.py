@@ -1,25 +1,17 @@
 """`recell run`"""
 
-import atexit
 import os
-import threading
-import time
+import signal
 
 import click
-import msgspec
 
-from recell.cli.notebook_options import describe_runs, name_option, open_notebook, parameters_option
-from recell.cli.options import cluster_option
-from recell.cli.process_exit import close_writable_files, exit_without_finalizing
+from recell.cli.options import cluster_option, name_option, parameters_option
 from recell.cli.units import DURATION
 from recell.formats.errors import InvalidInputError
-from recell.notebook.document import write_file_atomically
-from recell.notebook.events import Event, Notice
-from recell.notebook.replay.restart import ProcessRestarter, RunProgress
-from recell.notebook.report import RunReport, format_duration
-from recell.notebook.run_record import RunRecord
-from recell.notebook.runner import NotebookRunner, RunOptions
-from recell.notebook.terminal import Terminal
+from recell.notebook.controller.controller import RunController
+from recell.notebook.controller.launcher import CellProcess
+from recell.notebook.controller.protocol import RunRequest
+from recell.notebook.document import read_document
 
 
 def _resolve_output_path(context: click.Context, parameter: click.Parameter, path: str | None) -> str | None:
@@ -70,7 +62,9 @@ def _is_same_file(first: str, second: str) -> bool:
     help="Fail instead of executing cells above the first edited one that took longer than this in all.",
 )
 @cluster_option
+@click.pass_obj
 def command(
+    process: CellProcess,
     notebook: str,
     output: str | None,
     name: str | None,
@@ -82,56 +76,25 @@ def command(
     max_rerun: float | None,
 ) -> None:
     """Bring every cell of NOTEBOOK up to date and commit a checkpoint."""
-    start_time = time.monotonic()
     if report and any(_is_same_file(report, path) for path in (notebook, output) if path):
         raise InvalidInputError(f"--report {report} would overwrite a notebook; choose another file")
     if checkpoint is not None and from_cell is None:
         raise InvalidInputError("--checkpoint needs --from-cell")
-    atexit.register(close_writable_files)
-    session, document, name = open_notebook(notebook, name, parameters)
+    document = read_document(notebook)
+    document.inject_parameters(parameters)
     document.clear_outputs()
-    terminal, record = Terminal(len(document.code_cells), shows_outputs=not quiet), RunRecord(document)
-    restarter, lock = ProcessRestarter(), threading.RLock()
-    progress = restarter.progress or RunProgress(record.report)
-    record.report = progress.report
-
-    def handle_event(event: Event) -> None:
-        with lock:
-            if not (isinstance(event, Notice) and event.text in record.report.notices):
-                record.handle_event(event)
-                terminal.handle_event(event)
-
-    options = RunOptions(from_cell or 1, checkpoint, max_rerun, os.isatty(2))
-    runner = NotebookRunner(
-        session, document, notebook, name, options, progress, handle_event, restarter.replace_process
+    request = RunRequest(
+        path=notebook,
+        notebook=document.data,
+        name=name,
+        cluster_file=os.environ.get("RECELL_CLUSTER"),
+        first_index=from_cell or 1,
+        checkpoint=checkpoint,
+        max_rerun=max_rerun,
+        has_terminal=os.isatty(2),
     )
-    try:
-        record.report.checkpoint = runner.run_cells()
-    except KeyboardInterrupt:
-        terminal.write_line(
-            "Interrupted. Finished cells and tasks stay saved, and the next run continues from them."
-        )
-        raise click.exceptions.Exit(1) from None
-    finally:
-        record.report.wall_s = time.monotonic() - min(start_time, progress.start_time)
-        record.report.import_s = runner.get_import_duration()
-        if output:
-            write_file_atomically(output, record.encode_notebook())
-        if report:
-            write_file_atomically(report, msgspec.json.format(msgspec.json.encode(record.report)) + b"\n")
-    if session.store.client.uses_import and record.report.checkpoint:
-        head = session.store.run(session.catalog.get_head(name))
-        if head and describe_runs(session, [head])[0]["is_attached"]:
-            terminal.write_line("The checkpoint is pending until `recell import --wait` returns.")
-    terminal.write_line(_summarize_run(record.report))
-    if record.report.count_cells("failed"):
-        raise click.exceptions.Exit(1)
-    if not runner.has_volatile_cells():  # Those may have left connections or subprocesses to finalizers.
-        exit_without_finalizing()
-
-
-def _summarize_run(report: RunReport) -> str:
-    statuses = ["executed", "restored", *filter(report.count_cells, ("replayed", "failed", "skipped"))]
-    counts = ", ".join(f"{report.count_cells(status)} {status}" for status in statuses)
-    checkpoint = f"; checkpoint {report.checkpoint[:12]}" if report.checkpoint else ""
-    return f"{report.name}: {counts} in {format_duration(report.wall_s)}{checkpoint}"
+    status = RunController(document, output, report, shows_outputs=not quiet).run_notebook(process, request)
+    if status < 0:
+        signal.signal(-status, signal.SIG_DFL)
+        signal.raise_signal(-status)
+    os._exit(status)  # Everything is flushed, and finalizing the interpreter would add to the wait.

@@ -4,8 +4,8 @@ import shlex
 
 import click
 
-from recell.cli.notebook_options import name_option, open_notebook, parameters_option
-from recell.cli.options import cluster_option, json_option
+from recell.cli.notebook_options import open_notebook
+from recell.cli.options import cluster_option, json_option, name_option, parameters_option
 from recell.cli.output import print_json
 from recell.formats.errors import InvalidInputError
 from recell.notebook.checkpoints import find_checkpoint

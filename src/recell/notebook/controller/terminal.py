@@ -1,8 +1,10 @@
 """What `recell run` prints: outputs on standard output; status lines and progress on standard error."""
 
 import contextlib
+import errno
 import os
 import re
+from collections.abc import Iterator
 from typing import TextIO
 
 from recell.notebook import events
@@ -22,6 +24,8 @@ class Terminal:
             os.fdopen(os.dup(item), "w", encoding="utf-8", errors="replace") for item in (1, 2)
         )
         self._has_progress_line = self._has_partial_line = False
+        self._terminals = [stream for stream in (self._stdout, self._stderr) if stream.isatty()]
+        self._buffered_stream: TextIO = self._stderr
         self._running_index: int | None = 1
         self._shown_notices: set[str] = set()
 
@@ -51,6 +55,16 @@ class Terminal:
     def write_line(self, text: str) -> None:
         self._write_text(self._stderr, "\n" * self._has_partial_line + text + "\n")
 
+    def flush_streams(self) -> None:
+        with _ignore_closed_stream():
+            self._buffered_stream.flush()
+
+    def discard_output(self) -> None:
+        """Send all further output to the null device, also that of a write that a signal has interrupted."""
+        with open(os.devnull, "wb") as null_device:
+            for stream in (self._stdout, self._stderr):
+                os.dup2(null_device.fileno(), stream.fileno(), inheritable=False)
+
     def _format_position(self, index: int) -> str:
         return f"[{index:>{len(str(self._cell_count))}}/{self._cell_count}]"
 
@@ -69,13 +83,24 @@ class Terminal:
             self.write_line(line)
 
     def _write_text(self, stream: TextIO, text: str) -> None:
-        # A closed pipe, as in `recell run ... | head`, must not end the run.
-        with contextlib.suppress(BrokenPipeError):
-            if self._has_progress_line:
-                self._has_progress_line = False
-                self._stderr.write(_CLEAR_LINE)
-                self._stderr.flush()
-            if text:
-                self._has_partial_line = stream.isatty() and not text.endswith("\n")
+        if self._has_progress_line:
+            self._has_progress_line = False
+            self._write_text(self._stderr, _CLEAR_LINE)
+            self._has_partial_line = False
+        if stream is not self._buffered_stream:
+            self.flush_streams()
+            self._buffered_stream = stream
+        if text:
+            self._has_partial_line = stream in self._terminals and not text.endswith("\n")
+            with _ignore_closed_stream():
                 stream.write(text)
-                stream.flush()
+
+
+@contextlib.contextmanager
+def _ignore_closed_stream() -> Iterator[None]:
+    """A closed pipe, as in `recell run ... | head`, or a terminal that has hung up must not end the run."""
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in (errno.EPIPE, errno.EIO):
+            raise

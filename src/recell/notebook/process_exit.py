@@ -1,4 +1,4 @@
-"""The exit of `recell run`."""
+"""The exit of a cell process."""
 
 import atexit
 import contextlib

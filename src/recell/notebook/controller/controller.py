@@ -1,0 +1,131 @@
+"""Running a notebook in cell processes, and turning their events into output, files and an exit status."""
+
+import contextlib
+import os
+import signal
+import threading
+import time
+
+import msgspec
+
+from recell.formats.errors import InvalidInputError
+from recell.notebook import events
+from recell.notebook.controller.launcher import CellProcess
+from recell.notebook.controller.protocol import RunRequest, read_event_batches, write_message
+from recell.notebook.controller.run_record import RunRecord
+from recell.notebook.controller.signals import TERMINATING_SIGNALS, SignalForwarder
+from recell.notebook.controller.terminal import Terminal
+from recell.notebook.document import Document, write_file_atomically
+from recell.notebook.report import RunReport, format_duration
+
+_EXIT_STATUSES = {"completed": 0, "interrupted": 1, "error": 1, "bad_input": 2}
+_SAVED_WORK_NOTICE = "Finished cells and tasks stay saved, and the next run continues from them."
+_PENDING_NOTICE = "The checkpoint is pending until `recell import --wait` returns."
+
+
+class RunController:
+    """One run of `document`, which has no outputs. After RunStarted, every end of it writes the files."""
+
+    def __init__(
+        self, document: Document, output_path: str | None, report_path: str | None, shows_outputs: bool
+    ) -> None:
+        self._start_time = time.monotonic()
+        self._output_path, self._report_path = output_path, report_path
+        self._record = RunRecord(document)
+        self._terminal = Terminal(len(document.code_cells), shows_outputs)
+        self._exit_status: int | None = None  # Is set when the run ends.
+
+    def run_notebook(self, process: CellProcess, request: RunRequest) -> int:
+        """Start the run in the unused `process`, and return the exit status, or minus a signal to die of."""
+        self._signals = SignalForwarder(process.process_id, self._terminal.discard_output)
+        exit_event, progress = self._follow_process(process, request)
+        while progress is not None and not self._signals.received_signals & TERMINATING_SIGNALS:
+            restart_request = msgspec.structs.replace(request, progress=progress)
+            exit_event, progress = self._follow_process(CellProcess(), restart_request)
+        received_signals = self._signals.received_signals
+        if progress is not None:  # A signal prevented the restart, so it counts as the cause of the exit.
+            exit_event = events.ProcessExited(-min(received_signals & TERMINATING_SIGNALS), 0)
+        if self._exit_status is None and exit_event.status == -signal.SIGINT:
+            self._end_run(events.RunEnded("interrupted"))
+        elif self._exit_status is None:
+            error = self._record.fail_running_cell(exit_event)
+            self._end_run(events.RunEnded("error", f"{error}. {_SAVED_WORK_NOTICE}"))
+        elif exit_event.status:
+            self._terminal.write_line(f"Error: After the run, the cell process {exit_event.describe()}")
+        self._terminal.flush_streams()
+        if -exit_event.status in received_signals - {signal.SIGINT}:
+            return exit_event.status
+        return self._exit_status or int(bool(exit_event.status))
+
+    def _follow_process(
+        self, process: CellProcess, request: RunRequest
+    ) -> tuple[events.ProcessExited, bytes | None]:
+        """Handle the events of `process`. Return its exit and, if it requested a restart, its progress."""
+        self._signals.process_id, progress = process.process_id, None
+        threading.Thread(target=self._report_exit, args=[process], daemon=True).start()
+        with contextlib.ExitStack() as descriptors, contextlib.ExitStack() as request_pipe:
+            descriptors.callback(os.close, process.event_reader)
+            descriptors.callback(os.close, process.lifeline_writer)
+            request_pipe.callback(os.close, process.request_writer)
+            with contextlib.suppress(BrokenPipeError):  # ProcessExited follows.
+                write_message(process.request_writer, request)
+            for batch in read_event_batches(process.event_reader):
+                for event in batch:
+                    match event:
+                        case events.InterruptHandled():
+                            self._signals.reported_interrupt_count += 1
+                        case events.RestartRequested():
+                            progress = event.progress
+                        case events.RunEnded():
+                            self._end_run(event)
+                            request_pipe.close()
+                        case events.ProcessExited():
+                            return event, progress
+                        case _:
+                            self._record.handle_event(event)
+                            self._terminal.handle_event(event)
+                self._terminal.flush_streams()
+        raise AssertionError("the event pipe ended without ProcessExited")
+
+    def _report_exit(self, process: CellProcess) -> None:
+        """A fork of the cell process may keep the event pipe open, so its end cannot mark the exit."""
+        exit_event = events.ProcessExited(*process.wait_for_exit())
+        self._signals.handle_exit()
+        write_message(process.event_writer, exit_event)
+        os.close(process.event_writer)
+
+    def _end_run(self, event: events.RunEnded) -> None:
+        self._record.handle_event(event)
+        report = self._record.report
+        report.wall_s = time.monotonic() - self._start_time
+        self._exit_status = _EXIT_STATUSES[event.outcome] or int(bool(report.count_cells("failed")))
+        if event.outcome == "interrupted":
+            lines = [f"Interrupted. {_SAVED_WORK_NOTICE}"]
+        elif event.outcome == "completed":
+            lines = [_PENDING_NOTICE] * event.is_pending + [_summarize_run(report)]
+        else:
+            lines = [f"Error: {event.error}"]
+        try:
+            if report.name:
+                self._write_files()
+        except InvalidInputError as error:
+            lines.append(f"Error: {error}")
+            self._exit_status = _EXIT_STATUSES["bad_input"]
+        for line in lines:
+            self._terminal.write_line(line)
+        self._terminal.flush_streams()
+
+    def _write_files(self) -> None:
+        self._terminal.flush_streams()  # A path may name standard output.
+        if self._output_path:
+            write_file_atomically(self._output_path, self._record.encode_notebook())
+        if self._report_path:
+            data = msgspec.json.format(msgspec.json.encode(self._record.report))
+            write_file_atomically(self._report_path, data + b"\n")
+
+
+def _summarize_run(report: RunReport) -> str:
+    statuses = ["executed", "restored", *filter(report.count_cells, ("replayed", "failed", "skipped"))]
+    counts = ", ".join(f"{report.count_cells(status)} {status}" for status in statuses)
+    checkpoint = f"; checkpoint {report.checkpoint[:12]}" if report.checkpoint else ""
+    return f"{report.name}: {counts} in {format_duration(report.wall_s)}{checkpoint}"

@@ -5,6 +5,7 @@ newest and revisit older ones. Notebooks of odd topics are deleted again, so tha
 """
 
 import collections
+import contextlib
 import dataclasses
 import functools
 import itertools
@@ -18,6 +19,8 @@ import time
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+
+import psutil
 
 from tests.promises.file_user import EDIT_MODES, INPUT_MODES, SHARING_MODES, FileUser
 from tests.promises.history import History, read_events
@@ -295,7 +298,12 @@ class RandomUser:
     def _pause_client(self, process: subprocess.Popen, fault: str, duration: float) -> None:
         self._user.history.append("fault", fault=fault, user=self._user.name)
         process.send_signal(signal.SIGSTOP)
-        time.sleep(duration)
+        cell_processes = list_cell_processes(process)
+        for number, delay in ((signal.SIGSTOP, duration), (signal.SIGCONT, 0)):
+            for cell_process in cell_processes:
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    cell_process.send_signal(number)
+            time.sleep(delay)
         process.send_signal(signal.SIGCONT)
 
 
@@ -385,6 +393,13 @@ class RandomNestedUser(RandomUser):
 def create_private_topic() -> int:
     """Return a topic that no other user computes. Shared topics are not negative."""
     return -1 - int.from_bytes(os.urandom(6))
+
+
+def list_cell_processes(process: subprocess.Popen) -> list[psutil.Process]:
+    """Return the child that is the cluster's client, if `process` is the controller of a `recell run`."""
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return psutil.Process(process.pid).children() if "run" in process.args else []
+    return []
 
 
 def pause_exporter(process: subprocess.Popen, bundle: Path) -> None:

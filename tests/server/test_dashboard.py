@@ -86,6 +86,27 @@ def test_every_page_needs_the_token(dashboard_address):
     assert send_request(dashboard_address, "/", authorization, method="POST")[0].status == 405
 
 
+@pytest.mark.parametrize(
+    ("source", "status"),
+    [("raise KeyError('private' + ' text')", "failed"), ("import os, time\nWAIT\nos._exit(1)", "unfinished")],
+)
+def test_run_that_ended_early_is_marked(dashboard_address, tmp_path, source, status):
+    project, headers = Project(tmp_path), {"Authorization": f"Bearer {TOKEN}"}
+    command = [*map(str, RECELL_COMMAND), "log", project.name]
+    wait_for_commit = f"import subprocess\nwhile subprocess.call({command}): time.sleep(0.1)"
+    project.run(["x = 1", source.replace("WAIT", wait_for_commit), "x"], exit_code=1)
+
+    overview = send_request(dashboard_address, "/", headers)[1].decode()
+    notebook = send_request(dashboard_address, f"/notebook?name={project.name}", headers)[1].decode()
+    assert f'{project.name}</a> <span class="failed">cell 2 {status}<' in overview
+    assert f'Cell 2 <span class="{status}">' in notebook and 'Cell 3 <span class="skipped">' in notebook
+    assert ("KeyError" in notebook) == (status == "failed") and "private text" not in notebook
+    assert f"(cell 2 {status})" in project.run_command("log", project.name).stdout
+
+    project.run(["x = 1", "raise SystemExit(0)", "x"])
+    assert project.run_command("log", project.name).stdout.count("(cell") == 1
+
+
 @pytest.mark.skipif(shutil.which("chromium") is None, reason="chromium is not installed")
 def test_browser_shows_reuse_and_keeps_markup_as_text(proxy_url, tmp_path):
     project = Project(tmp_path)

@@ -32,6 +32,7 @@ def describe_runs(session: Session, runs: Sequence[Run]) -> list[dict[str, Any]]
             "user": run.user,
             "committed_at": datetime.datetime.fromtimestamp(int(run.committed_at)).astimezone().isoformat(),
             "is_attached": is_run_pending(run, imports),
+            "early_end": run.describe_early_end(),
         }
         for run in runs
     ]
@@ -39,4 +40,5 @@ def describe_runs(session: Session, runs: Sequence[Run]) -> list[dict[str, Any]]
 
 def format_checkpoint(fields: dict[str, Any]) -> str:
     """Return the short form of one result of `describe_runs`."""
-    return f"{fields['checkpoint'][:12]}{' (attached, pending)' if fields['is_attached'] else ''}"
+    remarks = filter(None, ["attached, pending" * fields["is_attached"], fields["early_end"]])
+    return " ".join([fields["checkpoint"][:12], *(f"({remark})" for remark in remarks)])

@@ -39,6 +39,10 @@ class SessionRecord(msgspec.Struct, frozen=True):
     """The encoded response to that change."""
 
 
+# The statuses of a cell at which a run ended. An `unfinished` one was running when its run last committed.
+EARLY_ENDS = ("failed", "unfinished")
+
+
 class Run(msgspec.Struct, frozen=True):
     """The last checkpoint that one run of notebook `name` committed.
 
@@ -52,7 +56,10 @@ class Run(msgspec.Struct, frozen=True):
     client_id: str = ""
     commit_number: int = 0
     cell_outcomes: tuple[tuple[str, str], ...] = ()
-    """The status and reason of each code cell, for display."""
+    """The status and reason of each code cell, for display.
+
+    After the checkpoint's cells may come one that is `failed` or `unfinished`, and cells that are `skipped`.
+    """
     user: str = ""
     committed_at: float = 0.0
     required_imports: tuple[str, ...] = ()
@@ -66,6 +73,11 @@ class Run(msgspec.Struct, frozen=True):
     def logical_time(self) -> float:
         """Increases along a notebook's history, whatever the store nodes' clocks do."""
         return self.adjusted_time or self.committed_at
+
+    def describe_early_end(self) -> str:
+        """Return a phrase such as "cell 3 failed", or "" if the run completed."""
+        outcomes = enumerate(self.cell_outcomes, 1)
+        return next((f"cell {index} {status}" for index, (status, _) in outcomes if status in EARLY_ENDS), "")
 
 
 def order_run_after(previous: Run, run: Run) -> Run:

@@ -81,6 +81,7 @@ class NotebookRunner:
         self._file_name, self._notebook = os.path.basename(request.path), document.encode()
         self._has_parameters = any(has_tag(cell, INJECTED_TAG) for cell in self._cells)
         self._commit_time = 0.0
+        self._error_name = ""  # Of the failed cell. Others can read it, and the message might hold a secret.
         self._last_index = len(self._sources)
         self._lost_indexes: set[int] = set()
         self._new_codes: set[bytes] = set()
@@ -296,7 +297,8 @@ class NotebookRunner:
                 self._return_to_cell(index)
                 return
             self._preserve_temporary_files()
-        report.error = f"{type(error).__name__}: {error}"
+        self._error_name = type(error).__name__
+        report.error = f"{self._error_name}: {error}"
         for message in self._shell.output_recorder.get_messages():
             if message.type == "error":
                 self._emit(events.OutputProduced(message))
@@ -355,7 +357,11 @@ class NotebookRunner:
 
     def _commit_steps(self) -> "Future[Content]":
         self._commit_time = time.monotonic()
-        return self._writer.commit_steps(self._engine.steps, self._file_name, self._notebook)
+        steps = self._engine.steps
+        outcomes = [("skipped", "")] * (len(self._sources) - len(steps))
+        if len(steps) < self._last_index:
+            outcomes[0] = ("failed", self._error_name) if self._error_name else ("unfinished", "")
+        return self._writer.commit_steps(steps, self._file_name, self._notebook, later_outcomes=outcomes)
 
     @functools.cached_property
     def _shell(self) -> "HeadlessShell":

@@ -10,6 +10,7 @@ Control: the first execution is of other tasks, so none of those that run has be
 
 # requires: faults
 
+import os
 import signal
 import time
 
@@ -42,10 +43,10 @@ def check_attempts(root, is_control):
     require_condition(
         wait_until(lambda: len(log.read_text()) == TASK_COUNT, 8), "the tasks did not start together"
     )
-    client.send_signal(signal.SIGSTOP)
+    os.killpg(client.pid, signal.SIGSTOP)
     cluster.kill_nodes("store-0")
     time.sleep(20)
-    client.send_signal(signal.SIGCONT)
+    os.killpg(client.pid, signal.SIGCONT)
     require_condition(cluster.finish_client(client).returncode == 0, "the run failed")
     execution_count = len(log.read_text())
     return execution_count == TASK_COUNT, f"{TASK_COUNT} executions", f"{execution_count} executions"

@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING
 
 from IPython.core.error import UsageError
 
+from recell.cluster.catalog_messages import EARLY_ENDS
 from recell.execution.running_work import fetch_running_tasks
 from recell.formats.errors import InvalidInputError
 from recell.notebook.cell_source import CellSource
@@ -160,7 +161,8 @@ def _print_status(interactive: InteractiveEngine) -> None:
     interactive.checkpoints.wait_for_commit()
     if runs := session.store.run(session.catalog.get_log(name)):
         age = format_duration(max(time.time() - runs[0].committed_at, 0))
-        print(f"The last checkpoint of {name} has {len(runs[0].cell_outcomes)} cell(s), and is {age} old")
+        count = sum(status not in (*EARLY_ENDS, "skipped") for status, _ in runs[0].cell_outcomes)
+        print(f"The last checkpoint of {name} has {count} cell(s), and is {age} old")
     else:
         print(f"{name} has no checkpoint")
     print("A cell that runs again reuses the tasks that were saved, also before a restart")

@@ -64,10 +64,12 @@ class CheckpointWriter:
         cell_positions: list[int] | None = None,
         location: bytes = b"",
         is_repeated: bool = False,
+        later_outcomes: Sequence[tuple[str, str]] = (),
     ) -> Future[Content]:
         """Start committing `steps`, with the `notebook` file and the local modules that they imported.
 
         If `is_repeated`, they have the values of the last call, and do not replace a later run of the name.
+        `later_outcomes` are those of the notebook's cells after `steps`.
         """
         cells = [step.cell for step in steps]
         modules = _collect_local_modules(cells, self._session.directory)
@@ -83,7 +85,7 @@ class CheckpointWriter:
             self._roots,
         )
         max_size = MAX_DETAILS_SIZE // max(len(steps), 1)
-        outcomes = tuple(_describe_outcome(step, max_size) for step in steps)
+        outcomes = (*(_describe_outcome(step, max_size) for step in steps), *later_outcomes)
         if self._latest is None or not self._latest.cancel():
             self._executor.submit(self._is_urgent.wait, COMMIT_DELAY)
         if not is_repeated:

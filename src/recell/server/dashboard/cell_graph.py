@@ -18,6 +18,7 @@ class CellNode(NamedTuple):
     written_names: list[str]
     inputs: dict[int, list[str]]
     """The variables that the cell read, by the number of the cell that wrote them. Modules are omitted."""
+    is_saved: bool = True
 
 
 async def load_cell_graph(contents: ContentClient, run: Run) -> list[CellNode]:
@@ -54,4 +55,7 @@ async def load_cell_graph(contents: ContentClient, run: Run) -> list[CellNode]:
             writers |= {
                 name: number for name, value in group.variables.items() if value.type_name != "module"
             }
-    return nodes
+    return nodes + [
+        CellNode(number, status, reason, 0.0, 0, "", [], {}, is_saved=False)
+        for number, (status, reason) in enumerate(outcomes, len(nodes) + 1)
+    ]

@@ -8,6 +8,7 @@ from typing import Any
 import uvloop
 
 from recell.cluster.credentials import Authority, create_authority
+from recell.rpc.budget import MemoryBudget
 from recell.rpc.credential import Credential, Role
 from recell.rpc.pool import ConnectionPool
 from recell.rpc.server import Server
@@ -34,9 +35,11 @@ def get_credential(user: str = "alice", role: Role = "user") -> Credential:
 
 
 @contextlib.asynccontextmanager
-async def start_server() -> AsyncIterator[tuple[Server, str, ConnectionPool]]:
+async def start_server(
+    budget: MemoryBudget | None = None,
+) -> AsyncIterator[tuple[Server, str, ConnectionPool]]:
     """Yield a listening store server, its address and a pool with the credential of user alice."""
-    server = Server(get_credential("store-0", "store"))
+    server = Server(get_credential("store-0", "store"), budget)
     pool = ConnectionPool(get_credential())
     try:
         yield server, await server.start("127.0.0.1:0"), pool

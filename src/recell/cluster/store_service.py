@@ -32,6 +32,7 @@ from recell.cluster.replication.records import decode_joined_records
 from recell.cluster.replication.replicator import Replicator
 from recell.cluster.replication.tracker import PlacementTracker
 from recell.cluster.store_client import MAX_BATCH_SIZE, StoreClient
+from recell.formats.blob import Blob
 from recell.formats.digest import Digest
 from recell.formats.entry import Entry, Key
 from recell.formats.errors import ClusterUnavailableError, InvalidInputError, RecellError
@@ -117,7 +118,7 @@ class StoreService:
             messages.GET_CHILDREN, lambda request, _: primary.get_children(request.names, request.gc_epoch)
         )
         server.register(messages.PUT_BLOBS, self._put_blobs)
-        server.register(messages.GET_BLOBS, lambda digests, _: primary.get_blobs(digests))
+        server.register(messages.GET_BLOBS, self._get_blobs)
         server.register(messages.WATCH_ROUTES, self._watch_routes)
         server.register(messages.GET_PLACEMENT, self._fetch_placement)
         server.register(messages.CHANGE_MEMBER, self._change_member, ("admin", "store"))
@@ -259,6 +260,10 @@ class StoreService:
     async def _put_blobs(self, request: messages.PutBlobsRequest, peer: Connection) -> None:
         self._received_blob_bytes += sum(map(messages.measure_blob, request.blobs))
         await self._primary.put_blobs(request.blobs, request.gc_epoch)
+
+    async def _get_blobs(self, digests: list[Digest], peer: Connection) -> list[Blob | None]:
+        async with peer.reserve_response(self._primary.estimate_read_size(digests)):
+            return await self._primary.get_blobs(digests)
 
     def _update_routes(self) -> None:
         """Every client and worker receives a new table, so a recovery's progress is published at its end."""

@@ -1,6 +1,7 @@
 """One authenticated connection, over which both sides can call and notify each other."""
 
 import asyncio
+import contextlib
 import logging
 import threading
 from collections.abc import Callable
@@ -11,7 +12,9 @@ import msgspec
 from recell.formats.digest import Buffer
 from recell.formats.errors import AuthenticationError, RecellError
 from recell.rpc import frames
+from recell.rpc.account import MemoryAccount
 from recell.rpc.address import join_address
+from recell.rpc.budget import MAX_UNCOUNTED_BYTES, MemoryBudget
 from recell.rpc.channel import SecureChannel, compute_binding
 from recell.rpc.credential import Credential, Identity
 from recell.rpc.errors import ConnectionLostError, ProtocolError, RpcTimeoutError, decode_error, encode_error
@@ -76,6 +79,7 @@ class Connection(asyncio.BufferedProtocol):
         self._close_callbacks: list[Callable[[], object]] = []
         self._close_error: RecellError | None = None
         self._active_request_bytes = 0
+        self._account: MemoryAccount | None = None
         self._is_reading = True
         self._is_waiting = self._may_be_stalled = False
         self._writable = asyncio.Event()
@@ -128,6 +132,16 @@ class Connection(asyncio.BufferedProtocol):
     def notify(self, method: Method[Request, Any], request: Request) -> None:
         """Send `request` and expect no response. Never blocks, and does nothing on a closed connection."""
         self.send_frame(frames.NOTIFICATION, 0, method.encoded_name, _encode(request))
+
+    def reserve_response(self, size: int) -> contextlib.AbstractAsyncContextManager[None]:
+        """In a handler, wait for room for a response of about `size` bytes, which the block returns."""
+        if self._account is None or size <= MAX_UNCOUNTED_BYTES:
+            return contextlib.nullcontext()
+        return self._account.reserve_response(size)
+
+    def limit_memory(self, budget: MemoryBudget) -> None:
+        """Count this peer's large messages against `budget`."""
+        self._account = MemoryAccount(budget, self.transport, self._update_reading)
 
     async def drain(self) -> None:
         """Wait until the send buffer has room or the connection is closed."""
@@ -198,6 +212,9 @@ class Connection(asyncio.BufferedProtocol):
             for frame in self._parse_received_bytes(nbytes):
                 if self._close_error is None:
                     self._dispatch_frame(frame)
+            if self._account and not self.is_closed and (size := self._parser.incomplete_size):
+                self._account.record_arrival(size)
+                self._update_reading()
         except RecellError as error:
             _logger.info("closing the connection with %s: %s", self.address, error)
             if isinstance(error, AuthenticationError | ProtocolError) and self._channel.identity:
@@ -236,9 +253,20 @@ class Connection(asyncio.BufferedProtocol):
         return data
 
     def _dispatch_frame(self, frame: frames.Frame) -> None:
+        account = self._account
+        reservation = account.take_frame() if account else None
+        task = None
         if frame.kind in (frames.REQUEST, frames.NOTIFICATION):
-            start_request(self, self._handlers, frame)
-            return
+            task = start_request(self, self._handlers, frame)
+        else:
+            self._finish_call(frame)
+        if account and reservation:
+            if task is None or frame.method_name in self._handlers.forwarded_method_names:
+                account.release_frame(reservation)
+            else:
+                task.add_done_callback(lambda _: account.release_frame(reservation))
+
+    def _finish_call(self, frame: frames.Frame) -> None:
         error = decode_error(frame.body) if frame.kind == frames.ERROR else None
         future = self._pending_calls.get(frame.request_id)
         if error is not None and frame.request_id == _CONNECTION_ERROR_ID:
@@ -253,6 +281,7 @@ class Connection(asyncio.BufferedProtocol):
     def _update_reading(self) -> None:
         # Only servers pause: two peers that both wait for the other to read would deadlock.
         should_read = self._writable.is_set() and self._active_request_bytes <= MAX_ACTIVE_REQUEST_BYTES
+        should_read &= not (self._account and self._account.is_blocked)
         if should_read == self._is_reading or not self._server_side or self.transport.is_closing():
             return
         self._is_reading = should_read
@@ -273,6 +302,8 @@ class Connection(asyncio.BufferedProtocol):
         self._close_error = error
         if hasattr(self, "transport"):
             self.transport.close()
+        if self._account:
+            self._account.release_frame(self._account.take_frame())
         self._writable.set()
         for future in self._pending_calls.values():
             if not future.done():

@@ -43,11 +43,16 @@ class FrameParser:
         self._received_size = 0
         self._required_size = 0
 
+    @property
+    def incomplete_size(self) -> int:
+        """The declared size of the frame that has arrived in part, or 0. The next read allocates it."""
+        return self._required_size if self._received_size else 0
+
     def parse_frames(self, data: Buffer) -> list[Frame]:
         """Copy `data` and return the frames that it completes."""
         if not self._received_size:
             return self._split_frames(bytes(data))
-        if len(data) <= len(self._incomplete_frame) - self._received_size:
+        if len(data) <= len(self.get_free_space()):
             self.get_free_space()[: len(data)] = data
         else:
             self._incomplete_frame[self._received_size :] = data
@@ -55,6 +60,9 @@ class FrameParser:
 
     def get_free_space(self) -> memoryview:
         """Return the possibly empty buffer into which the next bytes can be received without a copy."""
+        if len(self._incomplete_frame) < (capacity := min(self.incomplete_size, MAX_PREALLOCATED_BYTES)):
+            received, self._incomplete_frame = self._incomplete_frame, allocate_uninitialized(capacity)
+            self._incomplete_frame[: len(received)] = received
         return memoryview(self._incomplete_frame)[self._received_size :]
 
     def add_received_size(self, size: int) -> list[Frame]:
@@ -81,7 +89,5 @@ class FrameParser:
             frames.append(Frame(kind, request_id, bytes(buffer[name_start:body_start]), view[body_start:end]))
             offset = end
         self._received_size, self._required_size = len(buffer) - offset, end - offset
-        capacity = min(self._required_size, MAX_PREALLOCATED_BYTES) if self._received_size else 0
-        self._incomplete_frame = allocate_uninitialized(capacity)
-        self._incomplete_frame[: self._received_size] = view[offset:]
+        self._incomplete_frame = bytearray(view[offset:])
         return frames

@@ -20,6 +20,7 @@ class HandlerTable:
         """The calls and notifications received, by method name."""
         self.check_request: Callable[[str, Connection], None] | None = None
         """If set, it is called with the method name and peer of each request, and raises to refuse it."""
+        self.forwarded_method_names: set[bytes] = set()
         self._handlers: dict[bytes, tuple[Method[Any, Any], Callable[..., Any], Collection[str] | None]] = {}
 
     def register(
@@ -27,13 +28,20 @@ class HandlerTable:
         method: Method[Request, Response],
         handler: "Callable[[Request, Connection], Awaitable[Response] | Response]",
         roles: Collection[str] | None = None,
+        *,
+        is_forwarded: bool = False,
     ) -> None:
         """Serve calls and notifications of `method` with `handler(request, peer)`, for peers in `roles`.
 
         A plain function runs as its message arrives. A coroutine function runs in a task of its own: tasks
         start in arrival order and are not cancelled when the peer disconnects. A `RecellError` reaches the
         caller with its type; any other exception is logged and arrives as `RemoteError`.
+
+        Set `is_forwarded` if the handler waits for a client or a worker. Its request then leaves the server's
+        memory budget on arrival, because the answer may have to wait for that budget.
         """
+        if is_forwarded:
+            self.forwarded_method_names.add(method.encoded_name)
         self._handlers[method.encoded_name] = (method, handler, roles)
 
     def invoke_handler(self, method_name: bytes, body: memoryview, peer: "Connection") -> Any:

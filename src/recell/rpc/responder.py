@@ -23,19 +23,22 @@ _encode = msgspec.msgpack.encode
 _handler_tasks = BackgroundTasks()
 
 
-def start_request(peer: "Connection", handlers: HandlerTable, frame: frames.Frame) -> None:
+def start_request(
+    peer: "Connection", handlers: HandlerTable, frame: frames.Frame
+) -> asyncio.Task[None] | None:
+    """Return the handler's task, or None if the handler has finished."""
     request_id = frame.request_id if frame.kind == frames.REQUEST else None
     try:
         result = handlers.invoke_handler(frame.method_name, frame.body, peer)
         if not hasattr(result, "__await__"):
             _send_response(peer, request_id, frame.method_name, result)
-            return
+            return None
     except Exception as error:
         _send_error(peer, request_id, frame.method_name, error)
-        return
+        return None
     size = len(frame.body) + _REQUEST_OVERHEAD_BYTES
     peer.add_active_bytes(size)
-    _handler_tasks.start_task(_finish_request(peer, request_id, frame.method_name, result, size))
+    return _handler_tasks.start_task(_finish_request(peer, request_id, frame.method_name, result, size))
 
 
 async def _finish_request(

@@ -5,6 +5,7 @@ from collections.abc import Collection
 
 from recell.formats.errors import AuthenticationError, ClusterError
 from recell.rpc.address import join_address, split_address
+from recell.rpc.budget import MemoryBudget
 from recell.rpc.connection import Connection
 from recell.rpc.credential import Credential, create_tls_context
 from recell.rpc.handlers import HandlerTable
@@ -15,9 +16,10 @@ HANDSHAKE_TIMEOUT = 30.0
 class Server(HandlerTable):
     """Call `register` for each method, then `await start(address)`."""
 
-    def __init__(self, credential: Credential) -> None:
+    def __init__(self, credential: Credential, budget: MemoryBudget | None = None) -> None:
         super().__init__()
         self._credential = credential
+        self._budget = budget
         self.peers: set[Connection] = set()
         """The open, authenticated connections."""
         self._handshake_timers: dict[Connection, asyncio.TimerHandle] = {}
@@ -78,6 +80,8 @@ class Server(HandlerTable):
         self._check_revocation(peer)
         self._handshake_timers.pop(peer).cancel()
         self.peers.add(peer)
+        if self._budget and peer.identity.role != "store":
+            peer.limit_memory(self._budget)
 
     def _check_revocation(self, peer: Connection) -> None:
         if peer.identity.serial in self.revoked_serials:

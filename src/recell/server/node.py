@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from recell.cluster.config import ClusterConfig, NodeConfig
 from recell.rpc.address import join_address, split_address
+from recell.rpc.budget import MemoryBudget
 from recell.rpc.server import Server
 from recell.server import assembly
 from recell.server.node_description import create_data_directory, get_release
@@ -29,8 +30,11 @@ class Node:
         self._startup = startup or StoreStartup()
         self._config = config
         self._node = node
-        self._server = Server(config.credential)
+        budget = MemoryBudget() if "store" in node.roles else None
+        self._server = Server(config.credential, budget)
         self.services = ServiceGroup(self._server)
+        if budget:
+            self.services.add(budget)
         self._is_ready = False
         self._stop_event = asyncio.Event()
         self._drain_task: asyncio.Task[None] | None = None

@@ -6,6 +6,7 @@ A blocked link holds messages until it is healed, even if the sender has closed 
 
 import asyncio
 import collections
+import contextlib
 import inspect
 import itertools
 import random
@@ -132,6 +133,9 @@ class SimulatedConnection:
 
     def notify(self, method, request) -> None:
         self._send_message("request", 0, method.encoded_name, msgspec.msgpack.encode(request))
+
+    def reserve_response(self, size: int):
+        return contextlib.nullcontext()
 
     async def drain(self) -> None:
         pass

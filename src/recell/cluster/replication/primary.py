@@ -45,6 +45,7 @@ SMALL_REQUEST_SIZE = 64
 # checkpoint. New work cannot exhaust the reserve, because it fails when it publishes its first entry.
 SMALL_UPLOAD_SIZE = 1 << 20
 
+_SIZE_SAMPLE_COUNT = 16
 _NAME_SIZES = {StreamKind.RECORDS: KEY_SIZE, StreamKind.BLOBS: DIGEST_SIZE}
 _ENTRY_KINDS = frozenset(EntryKind)
 
@@ -178,6 +179,15 @@ class Primary:
             self._replicator.write_blobs({digest: blobs_by_digest[digest] for digest in needed})
         await self._confirm_operation(operation)
         await self._persist_uses(operation, operation.names)
+
+    def estimate_read_size(self, digests: Sequence[Digest]) -> int:
+        """Return about how many bytes `get_blobs` would return, judging by the first of `digests`."""
+        sample = digests[:_SIZE_SAMPLE_COUNT]
+        _validate_names(StreamKind.BLOBS, sample)
+        _, locations = self._engine.locate_blobs(sample)
+        sizes = [location.size for location in locations.values()]
+        total_size = sum(sizes) * len(digests) // len(sample) if sizes else 0
+        return min(total_size, BLOB_BATCH_BYTES + max(sizes, default=0))
 
     async def get_blobs(self, digests: Sequence[Digest]) -> list[Blob | None]:
         """Answer a prefix of `digests`. Any node may return a blob, but only its primary reports absence."""

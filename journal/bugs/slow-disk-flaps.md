@@ -10,7 +10,7 @@
 
 **Fix.** It stays down, and keeps syncing, until an fsync takes under 10 s.
 
-**Test.** `test_node_with_a_slow_disk_stays_out_until_the_disk_is_fast`. `tests/cluster/regressions/slow_disk_blocks_edits.py` checks it on real processes. That script is weaker than
-it was: an untimed write now causes the failover, because the edit that does so still takes 21 s.
+The first write still waited 20 s, so the script's first edit was made untimed. [Comparing a node with its peers](../slow-store-nodes.md) now
+evicts it after 3 s. The 20 s rule remains for more hung disks than may be evicted.
 
-**Cost.** The first write to the slow disk still waits 20 s.
+**Test.** `test_node_with_a_slow_disk_stays_out_until_the_disk_is_fast`. `slow_disk_blocks_edits.py` checks it on real processes, and times every edit again.

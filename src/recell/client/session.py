@@ -81,7 +81,7 @@ class Session:
         self.on_notice: Callable[[str], None] = lambda text: print(f"recell: {text}", file=sys.stderr)
         # One attribute, because any thread may replace the view and what it was computed from.
         self._cached_view: tuple[View, tuple[object, ...]] = (capture_view(self.directory), ())
-        self.store = BlockingStore(config, waits_for_outage=get_task_context() is not None)
+        self.store = BlockingStore(config)
         self.catalog = CatalogClient(self.store.client)
         self.digests = FileDigests(self.store, ClusterFileWorkers(self.store))
         self.files = FileSnapshot(self.digests)

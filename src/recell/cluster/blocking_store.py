@@ -14,7 +14,6 @@ from recell.cluster.content_client import BlobStore, ContentClient
 from recell.cluster.imports import get_attached_blobs
 from recell.cluster.reachability import find_missing_contents
 from recell.cluster.store_client import StoreClient
-from recell.cluster.store_router import RETRY_TIMEOUT
 from recell.formats.content import Content, Payload, get_roots
 from recell.formats.digest import Buffer
 from recell.formats.entry import Entry, Key
@@ -85,12 +84,9 @@ class EventLoopStore:
 
 
 class BlockingStore(EventLoopStore):
-    """Connects to the cluster on an I/O thread of its own.
+    """Connects to the cluster on an I/O thread of its own."""
 
-    If it `waits_for_outage`, connecting is retried for as long as a request.
-    """
-
-    def __init__(self, config: ClusterConfig, *, waits_for_outage: bool = False) -> None:
+    def __init__(self, config: ClusterConfig) -> None:
         retain_freed_buffers()
         self._has_started_connections = False
         with suspend_tracing():
@@ -99,8 +95,7 @@ class BlockingStore(EventLoopStore):
         self._thread = threading.Thread(target=self._run_loop, name="recell-loop", daemon=True)
         self._thread.start()
         try:
-            timeouts = (RETRY_TIMEOUT, RETRY_TIMEOUT) if waits_for_outage else ()
-            super().__init__(self.run(StoreClient.connect(config, *timeouts)), self.loop)
+            super().__init__(self.run(StoreClient.connect(config)), self.loop)
         except BaseException:
             self._stop_loop()
             raise

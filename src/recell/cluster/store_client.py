@@ -11,7 +11,7 @@ from recell.cluster.config import ClusterConfig
 from recell.cluster.gc.guard import NO_SESSION_EPOCH
 from recell.cluster.hedging import ReadHedger
 from recell.cluster.placement import NodeId, ObjectName, Placement, get_partition_indexes
-from recell.cluster.store_router import DISCOVERY_TIMEOUT, REFUSAL_TIMEOUT, StoreRouter
+from recell.cluster.store_router import StoreRouter
 from recell.formats.batches import split_by_length, split_by_size
 from recell.formats.blob import Blob
 from recell.formats.digest import Digest
@@ -46,16 +46,11 @@ class StoreClient(StoreRouter):
     """Awaited when a node refuses `gc_epoch`. If it changes `gc_epoch`, the refused request is repeated."""
 
     @classmethod
-    async def connect(
-        cls,
-        config: ClusterConfig,
-        timeout: float = DISCOVERY_TIMEOUT,
-        refusal_timeout: float = REFUSAL_TIMEOUT,
-    ) -> Self:
+    async def connect(cls, config: ClusterConfig) -> Self:
         """Raises ClusterUnavailableError, AuthenticationError or FormatVersionError."""
         client = cls(config)
         try:
-            await client.discover_routes(timeout, refusal_timeout)
+            await client.discover_routes()
         except BaseException:
             client.close()
             raise

@@ -16,15 +16,12 @@ from recell.cluster.placement import ObjectName, RoutingTable, get_partition_ind
 from recell.cluster.store_messages import WATCH_ROUTES, WatchRequest
 from recell.formats.errors import ClusterError, ClusterUnavailableError, RecellError
 from recell.rpc.connection import DEFAULT_TIMEOUT
-from recell.rpc.errors import ConnectionLostError, raise_if_all_foreign
+from recell.rpc.errors import raise_if_all_foreign
 from recell.rpc.method import Method, Request, Response
 from recell.rpc.pool import ConnectionPool
 
 RETRY_TIMEOUT = 120.0
 MAX_RETRY_DELAY = 0.5
-DISCOVERY_TIMEOUT = 20.0
-# Discovery ends this early if no address accepts a connection.
-REFUSAL_TIMEOUT = 3.0
 # A long poll for the routing table lasts this long, so that a failed node is replaced within a failover.
 WATCH_DURATION = 1.0
 REDUNDANT_WATCH_DURATION = 15.0
@@ -69,12 +66,13 @@ class StoreRouter:
         self._is_closed = False
         self._outage_cause, self._outage_end_time = "", 0.0
 
-    async def discover_routes(
-        self, timeout: float = DISCOVERY_TIMEOUT, refusal_timeout: float = REFUSAL_TIMEOUT
-    ) -> None:
-        """Fetch the routing table from the first seed address that answers, then follow its changes."""
+    async def discover_routes(self) -> None:
+        """Fetch the routing table from the first seed address that answers, then follow its changes.
+
+        A restarting cluster looks like a stopped one, so this waits for `retry_timeout` and says so.
+        """
         loop = asyncio.get_running_loop()
-        start_time = loop.time()
+        start_time, is_reported = loop.time(), False
         seeds = self._random.sample(self.config.store_addresses, len(self.config.store_addresses))
         errors: dict[str, ClusterUnavailableError] = {}
 
@@ -102,12 +100,18 @@ class StoreRouter:
                     if failure is not None:
                         raise failure
                 raise_if_all_foreign([errors.get(seed) for seed in seeds])
-                is_refused = all(isinstance(errors.get(seed), ConnectionLostError) for seed in seeds)
-                limit = min(timeout, refusal_timeout) if is_refused else timeout
-                if not self.routes.version and loop.time() - start_time >= limit:
-                    cause = next(iter(errors.values()), f"{seeds[0]}: no response")
+                duration = loop.time() - start_time
+                if self.routes.version or duration < min(MIN_OUTAGE_DURATION, self.retry_timeout):
+                    continue
+                cause = next(iter(errors.values()), f"{seeds[0]}: no response")
+                if duration >= self.retry_timeout:
                     raise ClusterUnavailableError(
                         f"The cluster is unreachable ({cause}); check it with `recell cluster status`"
+                    )
+                if not is_reported:
+                    is_reported = True
+                    _logger.warning(
+                        "recell: waiting up to %g s for a store node (%s)", self.retry_timeout, cause
                     )
         finally:
             for task in tasks:

@@ -17,15 +17,13 @@ from tests.support.scenarios.workspace import write_notebook
 def check_edits(root, is_control):
     cluster = Cluster(root).start_cluster()
     cluster.delay_disk_syncs("store-1", 0.001 if is_control else 22)
-    cluster.run_command("run", write_notebook(root / "project" / "b.ipynb", ["warm = 1"]), timeout=100)
-    time.sleep(5)
     durations, deadline = [], time.monotonic() + 90
     while (start_time := time.monotonic()) < deadline:
         path = write_notebook(root / "project" / "a.ipynb", [f"value = {len(durations)}"])
         cluster.run_command("run", path, timeout=100)
         durations.append(round(time.monotonic() - start_time))
         time.sleep(2)
-    return max(durations) < 15, "after the failover, each edit takes under 15 s", f"durations={durations}"
+    return max(durations) < 15, "each edit, even the first, takes under 15 s", f"durations={durations}"
 
 
 run_with_faults(check_edits)

@@ -1,4 +1,5 @@
 import asyncio
+import re
 
 import msgspec
 import pytest
@@ -113,15 +114,30 @@ async def test_expired_session_is_refused_until_the_callback_renews_it():
 
 
 @simulated
-async def test_stopped_cluster_is_reported_quickly_and_close_ends_retries():
+async def test_new_client_waits_for_a_restart_and_reports_a_stopped_cluster(caplog):
+    async with SimulatedCluster() as cluster:
+        for node in cluster.nodes.values():
+            node.crash()
+        start_time, connection = get_time(), asyncio.create_task(cluster.connect_client())
+        await asyncio.sleep(4)
+        assert re.search(r"waiting up to 120 s for a store node \(store-.*connection refused", caplog.text)
+        with pytest.raises(ClusterUnavailableError, match=r"unreachable \(store-.*connection refused"):
+            await connection
+        assert get_time() - start_time < 121
+        connection = asyncio.create_task(cluster.connect_client())
+        await asyncio.sleep(60)
+        await cluster.recover()
+        assert await (await connection).lookup([KEY]) == [[]]
+
+
+@simulated
+async def test_close_ends_retries():
     async with SimulatedCluster() as cluster:
         client = await cluster.connect_client()
         for node in cluster.nodes.values():
             node.crash()
-        lookup, start_time = asyncio.create_task(client.lookup([KEY])), get_time()
-        with pytest.raises(ClusterUnavailableError, match=r"unreachable \(store-.*connection refused"):
-            await cluster.connect_client()
-        assert get_time() - start_time < 4
+        lookup = asyncio.create_task(client.lookup([KEY]))
+        await asyncio.sleep(3)
         client.close()
         with pytest.raises(ClusterError, match="client is closed"):
             await lookup

@@ -1,7 +1,7 @@
 """A command that starts while every store node restarts fails after 3 s instead of retrying for 120 s.
 
 Trigger: all store nodes are down for 10 s.
-Cause: `cluster/store_router.py::StoreRouter.discover_routes` gives up after REFUSAL_TIMEOUT.
+Cause: `cluster/store_router.py::StoreRouter.discover_routes` gave up after 3 s of refused connections.
 Control: the command starts after the restart.
 """
 

@@ -10,6 +10,6 @@
 
 **Fix.** Only the components below the deepest existing one must be known words.
 
-**Test.** `tests/reruns/regressions/absent_directory_in_variable_runs_every_time.py`.
+**Test.** `tests/reruns/cases/indirect_inputs.toml`.
 
 **Cost.** Such a path is now saved with its cell, and so reaches bundles.

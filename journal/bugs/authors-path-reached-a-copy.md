@@ -12,7 +12,7 @@ argument had such a path.
 **Fix.** Every text input whose own path was not derived is searched. A task that derived a path depends on the location if its result contains the
 directory. A literal in a binary catalogue is still missed.
 
-**Test.** `tests/reruns/regressions/copy_checks_wrong_file_for_literal_path.py` and `tests/reruns/regressions/copy_gets_authors_source_path.py`.
+**Test.** `tests/reruns/regressions/copy_checks_wrong_file_for_literal_path.py` and `tests/reruns/cases/indirect_inputs.toml`.
 
 **Cost.** Work that derives a path opens its other inputs once more. Not measured.
 

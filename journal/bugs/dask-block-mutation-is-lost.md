@@ -11,6 +11,6 @@ unchanged.
 formula. A tuple that holds an array is watched too, which is how `xarray.map_blocks` passes a block.
 
 **Test.** `test_mutation_reaches_a_persisted_masked_block` in `tests/dask_integration/test_process_local_state.py`,
-and `tests/dask_integration/regressions/persisted_block_mutation_is_lost.py`.
+and `tests/reruns/cases/dask_inputs.toml`.
 
 **Cost.** More operands are hashed before and after a call. Not measured.

@@ -9,6 +9,6 @@ selection had skipped, it was restored with the old rows.
 
 **Fix.** Each cell starts without those, as it does after a restore.
 
-**Test.** `tests/dask_integration/regressions/sorted_dataframe_is_stale.py`.
+**Test.** `tests/reruns/cases/dask_inputs.toml`.
 
 **Cost.** A cell that needs divisions looks up their tasks again, and reads Parquet footers again. Not measured.

@@ -8,6 +8,6 @@
 
 **Fix.** A library has that exemption only below an audited package whose metadata requires it, as pint's requires flexparser.
 
-**Test.** `tests/reruns/regressions/time_read_by_library_callback_is_stale.py`.
+**Test.** `tests/reruns/cases/indirect_inputs.toml`.
 
 **Cost.** A project's copy reruns work in which an audited package's optional dependency reads file times.

@@ -8,6 +8,6 @@
 
 **Fix.** They are inputs of work whose own code tokenizes a buffer.
 
-**Test.** `tests/dask_integration/regressions/incidental_package_changes_dask_token.py`.
+**Test.** `tests/reruns/cases/dask_inputs.toml`.
 
 **Cost.** Such work executes again when one of those packages is installed, upgraded or removed.

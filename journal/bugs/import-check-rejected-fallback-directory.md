@@ -8,6 +8,6 @@
 
 **Fix.** It searches only the directories before the notebook's, once for each module and call.
 
-**Test.** `tests/bundle/regressions/import_check_rejects_fallback_directory.py`.
+**Test.** `tests/reruns/cases/indirect_inputs.toml`.
 
 **Cost.** None is known. The imports were not timed again.

@@ -12,6 +12,6 @@
 its caller uses, so a compiled program or an installed library that compares times is still missed. Counting times for every subprocess
 would rerun all of them in each copy of a project.
 
-**Test.** `tests/reruns/regressions/newest_file_of_script_is_stale.py`.
+**Test.** `tests/reruns/cases/indirect_inputs.toml`.
 
 **Cost.** Such a script reruns after a `touch`, and in a colleague's copy.

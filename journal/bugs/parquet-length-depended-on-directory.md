@@ -11,6 +11,6 @@ recorded them as literals, which conflicted with their origin in the notebook's 
 
 **Fix.** The paths keep the dataframe's origin while Dask reads the statistics.
 
-**Test.** `tests/dask_integration/regressions/parquet_length_depends_on_directory.py`.
+**Test.** `tests/reruns/cases/dask_inputs.toml`.
 
 **Cost.** No more reruns: the same files are inputs, under their relative paths.

@@ -10,6 +10,6 @@ marked as volatile.
 
 **Fix.** A cell that ends with another set of leases than it began with is volatile.
 
-**Test.** `tests/reruns/regressions/restored_cell_does_not_hold_lock.py`.
+**Test.** `tests/reruns/cases/dask_inputs.toml`.
 
 **Cost.** A cell that acquires or releases a lock for another cell runs every time.

@@ -14,7 +14,7 @@ any program starts. A dataset that the notebook closed is saved as closed, and s
 it would open the files of `open_mfdataset` in each run. A cell that leaves a dataset on a replaced file is volatile: with the first change
 alone, it was restored, and the next reader of the dataset failed with a `ReplayError`.
 
-**Test.** `tests/notebook/test_restored_datasets.py`, and `tests/reruns/regressions/restored_dataset_opens_its_file_too_late.py` with and without `--replace`.
+**Test.** `tests/notebook/test_restored_datasets.py`, and `tests/reruns/cases/open_handles.toml` with and without `--replace`.
 
 **Cost.** That cell runs every time. Closing a dataset, and reading it afterwards, count as changes of its variable.
 

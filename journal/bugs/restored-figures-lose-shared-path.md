@@ -11,6 +11,6 @@
 **Fix.** A writable path is aliased if a variable, a user's object, a `PathPatch` or a `PathCollection` holds it.
 
 **Test.** `path_shared_by_variable_and_figure` in `tests/reruns/cases/hidden_state.toml`, and
-`tests/reruns/regressions/restored_figures_lose_shared_path.py`.
+`tests/reruns/cases/indirect_inputs.toml`.
 
 **Cost.** Figures that share such a path are saved and loaded together; not measured.

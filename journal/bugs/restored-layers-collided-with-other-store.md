@@ -13,6 +13,6 @@ new directory.
 chunks. Changing only the token of `open_dataset` missed a later `chunk()`. A repeated cell has a key of
 its own.
 
-**Test.** `tests/dask_integration/regressions/restored_array_collides_with_other_store.py` and `tests/dask_integration/regressions/reopened_store_equals_persisted_old_data.py`.
+**Test.** `tests/dask_integration/regressions/restored_array_collides_with_other_store.py` and `tests/reruns/cases/dask_inputs.toml`.
 
 **Cost.** The Dask names of such arrays differ between copies of a project and between continued checkpoints; the effect on reuse was not measured.

@@ -8,6 +8,6 @@
 
 **Fix.** That exception is undone for sets with reproducible hashes.
 
-**Test.** `tests/execution/regressions/task_reorders_aliased_set.py`.
+**Test.** `tests/reruns/cases/indirect_inputs.toml`.
 
 **Cost.** An equal set of numbers with another order reruns the task.

@@ -23,4 +23,4 @@ it can [roll the file back](going-back-kept-discarded-files.md).
 
 **Regression.** Loading can precede a cell's observation, when the hook that records each opened file was inert. A chunked dataset then
 read the file that replaced its own. That hook is now permanent.
-`tests/reruns/regressions/restored_dataset_opens_its_file_too_late.py --replace` shows it. A packed layer had [an older bug](restored-chunked-dataset-read-replacing-file.md).
+`tests/reruns/cases/open_handles.toml --replace` shows it. A packed layer had [an older bug](restored-chunked-dataset-read-replacing-file.md).

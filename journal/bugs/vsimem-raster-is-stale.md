@@ -11,6 +11,6 @@
 **Fix.** A write to such a path through `rasterio.open` or pyogrio is a seen change of that library.
 
 **Test.** `vector_file_in_memory_of_gdal` in `tests/reruns/cases/hidden_state.toml`, and
-`tests/reruns/regressions/vsimem_raster_is_stale.py`.
+`tests/reruns/cases/indirect_inputs.toml`.
 
 **Cost.** Those cells are replayed.

@@ -14,7 +14,7 @@ are restored as views. The array of an index is linked like the index itself, so
 them again. A read-only array joins nothing.
 
 **Test.** `tests/reruns/cases/index_labels.toml`, and the scripts `tests/reruns/regressions/pandas_2_shared_labels_are_copied.py` and
-`tests/reruns/regressions/write_to_index_array_is_missed.py`.
+`tests/reruns/cases/indirect_inputs.toml`.
 
 **Cost.** Each cell hashes the labels of the variables that it read once more. If that array holds objects, an
 edit of one derivation executes its siblings. A slice of the index that was saved before that is not reached.

@@ -7,8 +7,6 @@ Cause: `TaskTable.effects` holds the task's original `Entry.effects`, which is i
 Control: the cell copies the token itself.
 """
 
-# cases: default default
-
 from tests.support.scenarios.script import IS_CONTROL, SetupError
 from tests.support.scenarios.sites import Sites
 from tests.support.scenarios.workspace import run_in, write_file, write_notebook

@@ -9,7 +9,7 @@ Control: the same call on data in memory.
 Extra packages: xarray, dask, netCDF4.
 """
 
-# cases: default --partner
+# cases: --partner
 
 import shutil
 import sys

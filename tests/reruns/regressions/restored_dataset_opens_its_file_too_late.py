@@ -8,7 +8,9 @@ Cause: a restored dataset has no open file. xarray opens it at the first read, a
 Control: the dataset is loaded into memory when it is opened.
 """
 
-# cases: default --replace
+# cases: --replace
+# requires: rioxarray
+# Without the optional libraries, this is an open bug: see tests/reruns/cases/open_handles.toml.
 
 import sys
 

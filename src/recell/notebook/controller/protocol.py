@@ -39,6 +39,12 @@ class RunRequest(msgspec.Struct):
     progress: bytes = b""
 
 
+class _EventHolder(msgspec.Struct):
+    """msgspec analyzes the type of a field once, but a bare union in every call, which takes 8 µs."""
+
+    event: Event
+
+
 def write_message(descriptor: int, message: RunRequest | Event) -> None:
     data = memoryview(f"\n{_encode_json(msgspec.to_builtins(message))}\n".encode())
     while data:
@@ -71,5 +77,4 @@ def _decode_event(line: bytes) -> Event | None:
         fields = json.loads(line)
     except json.JSONDecodeError:
         return None
-    event: Event = msgspec.convert(fields, Event)
-    return event
+    return msgspec.convert({"event": fields}, _EventHolder).event

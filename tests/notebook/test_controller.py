@@ -104,6 +104,18 @@ def test_death_of_the_cell_process_names_the_cell_and_the_cause(project, stateme
     project.check([first_cell, "x + 1"], executed=[2])
 
 
+def test_last_native_output_and_the_line_of_a_crash_are_shown_once(project):
+    statements = ["os.write(2, b'early\\n')", "print(1, file=sys.stderr)", "os.write(2, b'last\\n')"]
+    result = project.run(["\n".join(["import os, sys", *statements, "os.abort()"])], exit_code=1)
+    for text in (result.process.stderr, result.outputs[0][0]["text"]):
+        assert text.startswith("early\n1\nlast\nFatal Python error: Aborted") and "line 6 in <module>" in text
+
+
+def test_report_holds_an_error_that_is_not_unicode(project):
+    result = project.run(["import os\nraise ValueError(os.fsdecode(b'\\xff'))"], exit_code=1)
+    assert result.report["cells"][0]["error"] == "ValueError: \udcff"
+
+
 def test_death_is_reported_while_a_fork_of_the_cell_process_lives(project):
     cell = "import os, time\nif not os.fork():\n    time.sleep(600)\nos._exit(1)"
     with start_run(project, [cell]) as run:

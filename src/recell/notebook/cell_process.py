@@ -2,6 +2,7 @@
 
 import atexit
 import contextlib
+import faulthandler
 import os
 import threading
 from typing import NoReturn
@@ -15,6 +16,7 @@ from recell.notebook.controller.protocol import INTERRUPT_BYTE, read_request, wr
 from recell.notebook.interrupts import interrupt_listeners, record_interrupts
 from recell.notebook.process_exit import close_writable_files, exit_without_finalizing
 from recell.notebook.runner import NotebookRunner
+from recell.notebook.spools import Spool
 
 
 class ControllerConnection:
@@ -35,6 +37,11 @@ class ControllerConnection:
         if os.getpid() == self._process_id:
             os.write(self._event_writer, INTERRUPT_BYTE)
 
+    def open_spool(self, spool_index: int, path: str) -> Spool:
+        file = open(path, "a+b", buffering=0)  # noqa: SIM115
+        os.unlink(path)
+        return Spool(file, lambda offset: self.send_event(events.SpoolRead(spool_index, offset)))
+
     def restart_process(self, progress: bytes) -> NoReturn:
         """Exit at once, since the exit handlers of cells belong to the end of the run."""
         self.send_event(events.RestartRequested(progress))
@@ -51,6 +58,8 @@ def run_cell_process(request_reader: int, event_writer: int) -> None:
     connection = ControllerConnection(request_reader, event_writer)
     if (request := read_request(connection.request_reader)) is None:
         return
+    spools = [connection.open_spool(*item) for item in enumerate(request.spool_paths)]
+    faulthandler.enable(2, all_threads=False)  # As in ipykernel, a crash shows the line that caused it.
     atexit.register(close_writable_files)
     runner = None
     try:
@@ -59,7 +68,9 @@ def run_cell_process(request_reader: int, event_writer: int) -> None:
         if request.cluster_file is not None:
             os.environ["RECELL_CLUSTER"] = request.cluster_file
         session, name = start_notebook_session(request.path, request.name)
-        runner = NotebookRunner(session, name, request, connection.send_event, connection.restart_process)
+        runner = NotebookRunner(
+            session, name, request, spools, connection.send_event, connection.restart_process
+        )
         checkpoint = runner.run_cells()
         event = events.RunEnded("completed", "", checkpoint, bool(checkpoint) and _is_pending(session, name))
     except KeyboardInterrupt:

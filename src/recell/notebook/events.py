@@ -94,6 +94,13 @@ class RestartRequested(_Event):
     progress: bytes
 
 
+class SpoolRead(_Event):
+    """The process has reported the first `offset` bytes of the spool with the index `spool_index`."""
+
+    spool_index: int
+    offset: int
+
+
 class InterruptHandled(_Event):
     """The process has received a SIGINT."""
 
@@ -125,6 +132,7 @@ Event: TypeAlias = (
     | CellFinished
     | RunEnded
     | RestartRequested
+    | SpoolRead
     | InterruptHandled
     | ProcessExited
 )

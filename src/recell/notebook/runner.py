@@ -37,6 +37,7 @@ from recell.notebook.report import CellReport
 from recell.notebook.reporting.reruns import UneditedReruns
 from recell.notebook.saving.checkpoint_writer import CheckpointWriter
 from recell.notebook.saving.commit_pacing import is_commit_due
+from recell.notebook.spools import Spool
 from recell.notebook.state import State
 from recell.tracing.hooks.faults import INTERRUPTED, fault_reasons
 from recell.tracing.locations.paths import format_subject
@@ -65,6 +66,7 @@ class NotebookRunner:
         session: Session,
         name: str,
         request: RunRequest,
+        spools: list[Spool],
         emit: events.EventSink,
         restart_process: Callable[[bytes], NoReturn],
     ) -> None:
@@ -72,7 +74,7 @@ class NotebookRunner:
         check_plain_name(name)
         session.store.start_connections()
         session.store.run(session.catalog.check_writable(name))
-        self._emit, self._restart_process = emit, restart_process
+        self._spools, self._emit, self._restart_process = spools, emit, restart_process
         self.progress, document = RunProgress.decode(request.progress), Document(request.notebook)
         self._name, self._cells = name, document.code_cells
         self._sources = [
@@ -373,7 +375,7 @@ class NotebookRunner:
             import recell.notebook.executor  # noqa: F401
             from recell.notebook.ipython.headless_shell import HeadlessShell
 
-            return HeadlessShell.create(self._forward_message)
+            return HeadlessShell.create(self._forward_message, self._spools)
 
     def _start_shell(self) -> tuple["HeadlessShell", "Supervisor | None"]:
         shell = self._shell

@@ -1,10 +1,13 @@
 """Running a notebook in cell processes, and turning their events into output, files and an exit status."""
 
 import contextlib
+import json
 import os
 import signal
+import tempfile
 import threading
 import time
+from collections.abc import Iterator
 
 import msgspec
 
@@ -16,7 +19,9 @@ from recell.notebook.controller.run_record import RunRecord
 from recell.notebook.controller.signals import TERMINATING_SIGNALS, SignalForwarder
 from recell.notebook.controller.terminal import Terminal
 from recell.notebook.document import Document, write_file_atomically
+from recell.notebook.records import Message
 from recell.notebook.report import RunReport, format_duration
+from recell.notebook.spools import STREAM_NAMES, Spool
 
 _EXIT_STATUSES = {"completed": 0, "interrupted": 1, "error": 1, "bad_input": 2}
 _SAVED_WORK_NOTICE = "Finished cells and tasks stay saved, and the next run continues from them."
@@ -67,6 +72,8 @@ class RunController:
             descriptors.callback(os.close, process.event_reader)
             descriptors.callback(os.close, process.lifeline_writer)
             request_pipe.callback(os.close, process.request_writer)
+            spools = [descriptors.enter_context(_create_shared_spool()) for _ in STREAM_NAMES]
+            request = msgspec.structs.replace(request, spool_paths=[spool.file.name for spool in spools])
             with contextlib.suppress(BrokenPipeError):  # ProcessExited follows.
                 write_message(process.request_writer, request)
             for batch in read_event_batches(process.event_reader):
@@ -79,13 +86,27 @@ class RunController:
                         case events.RunEnded():
                             self._end_run(event)
                             request_pipe.close()
+                        case events.SpoolRead():
+                            spools[event.spool_index].offset = event.offset
                         case events.ProcessExited():
+                            if progress is None and self._exit_status is None:
+                                self._report_unread_output(spools)
                             return event, progress
                         case _:
-                            self._record.handle_event(event)
-                            self._terminal.handle_event(event)
+                            self._report_event(event)
                 self._terminal.flush_streams()
         raise AssertionError("the event pipe ended without ProcessExited")
+
+    def _report_event(self, event: events.Event) -> None:
+        self._record.handle_event(event)
+        self._terminal.handle_event(event)
+
+    def _report_unread_output(self, spools: list[Spool]) -> None:
+        for name, spool in zip(STREAM_NAMES, spools, strict=True):
+            # A surviving subprocess may keep writing.
+            size = os.fstat(spool.file.fileno()).st_size - spool.offset
+            if text := os.pread(spool.file.fileno(), size, spool.offset).decode(errors="replace"):
+                self._report_event(events.OutputProduced(Message("stream", {"name": name, "text": text})))
 
     def _report_exit(self, process: CellProcess) -> None:
         """A fork of the cell process may keep the event pipe open, so its end cannot mark the exit."""
@@ -120,8 +141,18 @@ class RunController:
         if self._output_path:
             write_file_atomically(self._output_path, self._record.encode_notebook())
         if self._report_path:
-            data = msgspec.json.format(msgspec.json.encode(self._record.report))
-            write_file_atomically(self._report_path, data + b"\n")
+            text = json.dumps(msgspec.to_builtins(self._record.report), indent=2, ensure_ascii=False)
+            write_file_atomically(self._report_path, f"{text}\n".encode(errors="backslashreplace"))
+
+
+@contextlib.contextmanager
+def _create_shared_spool() -> Iterator[Spool]:
+    with tempfile.NamedTemporaryFile("rb", prefix="recell-output-", delete=False) as file:
+        try:
+            yield Spool(file)
+        finally:
+            with contextlib.suppress(FileNotFoundError):  # The cell process unlinks it when it starts.
+                os.unlink(file.name)
 
 
 def _summarize_run(report: RunReport) -> str:

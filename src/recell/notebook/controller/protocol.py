@@ -25,6 +25,7 @@ class RunRequest(msgspec.Struct):
     """`notebook` is the file at `path` with its parameters injected, and without outputs.
 
     `progress` is that of the last RestartRequested, if any. `has_terminal` describes standard error.
+    The cell process opens and unlinks `spool_paths`, one for each of STREAM_NAMES.
     The other fields are options of `recell run`; `max_rerun` is in seconds.
     """
 
@@ -37,6 +38,7 @@ class RunRequest(msgspec.Struct):
     max_rerun: float | None
     has_terminal: bool
     progress: bytes = b""
+    spool_paths: list[str] = []
 
 
 class _EventHolder(msgspec.Struct):

@@ -5,9 +5,8 @@ import contextlib
 import io
 import os
 import sys
-import tempfile
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 from IPython.core.displayhook import DisplayHook
@@ -17,6 +16,7 @@ from traitlets.config import Config
 from recell.fingerprint.shell_streams import shell_streams
 from recell.notebook.ipython.tracked_shell import TrackedShell
 from recell.notebook.outputs import convert_to_json
+from recell.notebook.spools import Spool
 
 
 class HeadlessShell(TrackedShell):
@@ -25,8 +25,12 @@ class HeadlessShell(TrackedShell):
     on_message: Callable[[str, dict[str, Any]], None]
 
     @classmethod
-    def create(cls, on_message: Callable[[str, dict[str, Any]], None]) -> "HeadlessShell":
+    def create(
+        cls, on_message: Callable[[str, dict[str, Any]], None], spools: Sequence[Spool] = ()
+    ) -> "HeadlessShell":
+        """`spools` are those of standard output and standard error. By default they are private files."""
         shell = cls.instance(
+            spools=spools or (Spool.create(), Spool.create()),
             config=Config({"HistoryManager": {"enabled": False}}),
             displayhook_class=_ResultHook,
             display_pub_class=_Publisher,
@@ -37,8 +41,11 @@ class HeadlessShell(TrackedShell):
         shell.register_magic_function(lambda line: None, "line", "recell")
         return shell
 
-    def __init__(self, **options: Any) -> None:
-        self._streams = [_CapturedStream(self, "stdout", 1), _CapturedStream(self, "stderr", 2)]
+    def __init__(self, spools: Sequence[Spool], **options: Any) -> None:
+        self._streams = [
+            _CapturedStream(self, "stdout", 1, spools[0]),
+            _CapturedStream(self, "stderr", 2, spools[1]),
+        ]
         shell_streams.update((stream.name, stream) for stream in self._streams)
         super().__init__(**options)
 
@@ -103,12 +110,11 @@ class _CapturedStream(io.TextIOBase):
 
     encoding = "utf-8"
 
-    def __init__(self, shell: HeadlessShell, name: str, descriptor: int) -> None:
+    def __init__(self, shell: HeadlessShell, name: str, descriptor: int, spool: Spool) -> None:
         self.name = name
         self._shell = shell
         self._descriptor = descriptor
-        self._spool = tempfile.TemporaryFile("a+b", buffering=0)  # noqa: SIM115
-        self._spool_offset = 0
+        self._spool = spool
         self._decoder = codecs.getincrementaldecoder(self.encoding)("replace")
         self._process_id = os.getpid()
         self._lock = threading.RLock()
@@ -118,7 +124,7 @@ class _CapturedStream(io.TextIOBase):
     def redirect_output(self) -> Iterator[None]:
         original_stream, original_descriptor = getattr(sys, self.name), os.dup(self._descriptor)
         original_stream.flush()
-        os.dup2(self._spool.fileno(), self._descriptor)
+        os.dup2(self._spool.file.fileno(), self._descriptor)
         setattr(sys, self.name, self._cell_stream)
         try:
             yield
@@ -134,7 +140,7 @@ class _CapturedStream(io.TextIOBase):
         if not isinstance(text, str):
             raise TypeError(f"write() argument must be str, not {type(text).__name__}")
         if os.getpid() != self._process_id:
-            self._spool.write(text.encode(errors="replace"))
+            self._spool.file.write(text.encode(errors="replace"))
         elif text:
             with self._lock:
                 self.flush()
@@ -142,11 +148,10 @@ class _CapturedStream(io.TextIOBase):
         return len(text)
 
     def flush(self) -> None:
-        if os.getpid() != self._process_id or self._spool.closed:
+        if os.getpid() != self._process_id or self._spool.file.closed:
             return
         with self._lock:
-            while data := os.pread(self._spool.fileno(), 2**16, self._spool_offset):
-                self._spool_offset += len(data)
+            for data in self._spool.read_new_data():
                 self._shell.record_message("stream", {"name": self.name, "text": self._decoder.decode(data)})
 
     def fileno(self) -> int:

@@ -1,5 +1,7 @@
 """`%%recell force` executes the tasks of a cell, whether or not the cell has a saved execution."""
 
+import json
+
 import pytest
 
 from tests.support.notebooks import Project
@@ -65,3 +67,12 @@ def test_volatile_parents_share_the_new_result_of_their_task(project):
     result = project.run([definitions, source])
     assert result.texts[1] == "[2, 2, 2]\n"
     assert result.counts == {"read": 1}
+
+
+def test_plan_says_that_a_forced_cell_executes(project):
+    project.run(["%%recell force\nx = 1", "print(x)"])
+    plan = json.loads(
+        project.run_command("plan", project.notebook_path, "--name", project.name, "--json").stdout
+    )
+    expected = [("execute", "forced"), ("uncertain", "depends on x of cell 1")]
+    assert [(cell["status"], cell["reason"]) for cell in plan["cells"]] == expected

@@ -59,7 +59,9 @@ def plan_cells(engine: Engine, texts: list[str]) -> list[PlannedCell]:
     for index, source in enumerate(map(engine.identify_source, sources), 1):
         cell = create_unindexed_cell(CellRecord(source.digest))
         outcome = cell if source.is_empty else engine.index.find_cell(source.digest, engine.state)
-        if isinstance(outcome, Miss) and outcome.rebase_candidate:
+        if source.is_forced and not source.is_empty:
+            outcome = Miss(reason="forced")
+        elif isinstance(outcome, Miss) and outcome.rebase_candidate:
             outcome = _drop_inherited_variables(outcome.rebase_candidate)
         written_names: set[str] = set()
         if isinstance(outcome, Miss):

@@ -53,7 +53,6 @@ def test_both_executions_and_later_lookups_have_one_winner(cluster, monkeypatch,
     assert len({winner.entry for winner in winners}) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an entry is visible before its verdict")
 def test_lookup_during_a_race_restores_only_the_winner(cluster, monkeypatch):
     def list_restored_entries(names):
         code, state, cells = os.urandom(32), State(), []
@@ -74,3 +73,27 @@ def test_lookup_during_a_race_restores_only_the_winner(cluster, monkeypatch):
 
     for names in (("left", "right"), ("right", "left")):
         assert len(set(list_restored_entries(names))) == 1
+
+
+def test_lookup_before_the_verdict_restores_the_winner(cluster, monkeypatch):
+    """The lookup sees only the later entry, and the rival arrives before that entry's owner looks for it."""
+    code, state, cells = os.urandom(32), State(), []
+    prepare_save(code, "left", State(settings={"left": b"other"}))[1].save_cell()
+    (index, delayed), (_, rival) = (prepare_save(code, name, state) for name in ("right", "left"))
+    publish_entries, list_candidates = index.publish_entries, index.list_candidates
+
+    def publish_before_lookup(*arguments):
+        result = publish_entries(*arguments)
+        cells.append(CellIndex(get_session()).find_cell(code, state))
+        monkeypatch.setattr(index, "list_candidates", list_after_rival)
+        return result
+
+    def list_after_rival(*arguments):
+        if len(cells) == 1:
+            cells.append(rival.save_cell())
+        return list_candidates(*arguments)
+
+    monkeypatch.setattr(index, "publish_entries", publish_before_lookup)
+    cells.append(delayed.save_cell())
+    cells.append(CellIndex(get_session()).find_cell(code, state))
+    assert len(cells) == 4 and len({cell.entry for cell in cells}) == 1

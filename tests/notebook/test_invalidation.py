@@ -1,9 +1,5 @@
 """`invalidate` reaches the tasks that outlived their callers, and counts each task once."""
 
-import os
-import subprocess
-import sys
-
 import pytest
 
 from tests.support.cluster import wait_until
@@ -83,16 +79,8 @@ def test_invalidate_discards_the_results_of_unfinished_calls(
 
 def test_invalidate_discards_the_result_of_a_task_that_is_still_running(project):
     run_failing_notebook(project, True, CRASH, TASK_CALL)
-    command = subprocess.Popen(
-        [sys.executable, "-P", "-m", "recell", "invalidate", project.name, "--cell", "2"],
-        cwd=project.directory,
-        env=os.environ | project.environment,
-        stderr=subprocess.PIPE,
-    )
-    command.stderr.readline()  # Returns when the command reports that it waits, or exits.
+    project.run_command("invalidate", project.name, "--cell", "2")
     (project.log_directory / "gate").touch()
-    command.communicate()
-    assert command.returncode == 0
     assert project.run().texts[1] == "new\n"
 
 
@@ -134,18 +122,62 @@ def test_tasks_of_a_forked_process_are_discarded(project, setup, call, is_forced
     assert (result.texts[2], result.counts) == ("new\n", {})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new interpreter does not report its calls")
-def test_tasks_of_a_subprocess_are_discarded(project):
+SUBPROCESS_DEFINITIONS = """import pathlib, subprocess, sys, recell
+script = {!r}
+def start_client():
+    return subprocess.Popen([sys.executable, "-c", script], stdin=-1, stdout=-1, text=True)
+def run_client():
+    return start_client().communicate("\\n")[0]"""
+
+
+@pytest.mark.parametrize("is_forced", [False, True])
+@pytest.mark.parametrize(
+    ("setup", "call"),
+    [
+        ("pass", "run_client()"),
+        ("pass", "recell.task(run_client).submit().result()"),
+        ("process = start_client()", "process.communicate('\\n')[0]"),
+    ],
+)
+def test_tasks_of_a_subprocess_are_discarded(project, setup, call, is_forced):
     database = project.log_directory / "database"
     script = (
-        POOL_DEFINITIONS.format(str(database)).replace('COUNT("query")', "") + "\nprint(*submit_queries())"
+        f"import os, recell\nos.environ.update({project.environment})\ninput()\n"
+        f"print(recell.task(lambda: open({str(database)!r}).read()).submit().result())"
     )
-    source = f"import subprocess, sys\nprint(subprocess.check_output([sys.executable, '-c', {script!r}]))"
+    cells = [SUBPROCESS_DEFINITIONS.format(script), setup, f"print({call}.strip())"]
     database.write_text("old")
-    project.run([source])
+    project.run(cells)
     database.write_text("new")
-    project.run_command("invalidate", project.name, "--cell", "1")
-    assert "new" in project.run().texts[0]
+    if not is_forced:
+        project.run_command("invalidate", project.name, "--cell", "3")
+    assert (
+        project.run([*cells[:2], f"%%recell force\nprint(*{call}.split())"] if is_forced else cells).texts[2]
+        == "new\n"
+    )
+    database.write_text("newer")
+    assert project.run(cells).texts[2] == "new\n"
+
+
+def test_execution_after_invalidate_keeps_the_results_that_were_recomputed_since(project):
+    definitions = "import pathlib, recell\ncount_call = recell.task(lambda index: COUNT('task'))"
+    stop_path = project.log_directory / "stop"
+    source = f"""import multiprocessing
+count_call.submit(0).result()
+def submit_call(): count_call.submit(1).result()
+process = multiprocessing.get_context("fork").Process(target=submit_call)
+process.start(), process.join()
+assert not pathlib.Path({str(stop_path)!r}).exists()
+del process"""
+    assert project.run([definitions, source]).counts == {"task": 2}
+    project.run_command("invalidate", project.name, "--cell", "2")
+    assert project.copy_for_colleague().run([definitions, "count_call.submit(0).result()"]).counts == {
+        "task": 1
+    }
+    stop_path.touch()
+    assert project.run(exit_code=1).counts == {"task": 1}
+    stop_path.unlink()
+    assert project.run().counts == {}
 
 
 def test_invalidate_counts_a_task_of_several_executions_once(project):

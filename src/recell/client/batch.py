@@ -70,7 +70,6 @@ class Batch(ResultColumn):
         self.force_id = b""
         # Is called with the arguments of `set_results`, before any thread can read those results.
         self.on_results: Callable[[Sequence[int], Sequence[Content]], None] | None = None
-        self.on_fingerprints: Callable[[list[Digest]], None] | None = None
         self.executed_count = 0
         self.first_missed_fingerprint = b""
         self.observations: set[Observation] = set()
@@ -136,8 +135,6 @@ class Batch(ResultColumn):
             fingerprints = list(map(self.samples.add_rank, indices, fingerprints))
         for index, fingerprint in zip(indices, fingerprints, strict=True):
             self.fingerprints[index] = fingerprint
-        if self.on_fingerprints:
-            self.on_fingerprints(fingerprints)
         return fingerprints
 
 

@@ -1,8 +1,9 @@
-"""Discarding the saved results of the tasks that a `%%recell force` cell submits."""
+"""Discarding the saved results of the tasks that a forced cell submits."""
 
 import asyncio
 import contextlib
 import itertools
+from collections.abc import Collection
 from typing import TYPE_CHECKING
 
 from recell.client.failures import TaskError
@@ -21,10 +22,15 @@ if TYPE_CHECKING:
 
 
 class ForcedTasks:
-    """Keeps the results that this execution of the cell has computed, which its equal calls share."""
+    """Keeps the results of the execution `force_id`, which its equal calls share.
 
-    def __init__(self, session: "Session", force_id: bytes = b"") -> None:
-        self._session, self._force_id = session, force_id or session.assign_force_id()
+    It also keeps `discarded_tasks`, by fingerprint and variant: one that has a result has been recomputed.
+    """
+
+    def __init__(
+        self, session: "Session", force_id: bytes, discarded_tasks: Collection[tuple[Digest, bytes]] = ()
+    ) -> None:
+        self._session, self._force_id, self._discarded_tasks = session, force_id, discarded_tasks
         self._lock = asyncio.Lock()
         self._marker = make_execution_marker(self._force_id)
         self._is_nested = get_task_context() is not None
@@ -33,7 +39,7 @@ class ForcedTasks:
     def end_execution(self) -> None:
         """Keep obsolete attempts of the cell's tasks, such as those on a paused worker, from discarding."""
         store = self._session.store
-        store.run(store.client.discard([self._marker]))  # A forked process may have published it.
+        store.run(store.client.discard([self._marker]))  # Another process may have published it.
 
     async def discard_results(self, fingerprints: list[Digest], view: View) -> None:
         """Discard the results that would answer `fingerprints` in `view`, and those of their nested tasks."""
@@ -56,7 +62,9 @@ class ForcedTasks:
             entries = {
                 (fingerprint, match[0].variant): match[0]
                 for fingerprint, match in zip(fingerprints, matches, strict=True)
-                if match and (fingerprint, match[0].variant) not in visited
+                if match
+                and (fingerprint, match[0].variant) not in visited
+                and (fingerprint, match[0].variant) not in self._discarded_tasks
             }
             markers = [
                 make_force_marker(self._force_id, make_key(EntryKind.TASK, fingerprint), entry)[0]
@@ -65,9 +73,7 @@ class ForcedTasks:
             for name in list(itertools.compress(entries, await store.client.lookup(markers))):
                 del entries[name]
             if entries and self._is_nested and not (await store.client.lookup([self._marker[0]]))[0]:
-                raise TaskError(
-                    "The execution of the `%%recell force` cell that submitted this task has ended"
-                )
+                raise TaskError("The execution of the forced cell that submitted this task has ended")
             with contextlib.suppress(ContentMissingError):
                 nested = await load_task_results(store.contents, [item.tasks for item in entries.values()])
                 await discard_tasks(store.client, nested, namespaces)

@@ -1,13 +1,11 @@
-"""Tells a parent task's worker of each nested call and result, for `invalidate` after the parent's death."""
+"""Tells a parent task's worker of each nested result, for `invalidate` after the parent's death."""
 
 from collections.abc import Sequence
 
 from recell.client.batch import Batch
 from recell.client.failures import DeferredFailure
-from recell.execution.forked_calls import is_forked_process, report_forked_calls
 from recell.execution.task_context import TaskContext
 from recell.formats.content import Content
-from recell.formats.digest import Digest
 from recell.formats.task_tree import TaskTable
 
 
@@ -30,10 +28,5 @@ def report_batch(batch: Batch, context: TaskContext) -> None:
         if table.results or table.subtrees:
             context.report_tables([table])
 
-    def report_calls(fingerprints: list[Digest]) -> None:
-        if is_forked_process():
-            report_forked_calls(fingerprints)
-        context.report_tables([TaskTable(batch.name, [], [], [], unfinished_fingerprints=fingerprints)])
-
     report_results(range(len(batch.results)), batch.results)
-    batch.on_results, batch.on_fingerprints = report_results, report_calls
+    batch.on_results = report_results

@@ -29,12 +29,7 @@ from recell.cluster.config import ClusterConfig
 from recell.cluster.embedded import resolve_cluster
 from recell.cluster.imports import load_import_details
 from recell.execution.files.client import ClusterFileWorkers
-from recell.execution.forked_calls import (
-    FORCE_ID_SIZE,
-    get_shared_force_id,
-    is_forked_process,
-    report_forked_calls,
-)
+from recell.execution.force_ids import get_shared_force_id
 from recell.execution.task_context import TaskContext, get_task_context
 from recell.fingerprint.files import set_file_resolver
 from recell.fingerprint.input_binding import set_process_binding
@@ -255,12 +250,10 @@ class Session:
             self._log.batches.append(batch)
             batch.is_logged, batch.written_files = True, self._log.written_files
             batch.discard_results, batch.force_id = self._log.discard_results, self._log.force_id
-        if is_forked_process():
-            batch.on_fingerprints = batch.on_fingerprints or report_forked_calls
-            if not self._log and (force_id := get_shared_force_id()):
-                from recell.client.forced_tasks import ForcedTasks
+        elif force_id := get_shared_force_id():
+            from recell.client.forced_tasks import ForcedTasks
 
-                batch.discard_results, batch.force_id = ForcedTasks(self, force_id).discard_results, force_id
+            batch.discard_results, batch.force_id = ForcedTasks(self, force_id).discard_results, force_id
         self.evaluator.add_batch(batch)
 
     def is_forced(self) -> bool:
@@ -269,14 +262,6 @@ class Session:
         if context:
             return bool(context.force_id)
         return bool(self._log.discard_results if self._log else get_shared_force_id())
-
-    def assign_force_id(self) -> bytes:
-        """Give the running work's tasks a `TaskGroup.force_id`, which nested ones inherit, and return it."""
-        context = get_task_context()
-        force_id = context.force_id if context else os.urandom(FORCE_ID_SIZE)
-        if self._log:
-            self._log.force_id = force_id
-        return force_id
 
     def get_unfinished_polls(self) -> dict[object, set[int]] | None:
         """Return those of the running cell or task (polls.py), if there is one."""
@@ -288,8 +273,6 @@ class Session:
 
     def add_task_table(self, table: TaskTable) -> None:
         """Make the running cell reference the index entries in `table`, without counting them as tasks."""
-        if is_forked_process():
-            report_forked_calls(table.fingerprints)
         if self._log and table not in self._log.tables[-1:]:
             self._log.tables.append(table)
             if context := get_task_context():
@@ -347,7 +330,8 @@ class Session:
         if context.force_id:
             from recell.client.forced_tasks import ForcedTasks
 
-            log.discard_results = ForcedTasks(self).discard_results
+            log.force_id = context.force_id
+            log.discard_results = ForcedTasks(self, context.force_id).discard_results
 
         def merge_summary() -> None:
             self._log = None

@@ -1,6 +1,6 @@
 """The tasks that one cell, or one task with nested submits, used."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from concurrent.futures import CancelledError
 from typing import TYPE_CHECKING, cast
 
@@ -59,9 +59,6 @@ class TaskLog:
         # Is set for a forced cell, whose tasks must not be reused.
         self.discard_results: ResultDiscarder | None = None
         self.force_id = b""
-        self.on_finish: Callable[[], None] = lambda: (
-            None
-        )  # Is called by `summarize`, once no task is pending.
         self.unfinished_polls: dict[object, set[int]] = {}
         self.awaited_segments: set[tuple[object, range]] = set()  # Only those after an unfinished poll.
         self._session = session
@@ -115,7 +112,6 @@ class TaskLog:
         from recell.client.awaited_inputs import has_unawaited_poll
 
         self.wait()
-        self.on_finish()
         observations: set[Observation] = set()
         versions: set[tuple[str, str]] = set()
         effects: list[FileEffect] = []
@@ -201,11 +197,7 @@ def _build_table(name: str, batches: "list[Batch]") -> TaskTable:
         unsaved = (
             {index for index, item in enumerate(batch.results) if not item} if batch.pending_count else set()
         )
-        errors = batch.errors.copy()
-        cancelled = {index for index, error in errors.items() if isinstance(error, CancelledError)}
-        unfinished = sorted((unsaved - errors.keys() | cancelled) - batch.withdrawn_indices)
-        table.unfinished_fingerprints += filter(None, map(batch.fingerprints.__getitem__, unfinished))
-        unsaved |= errors.keys() | batch.volatile_reasons.copy().keys()
+        unsaved |= batch.errors.copy().keys() | batch.volatile_reasons.copy().keys()
         effect_indices = range(len(batch.results) if has_files else 0)
         for target, column in (
             (table.fingerprints, batch.fingerprints),

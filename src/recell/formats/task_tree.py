@@ -25,8 +25,7 @@ class TaskTable(msgspec.Struct, array_like=True, omit_defaults=True):
 
     `effects` is empty, or a fourth column with the hash of `Entry.effects` of each task that has any.
     The content itself may be inline, and would put excluded files into bundles.
-    `unfinished_fingerprints` are the calls that were cancelled, or pending when their parent failed. Only
-    `invalidate` reads them. One that also has a row in the tree has finished.
+    `unfinished_fingerprints` occur only in the trees of release 0.3.0, and are not used.
     """
 
     name: str

@@ -32,11 +32,13 @@ from recell.formats.merkle import ContentTree, build_tree
 from recell.formats.records import encode_record, load_available_records, load_record, load_records
 from recell.formats.trace import Effects, Observation, ObservationKind
 from recell.notebook.cell_source import CELL_VERSION
-from recell.notebook.dependencies import resolve_reads
+from recell.notebook.dependencies import describe_changes, resolve_reads
 from recell.notebook.omitted_outputs import list_unwritten_paths, select_dependent_observations
+from recell.notebook.race_verdicts import propose_verdict
 from recell.notebook.records import (
     CellRecord,
     Dependency,
+    ReadKind,
     compute_cell_fingerprint,
     compute_rebase_fingerprint,
 )
@@ -67,11 +69,15 @@ class Candidate(NamedTuple):
 
 
 class Lookup(NamedTuple):
-    """The last lookup of a source. `rejected_entries` are those whose inputs had changed."""
+    """The last lookup of a source. `rejected_entries` are those whose inputs had changed.
+
+    `markers` are those that `invalidate` left for the source (saving/forced_execution.py).
+    """
 
     state: State
     read_sets: list[ReadSet]
     rejected_entries: set[Entry]
+    markers: Sequence[Entry] = ()
 
 
 @dataclass
@@ -109,6 +115,10 @@ def create_unindexed_cell(record: CellRecord) -> SavedCell:
     record.cell_version = CELL_VERSION
     tree = build_tree(record.encode())
     return SavedCell(record, Entry(b"", tree.content), unsaved_trees=[tree])
+
+
+def compute_marker_fingerprint(code: Digest) -> Digest:
+    return hash_parts(b"invalidated cell", code)
 
 
 def build_reads_tree(record: CellRecord) -> ContentTree:
@@ -164,16 +174,32 @@ class CellIndex:
         examples = self._prefetched.pop(code, [])
         find_changes = functools.cache(self._find_changes)
         observe = functools.partial(self._observe_present, find_changes)
+        previous_candidates = None
         while True:
-            lookup = Lookup(state, [_resolve_example(code, state, example) for example in examples], set())
-            reads_entries, candidates = self._lookup_both_phases(code, lookup.read_sets, observe)
+            read_sets = [_resolve_example(code, state, example) for example in examples]
+            reads_entries, candidates, markers = self._lookup_both_phases(code, read_sets, observe)
             # Another kernel may have executed the cell since the prefetch.
-            if reads_entries == [entry for entry, _ in examples]:
-                self.lookups[code] = lookup
-                return self._match_candidates(
-                    lookup, candidates, Miss([item for _, item in examples]), find_changes
-                )
-            examples = self._load_examples([code], [reads_entries])[0]
+            if reads_entries != [entry for entry, _ in examples]:
+                examples = self._load_examples([code], [reads_entries])[0]
+                continue
+            # One request is not atomic across keys, so it can see only the later of two rivals.
+            if len(read_sets) > 1 and candidates and candidates != previous_candidates:
+                previous_candidates = candidates
+                continue
+            lookup = self.lookups[code] = Lookup(state, read_sets, set(), markers)
+            miss = Miss([item for _, item in examples])
+            if any(self.is_marker_current(marker, state) for marker in markers):
+                return self._discard_matches(lookup, candidates, miss, find_changes)
+            if outcome := self._match_winner(lookup, candidates, miss, find_changes):
+                return outcome
+
+    def is_marker_current(self, marker: Entry, state: State) -> bool:
+        """Return whether the invalidated cell of `marker` had the variables of `state` and these inputs."""
+        with contextlib.suppress(ContentMissingError):
+            dependencies = load_record(self._session.store, marker.result, CellRecord).dependencies
+            values = (item for item in dependencies if item.read.kind is not ReadKind.ALIASES)
+            return not (describe_changes(state, values) or self.find_changed_inputs(marker))
+        return False
 
     def fetch_reads_variants(self, code: Digest) -> set[bytes]:
         return {entry.variant for entry in self._lookup_entries([(EntryKind.CELL_READS, code)])[0]}
@@ -318,19 +344,55 @@ class CellIndex:
 
     def _lookup_both_phases(
         self, code: Digest, read_sets: list[ReadSet], observe: Observer
-    ) -> tuple[list[Entry], list[Candidate]]:
-        """Return the present CELL_READS entries of `code`, and the executions that `read_sets` find."""
+    ) -> tuple[list[Entry], list[Candidate], list[Entry]]:
+        """Return the CELL_READS entries of `code`, the executions that `read_sets` find, and the markers."""
         pairs = [(item.entry, item.fingerprint) for item in read_sets]
         pairs += [(item.entry, item.rebase_fingerprint) for item in read_sets]
-        reads_entries, *entry_lists = self._lookup_entries(
-            [(EntryKind.CELL_READS, code), *((EntryKind.CELL, fingerprint) for _, fingerprint in pairs)],
-            observe,
+        fingerprints = [compute_marker_fingerprint(code), *(fingerprint for _, fingerprint in pairs)]
+        reads_entries, markers, *entry_lists = self._lookup_entries(
+            [(EntryKind.CELL_READS, code), *((EntryKind.CELL, item) for item in fingerprints)], observe
         )
-        return reads_entries, [
+        candidates = [
             create_candidate(code, *pair, entry)
             for pair, entries in zip(pairs, entry_lists, strict=True)
             for entry in entries
         ]
+        return reads_entries, candidates, markers
+
+    def _discard_matches(
+        self, lookup: Lookup, candidates: list[Candidate], miss: Miss, find_changes: ChangeFinder
+    ) -> Miss:
+        """Remove the other saved executions that could stand for an invalidated cell."""
+        for candidate in candidates:
+            self._match_candidates(lookup, [candidate], probe := Miss(), find_changes)
+            if probe.rebase_candidate:
+                self.discard_cell(probe.rebase_candidate)
+                miss.reason = LOST_RESULTS
+        return miss
+
+    def _match_winner(
+        self, lookup: Lookup, candidates: list[Candidate], miss: Miss, find_changes: ChangeFinder
+    ) -> SavedCell | Miss | None:
+        """As `_match_candidates`, by the verdicts on rivals. Return None if the lookup must be repeated."""
+        outcome = self._match_candidates(lookup, candidates, miss, find_changes)
+        if isinstance(outcome, Miss) or len(lookup.read_sets) == 1:
+            return outcome
+        exact = [item for item in candidates if _is_exact(item, lookup.read_sets)]
+        own, *later = itertools.dropwhile(lambda item: item.cell.entry != outcome.entry, exact)
+        for candidate in (item for item in later if item.reads != own.reads and item.cell != own.cell):
+            rival = self._match_candidates(lookup, [candidate], Miss(), find_changes)
+            if isinstance(rival, SavedCell) and propose_verdict(self._session, candidate.cell, has_won=False):
+                return rival
+        if own.reads.entry == lookup.read_sets[0].entry or propose_verdict(
+            self._session, own.cell, has_won=True
+        ):
+            return outcome
+        # Its rival has arrived since the lookup, or else holds only for other variables.
+        observe = functools.partial(self._observe_present, find_changes)
+        is_outdated = (
+            self._lookup_both_phases(outcome.record.code, lookup.read_sets, observe)[1] != candidates
+        )
+        return None if is_outdated else outcome
 
     def _match_candidates(
         self, lookup: Lookup, candidates: list[Candidate], miss: Miss, find_changes: ChangeFinder

@@ -88,6 +88,7 @@ class Engine:
         self, session: Session, name: str, namespace: str, emit: EventSink, is_interactive: bool
     ) -> None:
         self.session, self.emit, self.is_interactive = session, emit, is_interactive
+        self.name = name
         session.on_notice = self.emit_notice
         session.files.begin_period()
         self._prefetcher: ImportPrefetcher | None = None

@@ -11,9 +11,8 @@ from msgspec.structs import replace
 
 from recell.client.dask import integration
 from recell.client.failed_searches import iterate_failed_searches
-from recell.client.forced_tasks import ForcedTasks
 from recell.client.task_log import TaskLog
-from recell.execution.forked_calls import build_forked_call_tables, open_force_id_buffer, share_force_id
+from recell.execution.force_ids import export_force_id_path, share_force_id
 from recell.formats.content import NO_CONTENT, Content, Payload
 from recell.formats.cyclic_gc import pause_cyclic_gc
 from recell.formats.entry import Entry
@@ -57,6 +56,7 @@ from recell.notebook.replay.unused_settings import find_unused_settings
 from recell.notebook.report import CellReport, TaskGroupReport, TaskReport
 from recell.notebook.reporting.task_explanations import explain_task_groups
 from recell.notebook.runtime import Runtime
+from recell.notebook.saving.forced_execution import ForcedExecution, select_invalidation_markers
 from recell.notebook.state import Origin, State
 from recell.notebook.temporary_directories import record_exclusive_directories
 from recell.notebook.updated_inputs import record_existing_files
@@ -97,6 +97,7 @@ class RunningCell:
     early_imports: EarlyImports
     earlier_jobs: list[str]  # Those whose writes would count as this cell's.
     file_changes: CellFileChanges | None  # Only under an import with assumed inputs.
+    forced_execution: ForcedExecution | None
     start_time: float = field(default_factory=time.monotonic)
     task_groups: list[TaskGroupReport] = field(default_factory=list)
     log: AccessLog = field(default_factory=AccessLog)  # Is set by `Executor.capture_cell`.
@@ -114,7 +115,7 @@ class Executor:
         self._engine = engine
         self._session = session = engine.session
         self._shell = shell
-        open_force_id_buffer()  # A replay can fork before any cell executes.
+        export_force_id_path()  # A replay can start a process before any cell executes.
         self._running_tasks: list[TaskLog] = []
         shell.is_bound = lambda name: name in engine.state.bindings
         integration.install()
@@ -160,6 +161,7 @@ class Executor:
 
         Its waits for tasks are used for the deferred imports that the cells `later_sources` may need.
         """
+        markers = select_invalidation_markers(self._engine.index, self._engine.name, source)
         self.prepare_process()
         history_names = provide_output_history(self.runtime, self._engine.steps, source)
         earlier_jobs = self.runtime.background_work.list_writers()
@@ -171,10 +173,10 @@ class Executor:
             execution.tracker.read_variables(find_history_holders(self.runtime, history_names))
             execution.tracker.read_variables(self._list_transformer_globals())
             tasks = scopes.enter_context(self._session.record_tasks())
-            if source.is_forced and not view.sandbox:
-                forced = ForcedTasks(self._session)
-                tasks.discard_results, tasks.on_finish = forced.discard_results, forced.end_execution
-            scopes.enter_context(share_force_id(tasks.force_id))
+            forced = None
+            if (source.is_forced or markers) and not view.sandbox:
+                forced = ForcedExecution(self._session, source, markers, tasks)
+                scopes.enter_context(share_force_id(tasks.force_id))
             self._running_tasks.append(tasks)
             scopes.callback(self._running_tasks.remove, tasks)
             scopes.enter_context(self._tracer.observe(view))
@@ -188,7 +190,16 @@ class Executor:
                 )
             file_scope.pop_all()
             return RunningCell(
-                index, source, execution, view, tasks, scopes.pop_all(), imports, earlier_jobs, changes
+                index,
+                source,
+                execution,
+                view,
+                tasks,
+                scopes.pop_all(),
+                imports,
+                earlier_jobs,
+                changes,
+                forced,
             )
 
     def stop_cell(self, cell: RunningCell, timeout: float | None = None) -> bool:
@@ -341,9 +352,9 @@ class Executor:
         if cell is not None:
             cell.tasks.wait()
             record_existing_files(record, cell.log, cell.tasks, cell.view)
-        forked_call_tables = build_forked_call_tables(cell.log) if cell is not None else []
-        if cell is not None and (cell.tasks.batches or forked_call_tables):
-            cell.tasks.tables += forked_call_tables
+            if cell.forced_execution:
+                cell.forced_execution.finish_execution(record.has_volatile_kind(VolatileKind.EXCEPTION))
+        if cell is not None and cell.tasks.batches:
             summary = cell.tasks.summarize()
             observations = merge_observations(capture.trace, summary.observations, summary.effects, cell.view)
             if recreated := cell.tasks.written_files.list_recreated_inputs():

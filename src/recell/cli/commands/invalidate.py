@@ -5,6 +5,7 @@ import click
 from recell.cli.options import cluster_option
 from recell.client.session import get_session
 from recell.notebook.checkpoints import find_checkpoint
+from recell.notebook.saving.forced_execution import publish_invalidation_marker
 from recell.notebook.saving.invalidation import invalidate_cell, invalidate_file_writers
 
 
@@ -22,6 +23,7 @@ def command(name: str, index: int) -> None:
     _, cell = checkpoint.list_cells(index)[-1]
     session.store.run(session.catalog.check_writable(checkpoint.run.name))
     session.use_namespace(checkpoint.run.namespace)
-    tasks = invalidate_cell(session, cell, waits_for_tasks=True)
+    tasks = invalidate_cell(session, cell)
     task_count = len(tasks | invalidate_file_writers(session, checkpoint, index))
+    publish_invalidation_marker(session, checkpoint.run.name, cell)
     click.echo(f"Discarded cell {index} of {checkpoint.run.name} and {task_count:,} task results")

@@ -2,22 +2,16 @@
 
 The rival may have read other variables and inputs, because a cell can be nondeterministic. Its entry then has
 another key, and the earlier read set has precedence. Each kernel looks for the other after it has published,
-so at least one sees the other. The first verdict that is published about the later entry decides whether it
-won before the earlier one arrived.
+so at least one sees the other, and race_verdicts.py decides between them.
 """
 
 import itertools
 from contextlib import AbstractContextManager
 
-import msgspec
-
 from recell.client.session import Session
 from recell.formats.checkpoint import IndexedEntry
-from recell.formats.digest import hash_parts
-from recell.formats.entry import Entry, EntryKind, make_key
+from recell.formats.entry import Entry
 from recell.formats.errors import ContentMissingError
-from recell.formats.merkle import build_tree
-from recell.formats.records import encode_record, load_record
 from recell.notebook.cell_index import (
     Candidate,
     CellIndex,
@@ -28,6 +22,7 @@ from recell.notebook.cell_index import (
     list_rebase_entries,
 )
 from recell.notebook.process.settings import ProcessSettings
+from recell.notebook.race_verdicts import propose_verdict
 from recell.notebook.state import State
 
 
@@ -91,30 +86,31 @@ class CellPublication:
             earlier_candidates = self._list_candidates(variants, is_background)
             winner = self._find_winner(earlier_candidates + own_candidates, is_background)
             if winner and winner.record is self._record:
-                if variants and not self._publish_verdict(self._own.cell, has_won=True):
+                if variants and not propose_verdict(self._session, self._own.cell, has_won=True):
                     earlier_candidates = self._list_candidates(variants, is_background)
                     return self._find_winner(earlier_candidates, is_background) or winner
                 return self._find_decided_rival({*variants, reads_entry.variant}, is_background) or winner
-            if winner:
-                return winner
+            if not winner:
+                continue
+            is_earlier = any(item.cell.entry == winner.entry for item in earlier_candidates)
+            # A third kernel may have restored this cell before the rival arrived.
+            if (
+                is_earlier
+                and any(item.cell == self._own.cell for item in own_candidates)
+                and propose_verdict(self._session, self._own.cell, has_won=False)
+            ):
+                return SavedCell(self._record, self._entry, self._list_entries())
+            return winner
 
     def _find_decided_rival(self, checked_variants: set[bytes], is_background: bool) -> SavedCell | None:
         """Withdraw this cell for a rival under a later read set, if that has already taken itself to win."""
         variants = self._index.fetch_reads_variants(self._record.code) - checked_variants
         for candidate in self._list_candidates(variants, is_background):
             rival = self._find_winner([candidate], is_background)
-            if rival and self._publish_verdict(candidate.cell, has_won=False):
+            if rival and propose_verdict(self._session, candidate.cell, has_won=False):
                 self._index.discard_entries(self._list_entries()[1:])
                 return rival
         return None
-
-    def _publish_verdict(self, cell: IndexedEntry, has_won: bool) -> bool:
-        """Propose whether `cell` has won its race, and return the first proposal that any kernel made."""
-        store = self._session.store
-        fingerprint = hash_parts(b"verdict", cell.fingerprint, msgspec.msgpack.encode(cell.entry))
-        proposal = Entry(b"", build_tree(encode_record(has_won)).content)
-        key = make_key(EntryKind.CELL, fingerprint, self._session.namespace)
-        return load_record(store, store.publish([(key, proposal)])[0][0].result, bool)
 
     def _list_entries(self) -> list[IndexedEntry]:
         return [*self._own, *list_rebase_entries(self._record, self._entry)]

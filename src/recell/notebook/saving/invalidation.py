@@ -1,8 +1,6 @@
 """Discarding the saved results of a cell."""
 
 import contextlib
-import itertools
-import time
 from collections.abc import Collection, Iterable
 
 from recell.client.dask.summaries.records import SUMMARY_TABLE_NAME
@@ -11,11 +9,8 @@ from recell.client.session import Session
 from recell.cluster.imports import wait_for_task_entries
 from recell.cluster.reachability import load_task_tables
 from recell.cluster.variants import lookup_variants
-from recell.formats.batches import split_by_length
 from recell.formats.digest import Digest
 from recell.formats.entry import (
-    LINK,
-    SELECTOR,
     SHARED_NAMESPACE,
     Entry,
     EntryKind,
@@ -26,7 +21,7 @@ from recell.formats.entry import (
 )
 from recell.formats.errors import ContentMissingError
 from recell.formats.records import load_record
-from recell.formats.task_tree import TaskTable, make_orphaned_tree_key
+from recell.formats.task_tree import TaskTable
 from recell.formats.trace import EffectKind, Effects
 from recell.notebook.cell_index import CellIndex, SavedCell
 from recell.notebook.checkpoints import StoredCheckpoint
@@ -35,20 +30,16 @@ from recell.notebook.state import State
 from recell.tracing.files.states import ABSENT
 from recell.tracing.locations.paths import is_covered
 
-_CLAIM_POLL_INTERVAL = 0.5
-_MAX_REQUEST_KEY_COUNT = 10_000
-
 
 def invalidate_cell(
     session: Session,
     cell: SavedCell,
     kept_tasks: Collection[tuple[Digest, bytes]] = (),
-    waits_for_tasks: bool = False,
 ) -> set[tuple[Digest, bytes]]:
     """Remove `cell` and the tasks that it used, except `kept_tasks`, from the index. Return those tasks.
 
     Committed checkpoints keep their values. The tasks go first, so that a concurrent run cannot
-    rebuild the cell from them. If it `waits_for_tasks`, that includes those that are still running.
+    rebuild the cell from them.
     """
     store = session.store
     tables = store.run(load_task_tables(store.contents, [cell.entry.tasks]))
@@ -59,24 +50,16 @@ def invalidate_cell(
     ]
     # The index may hold other results of the same work than the checkpoint, which used other tasks.
     cell_entries = store.run(_find_entries(session, EntryKind.CELL, cells, namespaces))
-    visited, visited_fingerprints, entries = set(kept_tasks), {item for item, _ in kept_tasks}, cell_entries
+    visited, entries = set(kept_tasks), cell_entries
     task_entries: list[list[tuple[Key, Entry]]] = []
     while True:
         with contextlib.suppress(ContentMissingError):
             tables += store.run(load_task_tables(store.contents, [entry.tasks for _, entry in entries]))
-        pending = _list_tasks(tables) - visited
-        visited_fingerprints.update(fingerprint for fingerprint, _ in pending)
-        unfinished = {item for table in tables for item in table.unfinished_fingerprints}
-        unfinished -= visited_fingerprints
-        if not pending and not unfinished:
+        if not (pending := _list_tasks(tables) - visited):
             break
-        if waits_for_tasks:
-            _wait_for_running_tasks(session, unfinished)
         entries = store.run(_find_entries(session, EntryKind.TASK, pending, namespaces))
-        entries += store.run(_find_late_entries(session, unfinished))
         task_entries.append(entries)
-        tables, visited, visited_fingerprints = [], visited | pending, visited_fingerprints | unfinished
-    # After an interrupted wait, the next `invalidate` needs the same entries to find their nested tasks.
+        tables, visited = [], visited | pending
     for entries in (*task_entries, cell_entries):
         store.run(store.client.discard(entries))
     CellIndex(session).discard_cell(cell)
@@ -139,43 +122,6 @@ def _invalidate_logged_writers(
 
 def _list_tasks(tables: Iterable[TaskTable]) -> set[tuple[Digest, bytes]]:
     return {(fingerprint, variant) for table in tables for fingerprint, variant, _ in table.iterate_rows()}
-
-
-def _wait_for_running_tasks(session: Session, fingerprints: Collection[Digest]) -> None:
-    """Block while a task of `fingerprints` runs, because it has neither an entry nor an indexed tree yet."""
-    keys = [make_key(EntryKind.TASK, fingerprint) for fingerprint in fingerprints]
-    if keys := session.store.run(_select_claimed_tasks(session, keys)):
-        session.notify(
-            f"waiting for {len(keys):,} running task(s) of the cell, in order to discard their results. "
-            "Restart their workers to end them sooner. If you interrupt this command, repeat it later"
-        )
-    while keys:
-        keys = session.store.run(_select_claimed_tasks(session, keys))
-        time.sleep(_CLAIM_POLL_INTERVAL)
-
-
-async def _select_claimed_tasks(session: Session, keys: list[Key]) -> list[Key]:
-    from recell.execution.protocol import ARE_CLAIMED  # An unchanged run must not import the serializer.
-
-    client, claimed_keys = session.store.client, list[Key]()
-    for part in split_by_length(keys, _MAX_REQUEST_KEY_COUNT):
-        are_claimed = await client.route_items(
-            part, part, lambda address, items: client.connections.call(address, ARE_CLAIMED, items)
-        )
-        claimed_keys += itertools.compress(part, are_claimed)
-    return claimed_keys
-
-
-async def _find_late_entries(session: Session, fingerprints: Collection[Digest]) -> list[tuple[Key, Entry]]:
-    """Return the results and orphaned trees of the unfinished calls `fingerprints`, for any inputs."""
-    keys = [make_key(EntryKind.TASK, fingerprint) for fingerprint in fingerprints]
-    keys += list(map(make_orphaned_tree_key, keys))
-    return [
-        (key, entry)
-        for key, entries in zip(keys, await session.store.client.lookup(keys), strict=True)
-        for entry in entries
-        if not entry.flags & (SELECTOR | LINK)
-    ]
 
 
 async def _find_entries(

@@ -1,0 +1,24 @@
+"""Decides between executions of one cell that read different variables, and so have different keys.
+
+The earlier read set has precedence. But an execution under a later one may be in use before its rival
+arrives, so the first verdict that anyone publishes about it says whether it has won.
+"""
+
+import msgspec
+
+from recell.client.session import Session
+from recell.formats.checkpoint import IndexedEntry
+from recell.formats.digest import hash_parts
+from recell.formats.entry import Entry, EntryKind, make_key
+from recell.formats.merkle import build_tree
+from recell.formats.records import encode_record, load_record
+
+
+def propose_verdict(session: Session, cell: IndexedEntry, has_won: bool) -> bool:
+    """Propose whether `cell` has won its race, and return the first proposal that any kernel made."""
+    store = session.store
+    fingerprint = hash_parts(b"verdict", cell.fingerprint, msgspec.msgpack.encode(cell.entry))
+    key = make_key(EntryKind.CELL, fingerprint, session.namespace)
+    proposal = Entry(b"", build_tree(encode_record(has_won)).content)
+    entries = store.lookup([key])[0] or store.publish([(key, proposal)])[0]
+    return load_record(store, entries[0].result, bool)

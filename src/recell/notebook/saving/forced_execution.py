@@ -1,0 +1,74 @@
+"""Executing a cell without the saved results of its tasks, for `%%recell force` and after `invalidate`.
+
+`invalidate` cannot list every result that would answer the cell's calls: one may have another variant, come
+from a subprocess, or not be saved yet. It leaves a marker instead, which forces the execution that replaces
+the cell (journal/invalidation-markers.md).
+"""
+
+import contextlib
+import os
+from collections.abc import Collection
+from typing import TYPE_CHECKING
+
+from recell.client.lost_results import load_task_results
+from recell.client.session import Session
+from recell.formats.checkpoint import IndexedEntry
+from recell.formats.digest import DIGEST_SIZE, Digest, hash_parts
+from recell.formats.entry import Entry, EntryKind, make_key
+from recell.formats.errors import ContentMissingError
+from recell.notebook.cell_index import CellIndex, SavedCell, compute_marker_fingerprint
+from recell.notebook.cell_source import CellSource
+
+if TYPE_CHECKING:
+    from recell.client.task_log import TaskLog
+
+
+def publish_invalidation_marker(session: Session, notebook_name: str, cell: SavedCell) -> None:
+    """The marker is the entry of `cell` under another key. Its variant has the notebook and a random id."""
+    variant = hash_parts(notebook_name.encode()) + os.urandom(DIGEST_SIZE)
+    marker = Entry(variant, cell.entry.result, cell.entry.observations, tasks=cell.entry.tasks)
+    key = make_key(EntryKind.CELL, compute_marker_fingerprint(cell.record.code), session.namespace)
+    session.store.publish([(key, marker)])
+
+
+def select_invalidation_markers(index: CellIndex, notebook_name: str, source: CellSource) -> list[Entry]:
+    """Return the markers of the cells that an execution of `source` replaces, after its last lookup.
+
+    Another notebook must have the variables and inputs of such a cell, so that its other results stay.
+    """
+    lookup, prefix = index.lookups.get(source.digest), hash_parts(notebook_name.encode())
+    return [
+        marker
+        for marker in (lookup.markers if lookup else ())
+        if marker.variant.startswith(prefix) or (lookup and index.is_marker_current(marker, lookup.state))
+    ]
+
+
+class ForcedExecution:
+    """Forces `tasks`, which are those of `source`. That is itself forced, or has invalidation `markers`."""
+
+    def __init__(self, session: Session, source: CellSource, markers: list[Entry], tasks: "TaskLog") -> None:
+        from recell.client.forced_tasks import ForcedTasks
+        from recell.execution.force_ids import FORCE_ID_SIZE
+
+        self._session, self._tasks = session, tasks
+        fingerprint = compute_marker_fingerprint(source.digest)
+        self._markers = [IndexedEntry(EntryKind.CELL, fingerprint, marker) for marker in markers]
+        discarded_tasks: Collection[tuple[Digest, bytes]] = ()
+        # With the marker's id, a repetition of an interrupted execution keeps the results of the first.
+        tasks.force_id = (
+            os.urandom(FORCE_ID_SIZE) if source.is_forced else markers[-1].variant[-FORCE_ID_SIZE:]
+        )
+        if not source.is_forced:
+            with contextlib.suppress(ContentMissingError):
+                discarded_tasks = session.store.run(
+                    load_task_results(session.store.contents, [markers[-1].tasks])
+                )
+        self._forced_tasks = ForcedTasks(session, tasks.force_id, discarded_tasks)
+        tasks.discard_results = self._forced_tasks.discard_results
+
+    def finish_execution(self, has_raised: bool) -> None:
+        """Is called once no task is pending. After a failure, some of the cell's calls may be unmade."""
+        self._forced_tasks.end_execution()
+        if self._markers and not (has_raised or self._tasks.get_counts().failed):
+            CellIndex(self._session).discard_entries(self._markers)

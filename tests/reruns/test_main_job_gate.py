@@ -1,8 +1,8 @@
 """The main job: which cells and tasks execute when a colleague or a partner edits the threshold in cell 9.
 
 Both notebooks have the habits that a conservative rule could mistake for an input or a side effect: timers,
-a history attribute and a log. Every run is a new process. The colleague and the partner start with an empty
-client cache, a day after the author. A change that fails a test here makes ordinary notebooks rerun.
+a history attribute and a log file. Every run is a new process. The colleague and the partner start with an
+empty client cache, a day after the author. A change that fails a test here makes ordinary notebooks rerun.
 """
 
 from collections import Counter
@@ -20,22 +20,23 @@ from tests.support.notebooks import Project
 FILE_COUNT = 3
 TEMPERATURES = np.random.default_rng(0).normal(295, 8, (FILE_COUNT, 20, 4, 5))
 
-# The configuration of `logging` is never saved, so this cell is replayed before another one executes.
+# A cell that opens a log file executes in every run.
 LOGGING_CELL = 2
 SETUP_LOGGING = (
-    "logging.basicConfig(level=logging.INFO, format='%(asctime)s %(message)s')\n"
+    "logging.basicConfig(filename='analysis.log', level=logging.INFO, format='%(asctime)s %(message)s')\n"
     "logger = logging.getLogger('analysis')\n"
-    "logger.info('started at %s', datetime.datetime.now())\n"
-    "notebook_start = datetime.datetime.now()"
+    "logger.info('started at %s', datetime.datetime.now())"
 )
-PRINT_DURATION = "print(f'cells 2 to 8 took {datetime.datetime.now() - notebook_start}')"
+START_TIMER = "\nnotebook_start = datetime.datetime.now()\nlogger.info('reading the data')"
+PRINT_DURATION = "print(f'cells 3 to 8 took {datetime.datetime.now() - notebook_start}')"
 
 
 def build_task_cells(threshold):
     return [
         "import datetime, glob, logging, time\nimport numpy as np\nimport recell\nimport helpers",
         SETUP_LOGGING,
-        "paths = sorted(glob.glob('data/*.npy'))\nprint(len(paths), 'files on', datetime.date.today())",
+        "paths = sorted(glob.glob('data/*.npy'))\nprint(len(paths), 'files on', datetime.date.today())"
+        + START_TIMER,
         "@recell.task\n"
         "def load(path):\n"
         "    COUNT('load')\n"
@@ -80,7 +81,7 @@ def build_xarray_cells(threshold):
     return [
         "import datetime, logging, time\nimport numpy as np\nimport pandas as pd\nimport xarray as xr",
         SETUP_LOGGING,
-        "dataset = xr.open_mfdataset('data/*.nc')",
+        "dataset = xr.open_mfdataset('data/*.nc')" + START_TIMER,
         "def convert(block):\n    if block.size > 1:\n        COUNT('convert')\n    return block - 273.15",
         "celsius = xr.apply_ufunc(convert, dataset.tasmax, dask='parallelized', output_dtypes=[float])",
         "start = time.perf_counter()\n"
@@ -119,16 +120,17 @@ NOTEBOOKS = {
 }
 
 
-def assert_run(project, cells, threshold, executed, tasks, replayed=()):
-    """Run `cells`, and assert the answers, the executed cells, and one task per file for each of `tasks`."""
+def assert_run(project, cells, threshold, executed, tasks):
+    """Assert the answers, the cells besides LOGGING_CELL, and one task per file for each of `tasks`."""
     result = project.run(cells)
     reasons = {cell["index"]: cell["reason"] for cell in result.report["cells"] if cell["reason"]}
-    assert (result.executed, result.replayed) == (list(executed), list(replayed)), reasons
+    assert (result.executed, result.replayed) == (sorted({LOGGING_CELL, *executed}), []), reasons
     assert result.counts == Counter(tasks * FILE_COUNT), reasons
     celsius = TEMPERATURES - 273.15
     expected_count = f"{(celsius > threshold).sum()}\n"
     assert result.texts[-2:] == [expected_count, f"{round(celsius.mean(), 3)}\n"]
     assert (project.directory / "result.txt").read_text() == expected_count
+    assert (project.directory / "analysis.log").read_text().endswith(f" {expected_count.strip()} hot days\n")
 
 
 @pytest.fixture(params=NOTEBOOKS)
@@ -149,7 +151,7 @@ def author(notebook, cluster, tmp_path):
 def test_colleague_executes_only_what_depends_on_the_threshold(notebook, author):
     colleague = author.copy_for_colleague()
     set_local_date(colleague, is_next_day=True)
-    assert_run(colleague, notebook.build_cells(25), 25, [9, 10], notebook.edit_tasks, replayed=[LOGGING_CELL])
+    assert_run(colleague, notebook.build_cells(25), 25, [9, 10], notebook.edit_tasks)
     assert_run(author, notebook.build_cells(25), 25, [], [])
 
 
@@ -160,4 +162,4 @@ def test_partner_without_inputs_runs_and_edits(notebook, author, create_cluster,
     partner.run_command("import", tmp_path / "bundle", "--name", partner.name, "-o", partner.directory)
     (author.directory / "data").rename(tmp_path / "moved-data")
     assert_run(partner, None, 30, [], [])
-    assert_run(partner, notebook.build_cells(25), 25, [9, 10], notebook.edit_tasks, replayed=[LOGGING_CELL])
+    assert_run(partner, notebook.build_cells(25), 25, [9, 10], notebook.edit_tasks)

@@ -3,6 +3,7 @@
 import collections
 import functools
 import logging
+import os
 import sys
 from typing import Any, NoReturn
 
@@ -116,6 +117,13 @@ def _describe_logger(logger: logging.Logger) -> tuple[object, ...]:
     ]
     for handler in logger.handlers:
         formatter = handler.formatter or logging.Formatter()
-        parts += [handler, formatter._fmt, formatter.datefmt]
+        parts += [_describe_handler(handler), formatter._fmt, formatter.datefmt]
         is_unknown |= any(map(is_unaudited_code, (handler, formatter, *handler.filters)))
     return (repr(parts), *[_UNKNOWN_SETTING] * is_unknown)
+
+
+def _describe_handler(handler: logging.Handler) -> object:
+    """A log's directory is another one in a copy of the notebook. A cell that logged checks its own path."""
+    if type(handler) is logging.FileHandler:
+        return "FileHandler", os.path.basename(handler.baseFilename), handler.level
+    return handler

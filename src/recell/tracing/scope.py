@@ -61,6 +61,7 @@ class TracingState:
         # Whether a module in the notebook's directory may build paths from its `__file__`.
         self.has_module_location = False
         self.is_forked_from_work = False
+        self.has_interruptible_calls = False  # Whether a signal can fail an intercepted call with EINTR.
         self.replaced_variables: dict[str, str | None] = {}
 
     @contextlib.contextmanager

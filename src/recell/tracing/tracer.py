@@ -217,6 +217,7 @@ def _create_tracer(supervisor: Supervisor | None, gate: UpdateGate | None) -> Tr
 
         backend = UnobservedBackend(str(error), gate)
         tracer = Tracer(backend, os.devnull, None, str(error))
+    state.has_interruptible_calls = tracer.transport is TransportKind.NOTIFICATION
     state.thread_modes = backend.thread_modes
     state.send_note = backend.send_note
     set_native_guard(deny_native_writes)

@@ -42,7 +42,7 @@ class RestartingTimers:
         ):
             self._restarting_timers.add(which)
             self.restore_flags()
-            signal.signal(signal.SIGRTMAX, _ignore_signal)
+            signal.signal(signal.SIGRTMAX, ignore_signal)
             previous = original(which, seconds, interval)
             threading.Thread(
                 target=self._interrupt_waits, args=[which], name="recell-timer", daemon=True
@@ -69,7 +69,7 @@ class RestartingTimers:
         signal.siginterrupt(_TIMER_SIGNALS[which], True)
 
 
-def _ignore_signal(*_: object) -> None:
+def ignore_signal(*_: object) -> None:
     """The interpreter runs every pending handler when a call fails with EINTR."""
 
 

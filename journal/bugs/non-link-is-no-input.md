@@ -10,7 +10,7 @@ read of `/proc/self/cwd/in` kept the old content.
 **Fix.** Both calls record each component that user code asks about. A path below `/proc/self/cwd` is decoded as a relative
 one.
 
-**Attempts and alternatives.** `DirEntry.is_symlink` is still stale: it makes no system call, and the state of a listing has
+**Attempts and alternatives.** `DirEntry.is_symlink` makes no system call, and the state of a listing has
 only one bit of type per name.
 
 An attempt made `list_directory` return a third value for a link, which `hash_listing` encoded as `name//`. The expected failure then
@@ -19,8 +19,10 @@ passed for a cell and a task. But a task that listed a directory in which it had
 
 The attempt was not kept. It changes the digest of a listing that contains a link, so saved work with such a listing would run again,
 whether or not it called `is_symlink`. The other users of the boolean, among them staged outputs and the assumptions of bundles, were
-neither converted nor tested. A fix remains possible: it needs a link type in all of them, and must accept the released digests.
+neither converted nor tested.
 
-**Test.** `tests/outputs/test_repeated_runs.py`, where the listing is an expected failure.
+The method itself is now hooked, and records the link as `os.path.islink` does. No digest changes.
+
+**Test.** `tests/outputs/test_repeated_runs.py`.
 
 **Cost.** One observation per component. The time was not measured.

@@ -138,11 +138,6 @@ SCENARIOS = {
 }
 
 
-OPEN_BUGS = {
-    "listed file becomes a link": pytest.mark.xfail(strict=True, reason="a listing omits link types")
-}
-
-
 def read_entries(directory):
     return {
         str(path.relative_to(directory)): os.readlink(path)
@@ -154,9 +149,7 @@ def read_entries(directory):
 
 
 @pytest.mark.parametrize("is_task", [False, True], ids=["cell", "task"])
-@pytest.mark.parametrize(
-    "scenario", [pytest.param(name, marks=OPEN_BUGS.get(name, ())) for name in SCENARIOS]
-)
+@pytest.mark.parametrize("scenario", SCENARIOS)
 def test_files_equal_those_of_plain_python(cluster, tmp_path, scenario, is_task):
     body, steps = SCENARIOS[scenario]
     project, plain_directory = Project(tmp_path), tmp_path / "plain"

@@ -36,6 +36,17 @@ def patch_class_method(owner: type, name: str, wrapper: Function) -> None:
     _set_attribute(owner, name, classmethod(call_method))
 
 
+def patch_method(owner: type, name: str, wrapper: Function) -> None:
+    """Route the calls of a method through `wrapper(original, instance, *args, **kwargs)`."""
+    original = vars(owner)[name]
+
+    @functools.wraps(original)
+    def call_method(*arguments: Any, **keywords: Any) -> Any:
+        return wrapper(original, *arguments, **keywords)
+
+    _set_attribute(owner, name, call_method)
+
+
 def patch_constructor(owner: type, wrapper: Function) -> None:
     """Route the calls of `owner` through `wrapper(original, *args, **kwargs)`."""
     address = _get_slot(owner, _TP_NEW_SLOT)

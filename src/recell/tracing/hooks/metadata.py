@@ -6,6 +6,7 @@ import os
 import sys
 from typing import Any
 
+from recell.libraries.native_types import patch_method
 from recell.tracing.files.states import LIBRARY_TIME_FIELDS, get_file_id, get_library_field
 from recell.tracing.hooks.callers import is_library_code, is_unaudited_call, is_user_call
 from recell.tracing.hooks.patching import Function, call_untraced, wrap_function
@@ -39,6 +40,7 @@ def install_metadata_hooks() -> None:
     wrap_function("posixpath", "islink", _test_link)
     wrap_function("posixpath", "lexists", _test_link)
     wrap_function("pathlib", "Path.is_symlink", _test_link)
+    patch_method(os.DirEntry, "is_symlink", _test_listed_link)
     wrap_function("fsspec.implementations.local", "LocalFileSystem.info", _get_file_information)
     wrap_function("os", "readlink", _read_link)
     wrap_function("os", "access", _test_access)
@@ -127,6 +129,14 @@ def _read_link(original: Function, path: Any, *, dir_fd: int | None = None) -> A
     if dir_fd is None and is_recording() and is_user_call(_PATH_MODULES):
         add_path_note(NoteKind.LINK, path)
     return original(path, dir_fd=dir_fd)
+
+
+def _test_listed_link(original: Function, entry: "os.DirEntry[Any]") -> Any:
+    """It makes no system call, and the state of a listing does not tell a link from its target."""
+    caller = sys._getframe(1).f_back
+    if state.view is not None and caller and not is_library_code(caller.f_code) and is_recording():
+        add_path_note(NoteKind.LINK, entry.path)
+    return original(entry)
 
 
 def _test_link(original: Function, path: Any) -> Any:

@@ -18,7 +18,6 @@ separate counterpart at the same relative path.
 **Cost.** Such records and bundles show the author's directory. A copy reruns work on a literal path if it happens to have that
 counterpart.
 
-**Left.** A copy that lacks the counterpart restores the cell, with the original's path.
-
-**Status of the open case.** `test_copy_creates_its_own_directory_above_the_notebook` is expected to fail. Without a counterpart, the path looks like
-one of shared data. No attempt is recorded.
+**A copy without the counterpart** restored the cell, and wrote into the original's directory. A module's source now settles the usual case: a
+global that is built only from `__file__`, literals and path functions is derived, so every copy has another path. An import still takes the author's path, for
+its absent inputs. A path that a function or a cell builds from such a root remains [a limit](../limits-of-observation.md).

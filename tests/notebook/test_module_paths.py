@@ -61,14 +61,11 @@ def test_copy_reuses_work_on_a_configured_path_above_the_notebook(cluster, tmp_p
     assert original.copy_for_colleague(directory_name).run().executed == []
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="the copy has no output"),
-    reason="a derived path without a counterpart in the copy is taken for a literal",
-)
-def test_copy_creates_its_own_directory_above_the_notebook(cluster, tmp_path):
+@pytest.mark.parametrize("statement", ["from paths import DATA", "import paths"])
+def test_copy_creates_its_own_directory_above_the_notebook(cluster, tmp_path, statement):
     original = Project(tmp_path, "original/notebooks")
     original.write_file("paths.py", f"from pathlib import Path\n{PATH_SOURCE}")
-    original.run(["from paths import DATA", "DATA.mkdir(exist_ok=True)\n(DATA / 'out.txt').write_text('a')"])
+    data = "DATA" if "DATA" in statement else "paths.DATA"
+    original.run([statement, f"{data}.mkdir(exist_ok=True)\n({data} / 'out.txt').write_text('a')"])
     original.copy_for_colleague("copy/notebooks").run()
     assert (tmp_path / "copy/data/out.txt").exists(), "the copy has no output"

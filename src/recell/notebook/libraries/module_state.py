@@ -30,6 +30,7 @@ from recell.notebook.variables.value_description import describe_value, hash_wit
 from recell.tracing.hooks.patching import wrap_function
 from recell.tracing.library_state.exemptions import BOOKKEEPING_NAMES
 from recell.tracing.library_state.watch import LibraryWatch
+from recell.tracing.locations.module_paths import add_module_paths
 from recell.tracing.scope import is_recording
 from recell.tracing.scope import state as tracing_state
 
@@ -115,6 +116,9 @@ class ModuleState:
     def _record_module(self, module_name: str) -> None:
         self._watch.add_packages([get_package(module_name)])
         self._definitions[module_name] = _list_definitions(module_name)
+        add_module_paths(
+            self._sources.get(module_name, b""), getattr(sys.modules.get(module_name), "__dict__", {})
+        )
         portable_digests = []
         for name, value in collect_external_values([module_name]).items():
             description = describe_value(value, self._namespace)

@@ -15,7 +15,11 @@ the process has another descriptor of it, the descriptor is retained and reused.
 
 **Cost.** One `F_OFD_GETLK` for each file read, which is a request to the server on NFS.
 
-**Not covered.** A lock that another thread takes between that query and the close. Systems without `F_OFD_GETLK`.
-`test_hashing_keeps_a_lock_that_no_query_reports` simulates both, and is expected to fail.
+**A lock between that query and the close.** A SQLite database counts as locked whenever the process has another descriptor of it, since a
+connection on another thread locks it for each statement. So does every file on a system without `F_OFD_GETLK`. That adds one read of 16 bytes.
 
-**Attempts.** None is recorded for what remains open.
+**Rejected.** Treating every file that is open for update as locked needs a scan of the process's descriptors. With 103 open files, and each scan reused for 20 times its
+duration, hashing a file of 1 kB took 68, 48 and 76 µs against 48, 45 and 54 µs (medians of three alternating runs, shared machine). It also only narrows the window.
+
+**Open.** Another kind of file that another thread locks at that instant. Locks belong to the descriptor table, so only reading in
+another process closes that window, and every reader of a user's file would have to move there. That case of `test_hashing_keeps_a_lock_that_no_query_reports` is expected to fail.

@@ -66,10 +66,22 @@ def test_wal_database_keeps_the_commits_of_other_processes(cluster, tmp_path, ex
         assert connection.execute("select x from t").fetchall() == [(1,), (2,), (1,), (2,)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the query before the close misses the lock")
-@pytest.mark.parametrize("has_query", [True, False], ids=["lock after the query", "no F_OFD_GETLK"])
-def test_hashing_keeps_a_lock_that_no_query_reports(tmp_path, monkeypatch, has_query):
-    (path := tmp_path / "locked").write_text("content")
+@pytest.mark.parametrize(
+    ("has_query", "content"),
+    [
+        pytest.param(False, "content", id="no F_OFD_GETLK"),
+        pytest.param(True, "SQLite format 3\0", id="lock on a database after the query"),
+        pytest.param(
+            True,
+            "content",
+            id="lock on another file after the query",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the close follows the query"),
+        ),
+    ],
+)
+def test_hashing_keeps_a_lock_that_no_query_reports(tmp_path, monkeypatch, has_query, content):
+    (path := tmp_path / "locked").write_text(content)
+    hash_file(str(path))  # Closes the descriptors that other tests left retained.
     with open(path, "r+") as file:
 
         def lock_after_query(*arguments, query=fcntl.fcntl):

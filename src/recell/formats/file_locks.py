@@ -2,9 +2,11 @@
 
 Closing any descriptor of a file releases all POSIX record locks of the process on that file, such as those of
 a SQLite connection. So a descriptor of a locked file is retained, and reused, until the file has no lock.
+A connection on another thread can take a lock at any moment, so an open database always counts as locked.
 """
 
 import contextlib
+import errno
 import fcntl
 import os
 import posix
@@ -15,6 +17,7 @@ from typing import BinaryIO
 from recell.formats.untraced_files import UNTRACED_DESCRIPTOR
 
 LOCK_STRUCT = struct.Struct("hhqqi4x")  # struct flock
+_SQLITE_HEADER = b"SQLite format 3\0"
 
 # The status of each retained descriptor. A thread owns a descriptor once it has popped it.
 _retained_statuses: dict[int, os.stat_result] = {}
@@ -64,14 +67,24 @@ def _release_descriptor(descriptor: int) -> None:
 
 
 def _may_hold_lock(descriptor: int) -> bool:
-    """F_OFD_GETLK also reports this process's POSIX locks, but only the first lock of any owner."""
-    with contextlib.suppress(AttributeError, OSError):
-        request = LOCK_STRUCT.pack(fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
-        if LOCK_STRUCT.unpack(fcntl.fcntl(descriptor, fcntl.F_OFD_GETLK, request))[0] != fcntl.F_UNLCK:
+    with contextlib.suppress(OSError):
+        if _may_be_locked(descriptor) or os.pread(descriptor, len(_SQLITE_HEADER), 0) == _SQLITE_HEADER:
             status = os.fstat(descriptor)
             others = set(map(int, os.listdir("/dev/fd"))) - {descriptor, *_retained_statuses.copy()}
             return any(_refers_to_file(item, status) for item in others)
     return False
+
+
+def _may_be_locked(descriptor: int) -> bool:
+    """F_OFD_GETLK also reports this process's POSIX locks, but only the first lock of any owner."""
+    request = LOCK_STRUCT.pack(fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
+    try:
+        reply = fcntl.fcntl(descriptor, fcntl.F_OFD_GETLK, request)
+    except AttributeError:
+        return True
+    except OSError as error:  # Any other error says that the file system has no locks.
+        return error.errno == errno.EINVAL
+    return bool(LOCK_STRUCT.unpack(reply)[0] != fcntl.F_UNLCK)
 
 
 def _refers_to_file(descriptor: int, status: os.stat_result) -> bool:

@@ -12,6 +12,5 @@
 
 **Cost.** A project's copy whose source has another mode executes that work.
 
-**Left.** `gzip` changes the size. Without that condition, the mode of every data file would be an input.
-
-**Status of the open case.** The case `compressed copy` in `tests/outputs/test_reused_attributes.py` is expected to fail. No attempt is recorded.
+**Programs that change the size.** Without the condition on the size, the mode of every data file would be an input. It is dropped only for work that
+ran a program and set an output's mode through a descriptor, as `gzip` does.

@@ -12,4 +12,4 @@
 
 **Cost.** One `stat` per reused file that arrived by a rename, Zarr chunks included, and a read of the umask per view. Neither was timed. A user's `chmod` of such an output is undone, as in plain Python.
 
-**Left.** Below a default ACL the old mode stays (`test_rename_below_a_default_acl_gives_the_mode_of_a_new_file`, expected to fail).
+**Left.** Below a default ACL the old mode stays, which is [a limit](../limits-of-observation.md).

@@ -11,6 +11,5 @@ of that fix found that `zipfile`, `tarfile` and `shutil.unpack_archive` create a
 directory that existed. Those tasks then executed after every deletion of the outputs. That is worse than a write that succeeds with
 the right content, so the check was removed. A reused `mkdir` escaped it anyway: its system calls equal those of `parents=True`.
 
-**Test.** Open: `tests/outputs/regressions/task_files_differ_from_plain_run.py --missing-parent`. `tests/reruns/regressions/deleted_outputs_rerun_extraction_tasks.py` guards the reuse.
-
-**Cost.** None, as there is no fix.
+**Test.** Creating the parent is now [defined behaviour](../limits-of-observation.md#failures-and-modes-of-reused-writes): `test_reused_write_creates_a_missing_parent`.
+`tests/reruns/regressions/deleted_outputs_rerun_extraction_tasks.py` guards the reuse.

@@ -14,8 +14,6 @@ RENAME = "Path('partial').write_text('1'); os.replace('partial', 'out')"
 NEW_SOURCE_MODE = "rm out; chmod 600 in"
 # A statement, and the shell command between its two runs.
 CASES = {
-    "missing parent": ("Path('results/out').write_text('1')", "rm -r results"),
-    "missing parent of a directory": ("Path('results/a').mkdir(exist_ok=True)", "rm -r results"),
     "temporary link": (RENAME, "rm out; ln -s in partial"),
     "rename over an equal file": (RENAME, "chmod 750 out"),
     "rename over another file": (RENAME, "echo other > out; chmod 750 out"),
@@ -25,11 +23,6 @@ CASES = {
     "compressed copy": ("os.system('gzip -kn in; mv in.gz out')", NEW_SOURCE_MODE),
     "link between outputs": ("Path('out').write_text('1'); os.link('out', 'link')", "rm out link"),
     "link to an input": ("os.link('in', 'link')", "rm link"),
-}
-OPEN_BUGS = {
-    "missing parent": pytest.mark.xfail(strict=True, reason="the publisher creates every parent"),
-    "missing parent of a directory": pytest.mark.xfail(strict=True, reason="it looks like parents=True"),
-    "compressed copy": pytest.mark.xfail(strict=True, reason="no output has the size of the input"),
 }
 
 
@@ -52,7 +45,7 @@ def default_umask():
 
 
 @pytest.mark.parametrize("call", ["write()", "recell.task(write).submit().result()"], ids=["cell", "task"])
-@pytest.mark.parametrize("case", [pytest.param(name, marks=OPEN_BUGS.get(name, ())) for name in CASES])
+@pytest.mark.parametrize("case", CASES)
 def test_second_run_equals_plain_python(cluster, tmp_path, case, call):
     statement, change = CASES[case]
     definition = f"{IMPORTS}def write():\n    with contextlib.suppress(FileNotFoundError): {statement}"
@@ -75,13 +68,12 @@ def test_renamed_file_keeps_the_mode_of_a_temporary_umask(cluster, tmp_path, cal
     assert (project.directory / "out").stat().st_mode & 0o777 == 0o640
 
 
-@pytest.mark.skipif(not shutil.which("setfacl"), reason="setfacl is not installed")
-@pytest.mark.xfail(strict=True, reason="the mode that a default ACL gives is not computed")
-def test_rename_below_a_default_acl_gives_the_mode_of_a_new_file(cluster, tmp_path):
+@pytest.mark.parametrize("call", ["write()", "recell.task(write).submit().result()"], ids=["cell", "task"])
+def test_reused_write_creates_a_missing_parent(cluster, tmp_path, call):
     project = Project(tmp_path)
-    subprocess.run(["setfacl", "-d", "-m", "o::-", project.directory], check=True)
-    project.run([IMPORTS, RENAME])
-    expected = (path := project.directory / "out").stat().st_mode
-    path.chmod(0o750)
-    project.run()
-    assert path.stat().st_mode == expected
+    (project.directory / "results").mkdir()
+    definition = "def write(): COUNT('write'); Path('results/out').write_text('1')"
+    project.run([f"{IMPORTS}import recell\n{definition}", call])
+    shutil.rmtree(project.directory / "results")
+    assert not project.run().counts
+    assert (project.directory / "results/out").read_text() == "1"

@@ -264,7 +264,8 @@ class InputSet:
         """Find the files whose permissions an output may have got.
 
         Native code reports no copy. So a file counts if the work read it, requested its permissions for
-        another, and replaced it or left an output of its size.
+        another, and replaced it or left an output of its size. The size does not matter if a program, such as
+        `gzip`, set those permissions through a descriptor.
         """
         outputs, observations = self._outputs, []
         file_ids = {note.subject for note in self._log.notes if note.kind == NoteKind.MODE_COPY}
@@ -272,10 +273,13 @@ class InputSet:
             mode = stat.S_IMODE(status.st_mode)
             is_final = mode in outputs.file_modes and stat.S_ISREG(status.st_mode)
             is_requested = mode in self.creation_modes or (is_final and self.has_set_attributes)
+            is_set_by_program = is_final and self.has_set_attributes and bool(self._log.commands)
             if (is_final and get_file_id(status) in file_ids) or (
                 is_requested
                 and self.has_read(path)
-                and (status.st_size in outputs.file_sizes or path in outputs.change_times)
+                and (
+                    is_set_by_program or status.st_size in outputs.file_sizes or path in outputs.change_times
+                )
             ):
                 state = get_metadata_state(status, COPIED_MODE_FIELD)
                 observations.append(Observation(ObservationKind.METADATA, path, state))

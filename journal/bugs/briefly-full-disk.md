@@ -7,12 +7,9 @@
 **Cause.** Writes are not intercepted, and the free space was sampled only by time and before the deletion of a tracked file.
 
 **Fix.** A local disk is also sampled before every call with which the cell or its programs can free space by path, tracked or not.
-The bug stays open if an unrelated process frees the space, or the last descriptor of a deleted file is closed. No sampling closes
+It remains [a limit](../limits-of-observation.md) if an unrelated process frees the space, or the last descriptor of a deleted file is closed. No sampling closes
 that window, and a seccomp notification does not carry the result of `write`.
 
-**Test.** `test_cell_is_volatile_if_it_freed_its_full_disk_at_once` in `tests/outputs/test_staging_space.py`. The open case is
-`known/known_briefly_full_disk_saves_truncated_output.py`.
+**Test.** `test_cell_is_volatile_if_it_freed_its_full_disk_at_once` in `tests/outputs/test_staging_space.py`.
 
 **Cost.** One `statvfs` for each deletion, rename and truncation of a cell that has written a file.
-
-**Attempts.** None is recorded for what remains open.

@@ -1,4 +1,4 @@
-# Open: a change can be missed if clocks are over 5 minutes apart on Lustre
+# A change can be missed if clocks are over 5 minutes apart on Lustre
 
 **Found by** the review of the known limits.
 
@@ -6,8 +6,6 @@
 
 **Cause.** Each writer uses its own clock, and the [rule for trusting a signature](../fresh-file-status.md#clock-skew) allows 5 minutes of skew.
 
-**Why it is open.** No attempt is recorded. Without that rule, each file would wait up to 2 s.
+**Why it is [a limit](../limits-of-observation.md).** Without that rule, each file would wait up to 2 s.
 
 **Test.** None. Lustre is untested.
-
-**Cost.** There is no fix.

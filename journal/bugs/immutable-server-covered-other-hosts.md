@@ -15,4 +15,4 @@ from elsewhere is still missed: the host name appears only in the bytes that it 
 
 **Cost.** Work that names an undeclared URL loses the exemption, and runs every time.
 
-**Status of the open case.** `test_program_that_reads_the_url_of_another_host_from_a_file_is_volatile` is expected to fail. No attempt is recorded.
+The rest is [a limit](../limits-of-observation.md).

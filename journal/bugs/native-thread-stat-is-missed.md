@@ -1,4 +1,4 @@
-# Open: `stat` on an early native thread is missed
+# `stat` on an early native thread is missed
 
 **Found by** the review of the known issues.
 
@@ -10,6 +10,4 @@
 test passed. But after `import pyarrow` in `sitecustomize`, a cell that only built an Arrow array ran every time. It was undone, because that
 set-up is likelier than the bug's.
 
-**Test.** `test_stat_on_an_early_native_thread_is_never_stale`, expected to fail.
-
-**Cost.** There is no fix.
+This is [a limit](../limits-of-observation.md).

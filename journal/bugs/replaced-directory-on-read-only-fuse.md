@@ -1,4 +1,4 @@
-# Open: a replaced directory is missed on read-only FUSE, or before Linux 5.11
+# A replaced directory is missed on read-only FUSE, or before Linux 5.11
 
 **Found by** the review of the known limits.
 
@@ -6,8 +6,6 @@
 
 **Cause.** FUSE caches the name. The call that [forces a lookup](../fresh-file-status.md) is not relied on there.
 
-**Why it is open.** No attempt is recorded. Every program on that machine sees the previous directory until the timeout.
+**Why it is [a limit](../limits-of-observation.md).** Every program on that machine sees the previous directory until the timeout.
 
 **Test.** None.
-
-**Cost.** There is no fix.

@@ -12,7 +12,4 @@
 
 **Cost.** Work that gets the error for a hard link is volatile.
 
-**Left.** A saved successful copy is reused, without the error, after its destination has become a link to its source.
-
-**Status of the open case.** `test_saved_copy_fails_once_its_destination_is_a_link_to_its_source` is expected to fail. The probes of a successful copy
-are no inputs. No attempt is recorded.
+**Left.** A saved successful copy is reused, without the error, after its destination has become a link to its source. That is [a limit](../limits-of-observation.md).

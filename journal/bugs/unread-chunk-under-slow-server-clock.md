@@ -1,4 +1,4 @@
-# Open: a changed Zarr chunk is read under a slow server clock
+# A changed Zarr chunk is read under a slow server clock
 
 **Found by** the review of the known issues.
 
@@ -10,6 +10,4 @@
 refused an unchanged store whose chunks Dask had written 2 s after its metadata, which is the usual order. That was undone. The run cannot
 read the server's clock without writing there, and [listing every chunk](../bound-lazy-values.md#options) grows with the store.
 
-**Test.** `test_checkpoint_refuses_a_changed_unread_chunk_under_a_slow_server_clock`, which is expected to fail.
-
-**Cost.** There is no fix yet.
+This is [a limit](../limits-of-observation.md).

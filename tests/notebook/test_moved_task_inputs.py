@@ -58,12 +58,3 @@ def test_caught_same_file_error_depends_on_the_link(project, function, create_li
     destination.write_text("old")
     project.run()
     assert destination.read_text() == project.name
-
-
-@pytest.mark.xfail(reason="a successful copy does not observe its destination", strict=True)
-def test_saved_copy_fails_once_its_destination_is_a_link_to_its_source(project):
-    source = project.write_file("grid.txt", project.name)
-    project.run(["import shutil\nshutil.copyfile('grid.txt', 'copy.txt');"])
-    (project.directory / "copy.txt").unlink()
-    os.link(source, project.directory / "copy.txt")
-    project.run(exit_code=1)

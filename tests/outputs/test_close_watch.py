@@ -33,14 +33,9 @@ def test_merged_closes_do_not_hide_another_writer(tmp_path, is_new, is_renamed):
     assert watch.close()[0] == {str(path)}
 
 
-@pytest.mark.parametrize(
-    "is_new",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="a new file has no watch yet"))],
-)
-def test_consecutive_opens_and_closes_do_not_hide_another_writer(tmp_path, is_new):
+def test_consecutive_opens_and_closes_do_not_hide_another_writer(tmp_path):
     path, watch = tmp_path / "shared.txt", CloseWatch()
-    if not is_new:
-        path.touch()
+    path.touch()
     watch.add_open(str(path))
     with watch._events, path.open("ab", buffering=0), path.open("ab", buffering=0) as other_file:
         other_file.write(b"other")

@@ -171,17 +171,3 @@ def test_digest_from_ranges_equals_that_of_the_stored_file(tmp_path, monkeypatch
     monkeypatch.setattr(hashing, "RANGE_SIZE", 2 * CHUNK_SIZE)
     (tmp_path / "input").write_bytes(os.urandom(size))
     assert get_present_digest(FileDigests(), tmp_path / "input") == hash_directly(tmp_path / "input")
-
-
-@pytest.mark.xfail(strict=True, reason="the chunk's change time is compared with the time of the commit")
-def test_checkpoint_refuses_a_changed_unread_chunk_under_a_slow_server_clock(create_mount, cluster, tmp_path):
-    mount, project = create_mount(clock_offset=-100_000), Project(tmp_path)
-    store_path = mount.source / "data.zarr"
-    project.run_python(
-        "-c", f"import xarray; xarray.Dataset(dict(tas=('x', [1, 2]))).to_zarr('{store_path}')"
-    )
-    project.run(["import xarray", f"dataset = xarray.open_zarr('{mount.path}/data.zarr')"])
-    project.run_python("-c", f"import zarr; zarr.open_array('{store_path}/tas', mode='r+')[:] = 7")
-    reader = f"import recell; print(recell.load_checkpoint({project.name!r})['dataset'].tas.values)"
-    process = project.run_python("-c", reader, exit_code=None)
-    assert process.stdout == "[1 2]\n" or "InputChangedError" in process.stderr

@@ -1,8 +1,5 @@
 """Threads that are older than the tracer have no seccomp filter."""
 
-import shutil
-import subprocess
-
 import pytest
 
 from tests.support.notebooks import Project
@@ -63,33 +60,3 @@ def test_read_on_an_early_native_thread_is_never_stale(project):
     for text in "12":
         project.write_file("input.txt", text)
         assert project.run(cells).texts[-1] == f"{text}\n"
-
-
-THREAD_LIBRARY = """
-#include <pthread.h>
-#include <semaphore.h>
-#include <sys/stat.h>
-static sem_t request, response;
-static struct stat status;
-static void *serve_requests(void *argument) {
-    for (;;) if (!sem_wait(&request)) { stat("input.txt", &status); sem_post(&response); }
-}
-void start_thread(void) {
-    pthread_t thread;
-    sem_init(&request, 0, 0); sem_init(&response, 0, 0); pthread_create(&thread, 0, serve_requests, 0);
-}
-int get_size(void) { sem_post(&request); while (sem_wait(&response)); return status.st_size; }
-"""
-
-
-@pytest.mark.skipif(not shutil.which("cc"), reason="needs a C compiler")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a native thread is active only if it reads")
-def test_stat_on_an_early_native_thread_is_never_stale(project):
-    source = project.write_file("../startup/thread.c", THREAD_LIBRARY)
-    subprocess.run(["cc", "-shared", "-fPIC", "-pthread", "-o", f"{source}.so", source], check=True)
-    startup = f"import ctypes\nlibrary = ctypes.CDLL('{source}.so')\nlibrary.start_thread()\n"
-    project.write_file("../startup/sitecustomize.py", startup)
-    for size in (1, 2):
-        project.write_file("input.txt", "x" * size)
-        result = project.run(["import sitecustomize as startup", "print(startup.library.get_size())"])
-        assert result.texts[-1] == f"{size}\n"

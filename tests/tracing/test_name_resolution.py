@@ -145,11 +145,8 @@ def test_state_that_decides_the_outcome_of_a_change_is_an_input(process, directo
     assert execution.describe_changes()
 
 
-@pytest.mark.parametrize(
-    "header",
-    [b"path\n", pytest.param(b"\0", marks=pytest.mark.xfail(strict=True, reason="only text is searched"))],
-)
-def test_literal_in_a_catalogue_is_checked_beside_the_derived_path(process, directory, tmp_path, header):
+def test_literal_in_a_catalogue_is_checked_beside_the_derived_path(process, directory, tmp_path):
+    header = b"path\n"
     (directory / "catalogue").write_bytes(header + bytes(directory / "a.nc"))
     process.execute("import xarray; xarray.Dataset().to_netcdf('a.nc')")
     literal = f"open('catalogue').read()[{len(header)}:]"

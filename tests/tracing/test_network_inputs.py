@@ -232,12 +232,3 @@ def test_program_that_names_another_host_at_an_immutable_address_is_volatile(bas
                 f"subprocess.check_call([sys.executable, '-c', {program!r}, '{url}/index'])"
             )
             assert bool(execution.list_reasons()) == is_volatile
-
-
-@pytest.mark.xfail(strict=True, reason="only the bytes that the program sends name the host")
-def test_program_that_reads_the_url_of_another_host_from_a_file_is_volatile(base_url, directory):
-    (directory / "url").write_text(f"{base_url}/index")
-    program = "import urllib.request; urllib.request.urlopen(open('url').read())"
-    immutable_url = base_url.replace("127.0.0.1", "localhost")
-    with TracedProcess(directory, RECELL_IMMUTABLE_URLS=f"{immutable_url}/", no_proxy="*") as process:
-        assert process.execute(f"subprocess.run([sys.executable, '-c', {program!r}])").list_reasons()

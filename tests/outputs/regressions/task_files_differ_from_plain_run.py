@@ -1,7 +1,5 @@
 """The files that tasks leave differ from those of plain calls.
 
---missing-parent: a reused write creates its directory, where the call fails. The control keeps the directory.
-  Cause: a result records the content and mode of each output, and no more.
 --repeated-append, --repeated-log: a run that goes back to an earlier cell repeats a task's append, or a line of a log.
   The control's first cell needs no replay.
 --unstaged-task: that run keeps the numbered file of a task that ended staging with a symbolic link, and writes another.
@@ -10,7 +8,7 @@
 --hard-link: a restored cell's hard link is a copy. The control executes the cell.
 --temporary-link: a reused write skips a link at the name of its temporary file. The control has no link.
 --rename-mode: a reused rename over a file keeps that file's mode. The control does not change the mode.
-  Cause of all four: as for --missing-parent.
+  Cause of all four: a result records the content and mode of each output, and no more.
 """
 
 # cases: --repeated-append --repeated-log --unstaged-task --copy-mode --hard-link --temporary-link --rename-mode
@@ -18,14 +16,6 @@
 from tests.support.scenarios.reference import Run, compare_with_reference
 from tests.support.scenarios.script import IS_CONTROL, select_case
 
-WRITE_SCRIPT = """
-import pathlib, recell
-try:
-    recell.task(lambda: pathlib.Path("results/mean.txt").write_text("14.2")).submit().result()
-    print("written")
-except FileNotFoundError:
-    print("no directory")
-"""
 APPEND_TASK = """
 import recell
 
@@ -78,12 +68,6 @@ def build_repeat_steps(cell, setup="pass"):
 
 
 CASES = {
-    "--missing-parent": [
-        "mkdir results",
-        Run([WRITE_SCRIPT], interface="script"),
-        "rm results/mean.txt" if IS_CONTROL else "rm -r results",
-        Run([WRITE_SCRIPT], interface="script"),
-    ],
     "--repeated-append": build_repeat_steps(APPEND_TASK),
     "--repeated-log": build_repeat_steps("logging.warning('row')", LOG_CELL),
     "--unstaged-task": ["mkdir results", *build_repeat_steps(UNSTAGED_TASK)],

@@ -1,0 +1,84 @@
+# The date as an input
+
+## Problem
+
+`cutoff = date.today() - timedelta(days=30)` was restored on every later day, without a notice. So was an output named after
+the date. Of the known wrong answers this was judged the likeliest, since such cells are ordinary.
+
+The same calls are also the commonest harmless ones: a timer, a log line, a `history` attribute. Whatever makes those an input
+reruns the cells before a threshold edit.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Every reading is volatile | Tried for 0.3.0. In a five-cell xarray notebook with a timer and a history attribute, a threshold edit executed four cells instead of one. |
+| Every reading makes the date an input | Not built. It has the same cost once a day, which is when a colleague arrives. |
+| The date is an input unless the calling statement only prints, logs or stores the value | A prototype. It cannot judge `start = datetime.now()`, whose use is in another cell. It also missed `pd.to_datetime("today")` and `np.datetime64("today")`. |
+| Return a subclass that records its uses | Not built. The subclass would reach pickles and `type()` checks, and a formatted string loses it. |
+| **Hook the reading, follow its value in the syntax tree, and decide a cell's variables at each check** | Chosen. |
+
+## Design
+
+**The hook says that the clock was read, and where.** Names cannot: `default_factory=date.today` and `pd.Timestamp(keyword)`
+have no telling call. The position of the running instruction selects the call in the source. Without a source, the reading is an input.
+
+**The analysis lists what is harmless.** A value may pass through formatting, containers and variables, and must end in `print`, a
+logger, an attribute of a dataset, or a difference of two readings. Anything else is a computation. `print(today - birthday)` is one,
+although it only prints: the first draft of the rule let any subtraction pass as a duration. If a function returns the value, the analysis
+continues at its caller on the stack, so `get_today()` in a local module is judged anew for each use.
+
+**A cell's global variable is judged when the cell is looked up**, not when it executes. Judging it at execution would be stale once
+a later cell is edited from `print(today)` to `select(today)`. The observation therefore names the call, and a check that finds
+another date analyzes the present notebook. A check on the same day needs no analysis to succeed. Uses count until a statement rebinds
+the name, because `start` is as often a timer as the first day of a period.
+
+A kernel knows later cells only from the saved file. Without one, every such reading is an input. If an unsaved cell computes with a
+value that was restored as a stamp, the kernel says so. Its state is then that of a kernel left running overnight.
+
+**Tasks follow the same rule.** The alternative was that tasks never depend on the date, which keeps a stamped map from repeating but leaves a task's own
+cutoff wrong. The analysis already exempts stamps, so nothing is gained by that. A task that returns a date counts as computing, since its
+consumers are unknown. If `TZ` is unset, it records its worker's UTC offset: a client in another zone would otherwise reject each fresh result for hours.
+
+**An import keeps the author's date only while the site lacks an input.** Executing would fail there. With the inputs, the partner gets today's answer.
+
+**`time.time()` has the opposite default.** `self.start = time.time()` and deadline loops are far more common than cutoffs, and the
+analysis cannot follow them. It counts only once it is converted to a date, or a constant or a file's time is subtracted.
+
+## What was needed to hook it
+
+- `datetime` is immutable, so its class methods are replaced in the type's dictionary.
+- numpy parses `"today"` in C. Searching code for the literal would miss a variable, and would need a search in cells, modules and tasks.
+  `datetime64`'s `tp_new` slot is replaced instead.
+- pandas reads the clock for reasons of its own too. Its reading counts only if one of its frames holds `"today"` or `"now"`.
+- A Python wrapper is bound as a method, which would break `logging.Formatter.converter = time.gmtime`. A callable object is not, but the
+  serializer and the library watch treat it differently from a function. The wrapper drops the bound instance instead.
+- A wrong guess: that the hooks would not disturb the shifted clock of `verify`. It identifies user code by the calling frame, and took the new wrappers for a library.
+
+The digests of `time.time`, `time.strftime`, `datetime.now`, `date.today` and `np.datetime64` are the same with and without the hooks.
+
+## Cost
+
+Nanoseconds per call, the best of 7 runs of 100,000, on a shared machine:
+
+| Call | No hook | Between observations | User code in an observation |
+| --- | --- | --- | --- |
+| `time.time()` | 105 | 198 | 1,464 |
+| `datetime.now()` | 350 | 949 | 3,118 |
+| `np.datetime64("2020-01-01")` | 296 | 1,567 | 1,400 |
+
+Each call site is analyzed once. `tests/reruns/test_main_job_gate.py` has timers, a log and a history attribute, and executes the same cells on the next day as on the first.
+
+A stamp that the analysis cannot follow executes once a day: one in a JSON file or a figure's title, in `self.start`, or passed to the user's own logging function.
+
+## The time of day
+
+A cutoff of `now() - timedelta(hours=6)` is stale until midnight. The analysis could make it volatile, so the argument that this is
+undecidable no longer holds. But its value differs at every reading, so nothing after it would ever be reused, and each stamp in the
+previous paragraph would have that effect too. Within a day the reading is treated like an unseeded random number: the first saved result stands,
+and the restored cell says which time it keeps.
+
+## Tests
+
+`tests/tracing/test_date_flow.py` and `tests/reruns/test_dates.py`. `TZ` is an input, so they change the date through the zone file that it names.
+Python refuses offsets of 24 hours or more, which limits them to two dates, and the UTC date never changes in them.

@@ -12,4 +12,4 @@
 
 **Cost.** An optional field, and one `readlink` for each included input.
 
-**Left.** Other links still become copies, such as one to a directory, for which the test is expected to fail. No fix for those was attempted.
+**Later.** Other links still become copies. [The rule for incomplete inputs](../incomplete-inputs.md) fails work that examines one.

@@ -17,4 +17,4 @@ new work fails. The audit event `ctypes.dlsym` replaces the hook.
 **Failed attempt.** A variable's name in a library's or program's files counted as a read. That
 [failed ordinary edits](unrelated-secret-failed-partner-edit.md), and was undone.
 
-**Left.** Compiled code finds a withheld variable unset, unless it has a listed prefix such as `NETCDF_` (`test_program_needs_a_withheld_variable`).
+**Later.** [The rule for incomplete inputs](../incomplete-inputs.md) counts a whole name among the constants as a read.

@@ -13,6 +13,4 @@ It executes, and fails if the file is absent.
 
 **Cost.** An optional field. The reader fails even where the author's run would have deleted the file (`test_outputs_follow_the_partners_edits`).
 
-**Left.** The assumption stays if a task writes or reads the file. A reused task writes nothing, and a task has no position among the cells.
-
-**Attempts.** None is recorded for what remains open.
+**Later.** [The rule for incomplete inputs](../incomplete-inputs.md) extended this to tasks.

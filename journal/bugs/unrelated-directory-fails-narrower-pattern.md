@@ -1,4 +1,4 @@
-# Open: an unrelated directory fails a partner's narrower pattern
+# An unrelated directory fails a partner's narrower pattern
 
 **Found by** the independent test of the fixes to bundles.
 
@@ -6,9 +6,6 @@
 
 **Cause.** The bundle lacks the names of unused directories, so the pattern may select one.
 
-**Fix.** None. This is the cost of the [fix for wider patterns](wider-pattern-missed-unused-directories.md), which stays: without it,
-`[0-9]*/input.txt` silently selects a subset. The two cases differ only in those names, which a bundle does not disclose.
+**Fix.** [The rule for incomplete inputs](../incomplete-inputs.md): the bundle has the shapes of those names, and `docs` has no digit.
 
-**Test.** `bundles/unrelated_directory_fails_narrower_pattern.py`, expected to fail.
-
-**Cost.** There is no fix, and no attempt is recorded.
+**Test.** `tests/bundle/regressions/unrelated_directory_fails_narrower_pattern.py`.

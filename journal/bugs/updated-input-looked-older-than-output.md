@@ -14,7 +14,4 @@
 
 **Cost.** `import -o` lists those directories until it finds another file.
 
-**Left.** Beside any other file, inputs have the order of their extraction (`test_included_input_keeps_its_time_beside_an_unrelated_file`).
-
-**Status of the open case.** That test and the script's `--present` case are expected to fail. Any other file may be an earlier output. No attempt is
-recorded.
+**Later.** Beside other files, inputs had the order of their extraction. [The rule for incomplete inputs](../incomplete-inputs.md) restores the work that read their times, and fails new work that does.

@@ -18,5 +18,4 @@ That includes a [narrower pattern](unrelated-directory-fails-narrower-pattern.md
 and the author had a `requirements.txt`. Checking the suffixes of outputs failed a threshold edit that globs its own output, because
 the author's earlier run had left one. Both were undone.
 
-**Status of the open case.** The cases of `test_unchecked_listing_needs_the_unused_files` for the listings that are still unchecked are expected to
-fail.
+**Later.** [The rule for incomplete inputs](../incomplete-inputs.md) replaced these checks, and closed the remaining cases.

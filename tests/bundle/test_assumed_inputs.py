@@ -114,10 +114,8 @@ def test_outputs_follow_the_partners_edits(author, partner, directory, counts):
     [
         "glob.glob('../events/*.txt')",
         "os.path.exists('../events/hot.txt')",
-        pytest.param(
-            "recell.task(lambda: os.path.exists('../events/hot.txt')).submit().result()",
-            marks=pytest.mark.xfail(strict=True, reason="an omitted output stays assumed for tasks"),
-        ),
+        "recell.task(lambda: os.path.exists('../events/hot.txt')).submit().result()",
+        "recell.task(lambda: [open(path).read() for path in glob.glob('../events/*')]).submit().result()",
     ],
 )
 def test_omitted_output_is_not_assumed_after_an_edit_stops_writing_it(author, partner, reader):
@@ -137,6 +135,29 @@ def test_omitted_output_is_not_assumed_after_an_edit_stops_writing_it(author, pa
     assert "events/hot.txt" in partner.run(build_cells(35, 2), exit_code=1).process.stderr
     assert partner.run(build_cells(25, 2)).executed == []
     assert partner.run(build_cells(26, 2)).executed == [1, 2]
+
+
+@pytest.mark.parametrize("is_one_cell", [False, True], ids=["two_cells", "one_cell"])
+def test_omitted_output_of_a_task_is_assumed_only_while_that_task_is_reused(author, partner, is_one_cell):
+    def build_cells(threshold, label):
+        writer = f"write_event.submit({threshold}).result()\nlabel = {label}"
+        reader = "print(read_events.submit().result())"
+        return [definitions, f"{writer}\n{reader}"] if is_one_cell else [definitions, writer, reader]
+
+    definitions = (
+        "import glob, recell\n@recell.task\ndef write_event(threshold):\n"
+        "    if threshold < 30: open('../events/hot.txt', 'w').write('1')\n"
+        "read_events = recell.task(lambda: [open(path).read() for path in glob.glob('../events/*.txt')])"
+    )
+    (author.directory / "../events").mkdir()
+    author.run(build_cells(25, 1))
+    share_notebook(author, partner)
+    (author.directory / "../events/hot.txt").unlink()
+    assert partner.run().executed == []
+    for expected_indexes in ([2], []):
+        result = partner.run(build_cells(25, 2))
+        assert (result.texts[-1], result.executed) == ("['1']\n", expected_indexes)
+    assert "events/hot.txt" in partner.run(build_cells(35, 2), exit_code=1).process.stderr
 
 
 def test_only_the_last_version_of_an_input_is_assumed(author, partner):

@@ -44,23 +44,35 @@ def test_hard_link_is_restored_without_the_inputs(author, partner, request):
     assert (partner.directory / "link").samefile(partner.directory / "out")
 
 
-@pytest.mark.parametrize(
-    ("target", "suffix"),
-    [
-        ("v2/mean.txt", ""),
-        pytest.param("v2", "/mean.txt", marks=pytest.mark.xfail(strict=True, reason="it becomes a copy")),
-    ],
-    ids=["file", "directory"],
-)
-def test_included_link_to_an_included_input_stays_a_link(author, partner, target, suffix):
+def share_link(author, partner, target, suffix=""):
     author.write_file("v2/mean.txt", "1")
     (author.directory / "latest").symlink_to(target)
     cells = [f"import os\nprint(open('latest{suffix}').read(), open('v2/mean.txt').read())"]
     author.run(cells)
     share_notebook(author, partner, "--with-inputs")
+    return [*cells, "print(os.path.relpath(os.path.realpath('latest')))"]
+
+
+def test_included_link_to_an_included_input_stays_a_link(author, partner):
+    cells = share_link(author, partner, "v2/mean.txt")
     partner.run_command("import", author.root / "bundle", "--name", partner.name, "-o", partner.directory)
-    result = partner.run([*cells, "print(os.path.relpath(os.path.realpath('latest')))"])
-    assert (result.executed, result.texts[-1]) == ([2], f"{target}\n")
+    result = partner.run(cells)
+    assert (result.executed, result.texts[-1]) == ([2], "v2/mean.txt\n")
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "os.path.realpath('latest')",
+        "os.path.islink('latest')",
+        "recell.task(lambda: os.path.realpath('latest')).submit().result()",
+    ],
+)
+def test_work_that_examines_the_copy_of_a_link_fails(author, partner, source):
+    reader, _ = share_link(author, partner, "v2", "/mean.txt")
+    assert partner.run([reader, "print(open('latest/mean.txt').read())"]).executed == [2]
+    result = partner.run([reader, f"import recell\n{source}"], exit_code=1)
+    assert "latest, a copy of what is a symbolic link" in result.process.stderr
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an import compares no write bit")
@@ -88,10 +100,11 @@ def test_included_input_keeps_the_time_that_the_run_read(author, partner, functi
     result = partner.run()
     assert (result.executed, result.texts) == ([], expected)
     os.utime(partner.directory / "deliveries/final", (5, 5))
+    assert partner.run().executed == []
+    partner.environment["RECELL_ACCEPTED_INPUTS"] = "deliveries"
     assert partner.run().texts != expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a bundle has only the times that its run read")
 def test_included_input_keeps_a_time_that_the_run_did_not_read(author, partner):
     share_deliveries(author, partner, "None")
     assert (partner.directory / "deliveries/preliminary").stat().st_mtime == 1_600_000_000
@@ -103,8 +116,17 @@ def test_included_input_is_not_older_than_an_existing_file(author, partner):
     assert (partner.directory / "deliveries/final").stat().st_mtime >= output_path.stat().st_mtime
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any other file may be an earlier output")
-def test_included_input_keeps_its_time_beside_an_unrelated_file(author, partner):
-    partner.write_file("notes.txt", "1")
+@pytest.mark.parametrize("has_other_file", [False, True])
+@pytest.mark.parametrize("call", ["select_newest()", "recell.task(select_newest).submit().result()"])
+def test_work_reads_the_authors_time_of_an_included_input_or_fails(author, partner, has_other_file, call):
+    if has_other_file:
+        partner.write_file("notes.txt", "1")
     expected = share_deliveries(author, partner, "os.path.getmtime(p)")
     assert partner.run().texts == expected
+    definition = "import glob, os, recell\n"
+    "select_newest = lambda: max(glob.glob('deliveries/*'), key=os.path.getmtime)"
+    result = partner.run([definition, f"print({call})"], exit_code=int(has_other_file))
+    if has_other_file:
+        assert "which is not the author's (2020-09-13" in result.process.stderr
+    else:
+        assert result.texts[-1] == "deliveries/corrected\n"

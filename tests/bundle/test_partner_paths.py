@@ -277,24 +277,40 @@ def test_wider_pattern_needs_the_unused_directories_beside_the_notebook(author, 
     assert partner.run().texts[-1] == "2\n"
 
 
-UNCHECKED_LISTING = pytest.mark.xfail(strict=True, reason="these listings are not checked for unused files")
-
-
-@pytest.mark.parametrize(
-    "pattern",
-    [
-        *(pytest.param(item, marks=UNCHECKED_LISTING) for item in ("*", "years/*.csv", "years/*mask*")),
-        "years/*.*",
-    ],
-    ids=["notebook_directory", "suffix_of_an_output", "infix", "any_suffix"],
-)
-def test_unchecked_listing_needs_the_unused_files(author, partner, pattern):
-    for name in ("1990.txt", "1991.txt", "years/1990.txt", "years/1991.csv", "years/mask.nc"):
+@pytest.mark.parametrize("pattern", ["*", "years/*.csv", "years/*mask*", "years/*.*", "years/2000/*.txt"])
+def test_new_listing_needs_the_unused_files_or_acceptance(author, partner, pattern):
+    for name in (
+        "1990.txt",
+        "1991.txt",
+        "years/1990.txt",
+        "years/1991.csv",
+        "years/mask.nc",
+        "years/2000/a.txt",
+    ):
         author.write_file(name, "1")
     cells = ["open('years/total.csv', 'w').write(open('1990.txt').read() + open('years/1990.txt').read())"]
     author.run(cells)
     share_notebook(author, partner, "--with-inputs")
-    partner.run([*cells, f"import glob\nprint(glob.glob({pattern!r}))"], exit_code=1)
+    cells.append(f"import glob\nprint(glob.glob({pattern!r}))")
+    assert "did not use" in partner.run(cells, exit_code=1).process.stderr
+    partner.environment["RECELL_ACCEPTED_INPUTS"] = "other:." if pattern == "*" else "years"
+    assert [partner.run().executed for _ in range(2)] == [[2], []]
+    del partner.environment["RECELL_ACCEPTED_INPUTS"]
+    partner.run(exit_code=1)
+
+
+def test_outputs_of_earlier_runs_do_not_fail_a_pattern(author, partner):
+    def build_cells(threshold):
+        return [
+            "import glob\ntext = open('input.csv').read()",
+            f"open('map_{threshold}.svg', 'w').write(text)\nprint(glob.glob('*_{threshold}.svg'))",
+        ]
+
+    author.write_file("input.csv", "1")
+    for threshold in (10, 20):
+        author.run(build_cells(threshold))
+    share_notebook(author, partner, "--with-inputs")
+    assert partner.run(build_cells(30)).texts[-1] == "['map_30.svg']\n"
 
 
 def test_failed_cell_keeps_no_invalid_version_of_a_large_file(author, partner):

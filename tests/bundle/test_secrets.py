@@ -383,25 +383,17 @@ def test_compiled_code_needs_a_withheld_variable(author, partner, bundle_path, e
 
 
 @pytest.mark.parametrize("expression", ["run_ls()", "recell.task(run_ls).submit().result()"])
-def test_name_in_a_binary_is_no_read_of_a_withheld_variable(author, partner, bundle_path, expression):
+def test_program_needs_a_withheld_variable_that_it_names(author, partner, bundle_path, expression):
     author.write_file(".env", "correct-horse")
     cells = ["import os, recell, subprocess", "os.environ['TIME_STYLE'] = open('.env').read()"]
     author.run([*cells, "print(1)"])
     author.run_command("export", author.name, bundle_path, "--allow-env=*")
     partner.run_command("import", bundle_path, "--name", partner.name, "-o", partner.directory)
     source = f"run_ls = lambda: subprocess.call(['ls', '-d', '/'])\nprint({expression})"
-    assert partner.run([*cells, source]).texts[-1].endswith("0\n")
-
-
-@pytest.mark.xfail(strict=True, reason="the reads of compiled code are not observed")
-def test_program_needs_a_withheld_variable(author, partner, bundle_path):
-    author.write_file(".env", "+correct-horse")
-    cells = ["import os, subprocess", "os.environ['TIME_STYLE'] = open('.env').read()"]
-    source = "print(b'horse' in subprocess.check_output(['ls', '-ld', '/']))"
-    author.run([*cells, "print(1)"])
-    author.run_command("export", author.name, bundle_path, "--allow-env=*")
-    partner.run_command("import", bundle_path, "--name", partner.name, "-o", partner.directory)
-    partner.run([*cells, source], exit_code=1)
+    assert partner.run([*cells, source.replace("'ls', '-d', '/'", "'true'")]).texts[-1] == "0\n"
+    assert "environment variable TIME_STYLE" in partner.run([*cells, source], exit_code=1).process.stderr
+    partner.environment["RECELL_ACCEPTED_INPUTS"] = "TIME_STYLE"
+    assert partner.run().texts[-1].endswith("0\n")
 
 
 def test_kernel_loads_withheld_secrets_once_their_file_exists(author, partner, bundle_path):

@@ -178,8 +178,8 @@ def test_excluded_values_do_not_leave_and_nothing_is_unpickled(author, partner, 
         "export", author.name, bundle_path, "--exclude-variable", "x", exit_code=2
     )
     assert "matches the exclusion 'x'" in typing_error.stderr
-    author.run_command("export", author.name, tmp_path / "full")
-    author.run_command("export", author.name, bundle_path, *exclusions)
+    author.run_command("export", author.name, tmp_path / "full", "--allow-env=*_TOKEN")
+    author.run_command("export", author.name, bundle_path, *exclusions, "--allow-env=*_TOKEN")
 
     assert secret.encode() in read_uncompressed(tmp_path / "full")
     assert secret.encode() not in read_uncompressed(bundle_path)

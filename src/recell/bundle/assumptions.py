@@ -8,7 +8,6 @@ from msgspec.structs import replace
 
 from recell.bundle.environment import LOCK_FILE_NAME
 from recell.bundle.records import CheckpointRecords
-from recell.bundle.unused_files import UnusedFileFinder
 from recell.formats.assumptions import FileLayout, ListingNames
 from recell.formats.digest import hash_parts
 from recell.formats.trace import EffectKind, FileEffect, Observation, ObservationKind
@@ -26,14 +25,16 @@ from recell.tracing.locations.paths import (
     MODULE_SEARCH_PATTERNS,
     NOTEBOOK_ROOT,
     PathMapper,
+    group_by_directory,
     is_covered,
     is_inside_root,
     is_utf8,
     split_listing_subject,
     strip_selector,
 )
-from recell.tracing.observations.assumptions import PATH_KINDS, group_by_directory
+from recell.tracing.observations.assumptions import PATH_KINDS
 from recell.tracing.observations.resolution import create_changed_input_reason
+from recell.tracing.observations.unused_entries import count_shapes
 
 _ABSENT_STATES = (ABSENT, ABSENT_OR_FILE, ABSENT_OR_DIRECTORY)
 
@@ -101,12 +102,13 @@ class AssumptionSelector:
         mapper: PathMapper,
         included_paths: Sequence[str],
         written_paths: Collection[str],
+        earlier_output_paths: Collection[str],
         is_excluded: Callable[[str], bool],
         commit_time: float,
     ) -> FileLayout:
         """`included_paths` are the inputs that the bundle holds. This blocks.
 
-        `written_paths` include the outputs that it does not hold.
+        `written_paths` include the outputs that it does not hold. Earlier runs wrote `earlier_output_paths`.
         """
         source = self._source
         extracted = [
@@ -154,19 +156,12 @@ class AssumptionSelector:
             (read_paths | listed_paths).difference(output_paths)
             | {strip_selector(item.observation.subject) + "/" for item in listings if item.has_unknown_names}
         )
-        finder = UnusedFileFinder(
-            group_by_directory(
-                [*listed_paths, *input_paths, *included_paths, *extracted, *written_paths, *directories]
-            ),
-            changed_names,
-            {
-                directory.rstrip("/")
-                for directory, pattern, _ in (
-                    split_listing_subject(item.observation.subject) for item in listings
-                )
-                if pattern not in MODULE_SEARCH_PATTERNS
-            },
+        used_paths = [*listed_paths, *input_paths, *included_paths, *extracted, *directories]
+        unused_shapes = _count_unused_shapes(
+            (read_paths | listed_paths).difference(output_paths, extracted),
+            group_by_directory([*used_paths, *written_paths, *earlier_output_paths]),
             is_excluded,
+            mapper,
         )
         return FileLayout(
             listings,
@@ -182,9 +177,7 @@ class AssumptionSelector:
             empty_listings=sorted(self._empty_listings),
             updated_paths=sorted(self.updated_paths),
             required_directories=[path for path in directories if path not in input_directories],
-            unused_entries=finder.describe_entries(
-                (read_paths | listed_paths).difference(output_paths, extracted), mapper
-            ),
+            unused_shapes=unused_shapes,
         )
 
     def _list_found_directories(self, written_paths: Iterable[str]) -> list[str]:
@@ -219,6 +212,23 @@ def get_observed_directory(observations: Iterable[Observation]) -> str:
     """Return the notebook's directory if the work of `observations` may have derived a path from it."""
     kinds = (ObservationKind.LOCATION, ObservationKind.IDENTITY)
     return os.fsdecode(max((item.signature for item in observations if item.kind in kinds), default=b""))
+
+
+def _count_unused_shapes(
+    input_paths: Iterable[str],
+    known_names: dict[str, set[str]],
+    is_excluded: Callable[[str], bool],
+    mapper: PathMapper,
+) -> dict[str, dict[str, int]]:
+    """Return `FileLayout.unused_shapes` for the directories that hold `input_paths`."""
+    shapes = {}
+    for directory in sorted(group_by_directory(filter(is_inside_root, input_paths))):
+        with contextlib.suppress(OSError):
+            entries = list_directory(mapper.to_path(f"{directory}/") or "")
+            names = filter(is_utf8, entries.keys() - known_names.get(directory, ()))
+            if counts := count_shapes(name for name in names if not is_excluded(f"{directory}/{name}")):
+                shapes[f"{directory}/"] = counts
+    return shapes
 
 
 def _find_cell_locations(records: CheckpointRecords, cell_directories: Sequence[str]) -> list[str]:

@@ -40,6 +40,7 @@ from recell.notebook.records import (
 )
 from recell.tracing.files.states import ABSENT
 from recell.tracing.locations.paths import NOTEBOOK_ROOT, format_subject, is_inside_root, iterate_ancestors
+from recell.tracing.observations.omitted_outputs import OMITTED_WRITE
 
 EXCLUDED = "it was excluded from the bundle"
 
@@ -50,7 +51,6 @@ class Exclusions:
     `contents` collects the contents that rewriting removed, and `unconfined_paths` those files.
     `omitted_outputs` has the digests of the latter, and `task_trees` the trees of the cells that assigned an
     excluded variable. `file_aliases` has the subjects that name an excluded file through a link.
-    `omitted_task_paths` are the omitted outputs of tasks.
     """
 
     def __init__(
@@ -64,7 +64,6 @@ class Exclusions:
         self.variables: list[tuple[str, Variable]] = []
         self.unconfined_paths: set[str] = set()
         self.omitted_outputs: set[Observation] = set()
-        self.omitted_task_paths: set[str] = set()
         self.task_trees: list[Content] = []
         self.file_aliases: Container[str] = ()
         self.private_urls = PrivateUrls(staging.store)
@@ -138,7 +137,10 @@ class Exclusions:
             if files != effects.files:
                 payloads[content] = encode_effects(replace(effects, files=files))
                 conditions[content] = self._observe_omitted_files(effects.files, set(files))
-                self.omitted_task_paths.update(item.subject for item in conditions[content] if not are_cells)
+                if not are_cells:
+                    conditions[content] = [
+                        replace(item, signature=OMITTED_WRITE) for item in conditions[content]
+                    ]
         rewritten = dict(zip(payloads, await self._client.put(list(payloads.values())), strict=True))
         stored = await self._load_observations(
             entries, [item.observations for item in entries if item.effects in rewritten]

@@ -54,7 +54,10 @@ class Extractor:
         ]
         # With the author's time, a new input could look older than the output of an earlier import.
         has_other_files = self._has_other_files(view, [*files, *details.input_files])
-        self._assumptions = Assumptions([] if has_other_files else details.assumed_inputs)
+        assumptions = (
+            Assumptions() if has_other_files else Assumptions(details.assumed_inputs, details.layout)
+        )
+        self._included_inputs = assumptions.included_inputs
 
     async def extract_files(self, on_progress: ProgressCallback) -> list[str]:
         """Write the absent files and return their paths."""
@@ -134,7 +137,7 @@ class Extractor:
                 await self._reader.contents.get_file(item.content, temporary_path)
             else:
                 Path(temporary_path).write_bytes(item.content[1:])
-            if (time_ns := self._assumptions.get_input_time_ns(item.path)) is not None:
+            if (time_ns := self._included_inputs.get_time_ns(item.path)) is not None:
                 os.utime(temporary_path, ns=(time.time_ns(), time_ns))
             os.replace(temporary_path, path)
         except OSError as error:

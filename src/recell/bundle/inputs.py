@@ -28,10 +28,11 @@ from recell.notebook.records import CellRecord, ReadKind, Variable, split_part_n
 from recell.notebook.replay.decision import Progress, plan_replay
 from recell.notebook.replay.lineage import is_state_setting
 from recell.notebook.state import State
-from recell.tracing.files.states import hash_file_content, read_link
+from recell.tracing.files.states import get_status, hash_file_content, read_link
 from recell.tracing.locations.paths import (
     NOTEBOOK_ROOT,
     PathMapper,
+    group_by_directory,
     is_covered,
     is_inside_root,
     iterate_ancestors,
@@ -41,25 +42,33 @@ from recell.tracing.outputs.private_files import MAX_CREDENTIAL_FILE_SIZE
 _JOURNAL_SUFFIXES = ("-journal", "-wal", "-shm")  # SQLite keeps these files beside a database.
 
 
-async def find_earlier_outputs(
-    store: StoreClient, run: Run, inputs: Sequence[Observation], pinned_checkpoints: Sequence[Content]
-) -> list[FileEffect]:
-    """Return the files among `inputs` that earlier runs of the notebook wrote.
+async def load_earlier_effects(
+    store: StoreClient, run: Run, pinned_checkpoints: Sequence[Content]
+) -> list[Effects]:
+    """Return the effects of the cells of all saved runs of the notebook, oldest first.
 
-    A cell that writes an intermediate only if it is absent reads it as an input from its second run on.
     `pinned_checkpoints` are those of runs that may have been pruned since the export began.
     """
-    states = {item.subject: item.state for item in inputs}
-    if not states:
-        return []
     contents = ContentClient(store)
-    runs = sorted(await CatalogClient(store).get_log(run.name), key=lambda item: item.committed_at)
+    runs = [] if pinned_checkpoints else await CatalogClient(store).get_log(run.name)
+    runs.sort(key=lambda item: item.committed_at)
     checkpoints = await load_records(
         contents, [*pinned_checkpoints] or [item.checkpoint for item in runs], Checkpoint
     )
     cells = [cell for checkpoint in checkpoints.values() for cell in checkpoint.cells]
+    return list((await load_records(contents, (cell.effects for cell in cells), Effects)).values())
+
+
+def find_earlier_outputs(
+    earlier_effects: Sequence[Effects], inputs: Sequence[Observation]
+) -> list[FileEffect]:
+    """Return the files among `inputs` that earlier runs of the notebook wrote.
+
+    A cell that writes an intermediate only if it is absent reads it as an input from its second run on.
+    """
+    states = {item.subject: item.state for item in inputs}
     outputs: dict[str, FileEffect] = {}
-    for effects in (await load_records(contents, (cell.effects for cell in cells), Effects)).values():
+    for effects in earlier_effects:
         files = [item for item in effects.files if item.kind is EffectKind.WRITE]
         matches = {
             item.path: states[item.path] == get_digest(item.content) for item in files if item.path in states
@@ -132,6 +141,25 @@ def find_input_links(subjects: Collection[str], mapper: PathMapper) -> dict[str,
         for subject, target in targets.items()
         if f"{os.path.dirname(subject)}/{target}" in targets
     }
+
+
+def find_copied_links(subjects: Collection[str], kept_links: Container[str], mapper: PathMapper) -> list[str]:
+    """Return the links among `subjects` and their parents that an import replaces by copies.
+
+    One that leaves the roots is omitted: it only says where the author's site keeps the data.
+    """
+    entries = (f"{parent}/{name}" for parent, names in group_by_directory(subjects).items() for name in names)
+    return sorted(
+        subject
+        for subject in entries
+        if subject not in kept_links and os.path.islink(path := mapper.to_path(subject) or "")
+        if is_inside_root(mapper.to_subject(os.path.realpath(path)))
+    )
+
+
+def read_input_times(subjects: Collection[str], mapper: PathMapper) -> dict[str, int]:
+    statuses = {subject: get_status(mapper.to_path(subject) or "") for subject in subjects}
+    return {subject: status.st_mtime_ns for subject, status in statuses.items() if status}
 
 
 def find_private_inputs(

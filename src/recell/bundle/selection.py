@@ -11,6 +11,7 @@ from recell.bundle.assumptions import AssumptionSelector, get_observed_directory
 from recell.bundle.exclusions import Exclusions
 from recell.bundle.file_aliases import FileAliases
 from recell.bundle.inputs import (
+    find_copied_links,
     find_earlier_outputs,
     find_file_openers,
     find_input_links,
@@ -20,6 +21,8 @@ from recell.bundle.inputs import (
     find_updated_inputs,
     is_unchanged_configuration,
     list_unread_chunks,
+    load_earlier_effects,
+    read_input_times,
     select_store_files,
 )
 from recell.bundle.private_urls import WITHHELD_VERSION
@@ -93,6 +96,7 @@ class Selection:
         self._options = options
         self._view = view
         self._output_paths: set[str] = set()
+        self._earlier_output_paths: set[str] = set()
         self._in_place_outputs: set[str] = set()
         self._updated_inputs: set[str] = set()
         self.disclosure = VariableDisclosure(options.allowed_environment_variables, view.environ)
@@ -153,9 +157,9 @@ class Selection:
         sources = [source.notebook, *map(str.encode, source.cells), *source.modules.values()]
         self._find_visible_names([*sources, *(bytes(frames[0]) for frames in outputs)])
         self._exclusions.check_patterns(item.subject for item in self._observations)
-        files = await find_earlier_outputs(
-            self.staging.store, self._run, self._list_unwritten_files(), pinned_checkpoints
-        )
+        earlier_effects = await load_earlier_effects(self.staging.store, self._run, pinned_checkpoints)
+        self._earlier_output_paths = {item.path for effects in earlier_effects for item in effects.files}
+        files = find_earlier_outputs(earlier_effects, self._list_unwritten_files())
         self.earlier_outputs = [item for item in files if not self._exclusions.is_file_excluded(item.path)]
         self.blob_sizes, missing = await self.staging.walk_contents(
             [self.checkpoint, *(item.content for item in self.earlier_outputs)]
@@ -238,10 +242,16 @@ class Selection:
         ]
 
     def describe_layout(self, mapper: PathMapper, included_paths: list[str]) -> FileLayout:
+        """`included_paths` lack the inputs that a base bundle holds."""
+        all_included_paths = sorted(
+            {*included_paths, *(item.subject for item in self.list_input_files(mapper))}
+        )
+        input_links = find_input_links(included_paths, mapper)
         layout = self._assumptions.describe_layout(
             mapper,
             included_paths,
             self._output_paths,
+            self._earlier_output_paths,
             self._exclusions.is_file_excluded,
             self._run.committed_at,
         )
@@ -250,14 +260,15 @@ class Selection:
             omitted_outputs=sorted(self._exclusions.omitted_outputs),
             in_place_outputs=sorted(self._in_place_outputs),
             updated_inputs=sorted(self._updated_inputs),
-            input_links=find_input_links(included_paths, mapper),
+            input_links=input_links,
+            copied_links=find_copied_links(all_included_paths, input_links, mapper),
+            input_times=read_input_times(all_included_paths, mapper),
             omitted_output_writers=[
-                (compute_rebase_fingerprint(cell.code, cell.dependencies), sorted(own_paths))
+                (compute_rebase_fingerprint(cell.code, cell.dependencies), sorted(paths))
                 for cell, paths in zip(
                     self.records.cells, self._assumptions.omitted_paths_by_cell, strict=True
                 )
-                # An edited cell may reuse its tasks, which then write nothing.
-                if (own_paths := paths - self._exclusions.omitted_task_paths)
+                if paths
             ],
         )
 

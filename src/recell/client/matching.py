@@ -16,6 +16,7 @@ from recell.formats.history import has_selectors
 from recell.formats.records import load_available_records
 from recell.formats.trace import EffectKind, Effects, Observation, ObservationKind, View
 from recell.tracing.locations.paths import is_covered, iterate_ancestors, strip_selector
+from recell.tracing.observations.validation import Validator
 from recell.tracing.outputs.errors import OutputConflictError
 
 if TYPE_CHECKING:
@@ -118,6 +119,7 @@ def _fill_selections(
     store, validator = session.store, session.create_validator(view)
     records: dict[Content, list[Observation]] = {NO_CONTENT: []}
     changed: set[Observation] = set()
+    omitted_outputs = session.assumptions.omitted_outputs
 
     def check_new_records() -> None:
         contents = {entry.observations: None for entries in entry_lists for entry in entries}
@@ -125,6 +127,8 @@ def _fill_selections(
         if loaded := load_available_records(store, new_contents, list[Observation]):
             records.update(loaded)
             changed.update(validator.find_changes(dict.fromkeys(itertools.chain(*loaded.values()))))
+            if reads := omitted_outputs.select_unwritten_reads(itertools.chain(*loaded.values())):
+                changed.update(Validator(view, session.files).find_changes(reads))
 
     def observe_examples(contents: list[Content]) -> dict[Content, list[Observation] | None]:
         return replace_changes(
@@ -152,6 +156,7 @@ def _fill_selections(
             if not changed or changed.isdisjoint(observations):
                 if entry.tasks not in outdated_trees:
                     selection.match, selection.observations = entry, observations
+                    omitted_outputs.add_reused_task(observations)
                     break
                 # With an import involved, the entry may be right in another namespace.
                 if not (view.namespace or entry.flags & USES_IMPORT or is_alternate_variant(entry.variant)):

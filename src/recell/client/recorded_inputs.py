@@ -35,12 +35,12 @@ from recell.tracing.locations.paths import (
     MODULE_SEARCH_PATTERNS,
     NOTEBOOK_ROOT,
     PathMapper,
+    group_by_directory,
     is_covered,
     iterate_ancestors,
     split_listing_subject,
     strip_selector,
 )
-from recell.tracing.observations.assumptions import group_by_directory
 from recell.tracing.scope import make_absolute, mark_volatile, suspend_tracing
 
 if TYPE_CHECKING:

@@ -171,7 +171,9 @@ class Session:
         self.store.run(self._registration.use_import(namespace))
         details = self.store.run(load_import_details(self.catalog, self.store.contents, namespace))
         self.assumed_inputs, self.site_inputs = details.assumed_inputs, details.site_inputs
-        self.assumptions = Assumptions(details.assumed_inputs, details.layout)
+        self.assumptions = Assumptions(
+            details.assumed_inputs, details.layout, [item.path for item in details.input_files]
+        )
         state.assumed_entries = self.assumptions.find_assumed_entries(PathMapper(self._cached_view[0]))
         from recell.client.recorded_inputs import AssumedInputs
 

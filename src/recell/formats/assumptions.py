@@ -1,7 +1,6 @@
 """What a bundle records about its author's files, besides the observations that an import assumes."""
 
 import os
-import re
 from collections.abc import Iterable
 
 import msgspec
@@ -24,35 +23,10 @@ class ListingNames(msgspec.Struct, array_like=True):
     has_unknown_names: bool = False
 
 
-class UnusedEntries(msgspec.Struct, array_like=True, frozen=True, order=True):
-    """`directory` holds inputs, and entries of `entry_type` that the run never saw.
-
-    Their names start with `prefix`, and continue with none of `excluded_characters`. Unless
-    `affects_full_listing`, work may list the whole directory without them, as many libraries do.
-    Unless an input there has their type (`has_input_type`), a pattern must spell out a part of `prefix` or
-    of the name's end to count as selecting them.
-    """
+class PartialDirectory(msgspec.Struct, array_like=True):
+    """In a bundle of release 0.3.0, `directory` holds inputs and entries that the run never saw."""
 
     directory: str
-    prefix: str
-    excluded_characters: str
-    entry_type: str
-    affects_full_listing: bool
-    has_input_type: bool = True
-
-    def may_match(self, pattern: str) -> bool:
-        if pattern == "*":
-            return self.affects_full_listing
-        start, ending = re.split(r"[*?[]", pattern)[0], re.split(r"[*?\]]", pattern)[-1]
-        if not self.prefix.startswith(start) and (
-            not start.startswith(self.prefix) or start[len(self.prefix)] in self.excluded_characters
-        ):
-            return False
-        if not (self.has_input_type or ending or (start and self.prefix)):
-            return False
-        if suffix := self.entry_type.removesuffix("/"):
-            return suffix.endswith(ending) or ending.endswith(suffix)
-        return "." not in re.sub(r"\[.*]", "", pattern)
 
 
 class FileLayout(msgspec.Struct, omit_defaults=True):
@@ -67,8 +41,11 @@ class FileLayout(msgspec.Struct, omit_defaults=True):
     `required_directories` existed before the run, which wrote there or found them empty, and hold no input.
     The run modified `in_place_outputs` in place. They are None if unknown.
     `updated_inputs` are those of them that it also read, and that no saved run of the notebook created.
-    `omitted_output_writers` has, by a cell's rebase fingerprint, the omitted outputs that it wrote itself.
+    `omitted_output_writers` has, by a cell's rebase fingerprint, the omitted outputs among its effects.
     `input_links` has the relative target of each included input that is a symbolic link to another one.
+    `copied_links` are the other links, among those inputs and their parents, that stay inside the roots.
+    `input_times` has the modification time of each included input, in nanoseconds.
+    `unused_shapes` counts, by directory, the shapes of the entries beside inputs that the run never saw.
     """
 
     listings: list[ListingNames] = []
@@ -83,15 +60,13 @@ class FileLayout(msgspec.Struct, omit_defaults=True):
     updated_paths: list[str] = []
     required_directories: list[str] = []
     in_place_outputs: list[str] | None = None
-    unused_entries: list[UnusedEntries] = []
+    partial_directories: list[PartialDirectory] = msgspec.field(default_factory=list, name="unused_entries")
     updated_inputs: list[str] = []
     omitted_output_writers: list[tuple[bytes, list[str]]] = []
     input_links: dict[str, str] = {}
-
-
-def get_entry_type(name: str, is_directory: bool) -> str:
-    """Return the suffix of `name`, followed by a slash for a directory."""
-    return os.path.splitext(name)[1] + "/" * is_directory
+    copied_links: list[str] = []
+    input_times: dict[str, int] = {}
+    unused_shapes: dict[str, dict[str, int]] = {}
 
 
 def find_zarr_directories(paths: Iterable[str]) -> set[str]:

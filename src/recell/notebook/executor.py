@@ -41,6 +41,7 @@ from recell.notebook.ipython.output_history import find_history_holders, provide
 from recell.notebook.ipython.tracked_shell import TrackedShell
 from recell.notebook.libraries.early_imports import EarlyImports
 from recell.notebook.libraries.local_modules import adopt_edited_sources
+from recell.notebook.omitted_outputs import select_unwritten_reads
 from recell.notebook.outputs import has_live_widgets, has_timings, hash_printed_text
 from recell.notebook.process.library_options import add_task_options
 from recell.notebook.process.settings import list_unsaved_variables
@@ -67,7 +68,8 @@ from recell.tracing.environment.variables import withheld_variables
 from recell.tracing.hooks.faults import INTERRUPTED
 from recell.tracing.hooks.patching import call_untraced, wrap_function
 from recell.tracing.locations.paths import NOTEBOOK_ROOT, PathMapper, strip_selector
-from recell.tracing.observations.assumptions import PATH_KINDS, AbsentInputError
+from recell.tracing.observations.assumptions import PATH_KINDS, AbsentInputError, describe_absent_file
+from recell.tracing.observations.failed_requests import list_failed_requests
 from recell.tracing.observations.identity import observe_outer_paths
 from recell.tracing.observations.nested_work import merge_effects, merge_observations
 from recell.tracing.observations.resolution import name_path
@@ -77,7 +79,7 @@ from recell.tracing.outputs.backups import Backups
 from recell.tracing.outputs.effects import BatchedFiles, save_effects
 from recell.tracing.outputs.invalid_outputs import list_implicit_creations, remove_files
 from recell.tracing.outputs.updates import add_updated_inputs, convert_updates
-from recell.tracing.recording.access_log import AccessLog, NoteKind
+from recell.tracing.recording.access_log import AccessLog
 from recell.tracing.scope import mark_volatile
 from recell.tracing.scope import state as tracing_state
 from recell.tracing.seccomp.launcher import Supervisor
@@ -162,6 +164,11 @@ class Executor:
         Its waits for tasks are used for the deferred imports that the cells `later_sources` may need.
         """
         markers = select_invalidation_markers(self._engine.index, self._engine.name, source)
+        assumptions = self._session.assumptions
+        assumptions.omitted_outputs.reused_paths.clear()
+        assumptions.omitted_outputs.select_unwritten_reads = lambda observations: select_unwritten_reads(
+            assumptions, self._engine.state, observations
+        )
         self.prepare_process()
         history_names = provide_output_history(self.runtime, self._engine.steps, source)
         earlier_jobs = self.runtime.background_work.list_writers()
@@ -241,7 +248,9 @@ class Executor:
         if self._shell.cell_error is None:
             missed = assumptions.find_missed_inputs(self._list_searches(cell, log), cell.view)
             if missed or recreated:
-                self._shell.cell_error = error = AbsentInputError(min([*missed.values(), *recreated]))
+                self._shell.cell_error = error = AbsentInputError(
+                    min([*missed.values(), *map(describe_absent_file, recreated)])
+                )
                 self._shell.showtraceback((type(error), error, None), exception_only=True)
         if recreated:  # Also if the cell raised, because the next run would take them for the inputs.
             remove_files(list(filter(os.path.isfile, recreated)), backups)
@@ -262,12 +271,7 @@ class Executor:
 
     def _list_searches(self, cell: RunningCell, log: AccessLog) -> list[Observation]:
         """Return what the stopped `cell` looked for, also through its failed tasks and earlier imports."""
-        searches = [*log.inputs, *iterate_failed_searches(cell.tasks.batches)]
-        searches += [
-            Observation(ObservationKind.URL, note.subject, note.detail.encode())
-            for note in log.notes
-            if note.kind is NoteKind.URL
-        ]
+        searches = [*log.inputs, *list_failed_requests(log), *iterate_failed_searches(cell.tasks.batches)]
         records = (
             step.cell.record for step in self._engine.steps if step.cell.record.code == cell.source.digest
         )
@@ -299,6 +303,7 @@ class Executor:
             cell.view,
             self._session.digests,
         )
+        capture.record.omitted_outputs = sorted(self._session.assumptions.omitted_outputs.reused_paths)
         if log:
             cell.log = log
         if log and log.import_inputs:

@@ -6,8 +6,7 @@ from collections.abc import Sequence
 from recell.formats.content import get_digest
 from recell.formats.trace import EffectKind, FileEffect, Observation, ObservationKind
 from recell.tracing.files.states import ABSENT, DIRECTORY, list_directory
-from recell.tracing.locations.paths import PathMapper, is_covered, strip_selector
-from recell.tracing.observations.assumptions import group_by_directory
+from recell.tracing.locations.paths import PathMapper, group_by_directory, is_covered, strip_selector
 from recell.tracing.observations.validation import Validator
 from recell.tracing.scope import suspend_tracing
 

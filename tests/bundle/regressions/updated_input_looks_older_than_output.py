@@ -4,13 +4,16 @@ Promise: BRIEF-4: after importing a bundle, a partner sees identical variables a
 Trigger: a cell rebuilds its output if the input is newer. The author exports two versions with their inputs.
 The partner runs the first, removes the input and notebook that block the extraction, and imports the second.
 Cause: the input gets the author's modification time, but the restored output has the time of the partner's run,
-so the new input looks older than the output of the earlier one.
+so the new input looks older than the output of the earlier one. With the import's time instead, the cell must fail
+until the partner accepts that time.
 
 `--present`: both files are included inputs, and the partner already has an equal copy of the older one. That copy
 keeps its later time, so the unedited cell overwrites the author's file.
 
 Control: the partner imports only the last version, into an empty directory.
 """
+
+# cases: default --present
 
 import sys
 import time
@@ -47,6 +50,10 @@ def run_scenario(workspace, is_control):
         if has_copy and not is_control:
             write_file(partner.directory / "raw.txt", version)
         partner.require_command("import", workspace.root / version, "-o", partner.directory)
+        if version != versions[0] and not is_control:
+            if "which is not the author's" not in partner.run_notebook("heat.ipynb").stderr:
+                return "an error for the time of raw.txt", "none", False
+            partner.environment["RECELL_ACCEPTED_INPUTS"] = "raw.txt"
         actual = partner.require_output("heat.ipynb")
     return expected, actual, expected == actual
 

@@ -42,6 +42,7 @@ from recell.formats.volatility import VolatileReason
 from recell.tracing.files.signatures import read_entry_version
 from recell.tracing.locations.paths import PathMapper
 from recell.tracing.observations.assumptions import select_searches
+from recell.tracing.observations.failed_requests import list_failed_requests
 from recell.tracing.observations.resolution import resolve_trace
 from recell.tracing.outputs.accounts import is_foreign
 from recell.tracing.outputs.destinations import select_preconditions
@@ -156,7 +157,10 @@ class ResultWriter:
         if abandonment := find_abandonment(group, details.log, is_saved, has_modified_in_place):
             return TaskFailure(task_id, abandonment, can_retry=False)
         own_inputs = details.log.inputs if details.failure and details.log else trace.observations
-        searches = select_searches([*own_inputs, *details.observations]) if group.view.namespace else []
+        searches = []
+        if group.view.namespace:
+            failed_requests = list_failed_requests(details.log or AccessLog())
+            searches = select_searches([*own_inputs, *details.observations, *failed_requests])
         if details.failure is not None:
             failure = msgspec.structs.replace(
                 details.failure,

@@ -47,6 +47,13 @@ _DEFINITE_ERRORS = (
     HTTPStatus.METHOD_NOT_ALLOWED,
     HTTPStatus.REQUESTED_RANGE_NOT_SATISFIABLE,
 )
+_FAILED_STATUSES = (
+    *ABSENT_STATUSES,
+    HTTPStatus.UNAUTHORIZED,
+    HTTPStatus.FORBIDDEN,
+    HTTPStatus.PROXY_AUTHENTICATION_REQUIRED,
+    HTTPStatus.UNAVAILABLE_FOR_LEGAL_REASONS,
+)
 _READ_METHODS = ("_cat_file", "_get_file", "_info", "_exists", "_isfile", "_isdir")
 _LISTING_METHODS = ("_ls", "_find")
 _FIND_PARAMETERS = ("path", "maxdepth", "withdirs", "detail", "prefix")
@@ -156,11 +163,14 @@ def _account_request(method: str, url: str) -> Iterator[Callable[[int], None]]:
     if is_checked and not (is_network_accounted.get() or is_immutable_read):
         mark_volatile(f"used the network ({_get_host(url)})", VolatileKind.EXTERNAL_ACCESS)
         is_checked = False
+    is_read = is_own_request and is_recording() and method.upper() == "GET"  # A server may route only GET.
     statuses: list[int] = []
     try:
         with account_network():
             yield statuses.append
     finally:
+        if is_read and (not statuses or statuses[0] in _FAILED_STATUSES):
+            add_note(NoteKind.FAILED_URL, url)
         if is_checked and not (statuses and _is_definite(statuses[0])):
             mark_volatile(
                 f"got {f'status {statuses[0]}' if statuses else 'no response'} from {_get_host(url)}"
@@ -258,6 +268,8 @@ def _record_version(file_system: Any, path: str, listing_extent: str = "") -> st
             add_note(kind, subject, version)
         except VersionUnavailableError as error:
             versions[kind, subject] = None
+            if is_s3:  # The check has the read's credentials, so the read fails too.
+                add_note(NoteKind.FAILED_URL, subject)
             mark_volatile(str(error), VolatileKind.EXTERNAL_ACCESS)
     return versions[kind, subject]
 

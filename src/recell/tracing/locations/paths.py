@@ -6,7 +6,7 @@ home directory "~", and the file system root the empty name.
 
 import functools
 import os
-from collections.abc import Collection, Container, Iterator
+from collections.abc import Collection, Container, Iterable, Iterator
 
 from recell.formats.errors import InvalidInputError
 from recell.formats.trace import View
@@ -136,3 +136,16 @@ def is_covered(path: str, trees: Container[str]) -> bool:
 def is_utf8(text: str) -> bool:
     """Return whether `text` has no surrogate escapes, which records cannot hold."""
     return text.isascii() or not any("\ud800" <= character <= "\udfff" for character in text)
+
+
+def group_by_directory(paths: Iterable[str]) -> dict[str, set[str]]:
+    """Return the names of `paths` and of their ancestors, by parent directory without a final slash."""
+    names: dict[str, set[str]] = {}
+    for path in paths:
+        while "/" in path:
+            path, _, name = path.rpartition("/")
+            is_known = path in names
+            names.setdefault(path, set()).update(filter(None, [name]))
+            if is_known:
+                break
+    return names

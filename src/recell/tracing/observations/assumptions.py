@@ -4,25 +4,17 @@ Saved work that used such an input is reusable. Work that found it absent has an
 have at the author's site, so it must fail.
 """
 
-import contextlib
 import fnmatch
 import functools
 import glob
 import heapq
-import itertools
 import os
 import re
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 
 from msgspec.structs import replace
 
-from recell.formats.assumptions import (
-    FileLayout,
-    ListingNames,
-    UnusedEntries,
-    find_zarr_directories,
-    get_entry_type,
-)
+from recell.formats.assumptions import FileLayout, ListingNames, find_zarr_directories
 from recell.formats.content import INLINE_TAG, get_digest
 from recell.formats.errors import RecellError
 from recell.formats.trace import Observation, ObservationKind, View
@@ -40,53 +32,59 @@ from recell.tracing.locations.paths import (
     MODULE_SEARCH_PATTERNS,
     NOTEBOOK_ROOT,
     PathMapper,
+    group_by_directory,
     is_covered,
     iterate_ancestors,
     split_listing_subject,
 )
+from recell.tracing.observations.failed_requests import URL_KINDS, is_created_since, is_failed_request
 from recell.tracing.observations.identity import COPIED_PATH, split_copied_path
-from recell.tracing.observations.withheld import READER_KINDS, find_withheld_variable
+from recell.tracing.observations.included_inputs import IncludedInputs
+from recell.tracing.observations.omitted_outputs import OmittedOutputs
+from recell.tracing.observations.unused_entries import count_shapes, format_shape, select_shapes
+from recell.tracing.observations.urls import EMPTY_LISTING_VERSION, get_url
+from recell.tracing.observations.withheld import READER_KINDS, find_withheld_variables
 from recell.tracing.scope import suspend_tracing
 
 PATH_KINDS = (ObservationKind.FILE, ObservationKind.PROBE, ObservationKind.LINK, ObservationKind.METADATA)
 # Every task carries the assumed entries.
 MAX_ASSUMED_ENTRY_COUNT = 4096
 MAX_ADDED_ENTRY_COUNT = 64
-_VARIABLE_PREFIX = "the environment variable "
-_UNUSED_FILES_SUFFIX = ", of which the author has files that the exported run did not use"
-_HTTP_PREFIXES = ("http://", "https://")
+# Names, separated by colons, the paths and withheld variables that a partner takes as they are at its site.
+ACCEPTED_INPUTS_VARIABLE = "RECELL_ACCEPTED_INPUTS"
 _MODULE_SUFFIXES = (".py", ".pyc", ".so")
 
 
 class AbsentInputError(RecellError):
-    """Work under an import looked for an input that this site lacks, whose path is the first argument.
+    """Work under an import used an input that this site lacks or has in part, as the first argument says.
 
     The error of a task also has the observation that missed it.
     """
 
     def __str__(self) -> str:
-        if self.args[0].endswith(_UNUSED_FILES_SUFFIX):
-            return f"The result is not valid: it lists {self.args[0]}. Provide those, or do not list it"
-        if self.args[0].startswith(_HTTP_PREFIXES):
-            return (
-                f"The result is not valid: it depends on {self.args[0]}, an input of the imported notebook "
-                "that its server no longer has. Restore that URL, or read the data from another location"
-            )
-        if self.args[0].startswith(_VARIABLE_PREFIX):
-            return (
-                f"The result is not valid: it depends on {self.args[0]}, whose value the imported notebook "
-                "did not save. Set the author's value, or provide the input from which a cell loads it"
-            )
-        return (
-            f"The result is not valid: it depends on {self.args[0]}, an input of the imported notebook that "
-            "is missing here. Provide that input, or ask the author for `recell export --with-inputs`"
-        )
+        return f"The result is not valid: {self.args[0]}"
+
+
+def describe_absent_file(path: str) -> str:
+    """Return the first argument of an AbsentInputError."""
+    return (
+        f"it depends on {path}, an input of the imported notebook that is missing here. "
+        "Provide that input, or ask the author for `recell export --with-inputs`"
+    )
 
 
 class Assumptions:
-    """`observations` are the assumed ones. Without arguments, nothing is assumed."""
+    """`observations` are the assumed ones. Without arguments, nothing is assumed.
 
-    def __init__(self, observations: Sequence[Observation] = (), layout: FileLayout | None = None) -> None:
+    `included_subjects` are the inputs that the bundle holds.
+    """
+
+    def __init__(
+        self,
+        observations: Sequence[Observation] = (),
+        layout: FileLayout | None = None,
+        included_subjects: Collection[str] = (),
+    ) -> None:
         self._layout = layout = layout or FileLayout()
         self._states: dict[tuple[ObservationKind, str], list[bytes]] = {}
         for item in observations:
@@ -94,17 +92,28 @@ class Assumptions:
         self._listings: dict[str, list[ListingNames]] = {}
         for listing in layout.listings:
             self._listings.setdefault(listing.observation.subject, []).append(listing)
-        self._omitted_outputs = {(item.kind, item.subject, item.state) for item in layout.omitted_outputs}
+        self._urls = {
+            get_url(item.subject)
+            for item in observations
+            if item.kind in URL_KINDS and not is_failed_request(item)
+        }
+        self.included_inputs = IncludedInputs(self._states, layout, included_subjects)
+        self.omitted_outputs = OmittedOutputs(layout)
         self.omitted_output_writers = layout.omitted_output_writers
         self._paths_by_roots: dict[tuple[tuple[str, str], ...], list[_InputPaths]] = {}
 
     def __bool__(self) -> bool:
-        return bool(self._states or self._omitted_outputs or self._layout.updated_paths)
+        return bool(self._states or self.omitted_outputs or self._layout.updated_paths)
 
-    def list_states(self, observation: Observation, present_state: bytes, mapper: PathMapper) -> list[bytes]:
+    def list_states(
+        self, observation: Observation, present_state: bytes, view: View, mapper: PathMapper
+    ) -> list[bytes]:
         """Return the states at which the input of `observation` is taken, given its `present_state`."""
         is_listing = observation.kind is ObservationKind.LISTING
-        is_absent = present_state in (ABSENT, UNAVAILABLE)
+        is_absent = present_state in (ABSENT, UNAVAILABLE) or (
+            observation.kind is ObservationKind.URL_LISTING
+            and present_state == EMPTY_LISTING_VERSION.encode()
+        )
         if self and is_absent and observation.kind is ObservationKind.ENVIRONMENT_VARIABLE:
             return list(filter(None, [withheld_variables.get(observation.subject)]))
         if (
@@ -117,8 +126,8 @@ class Assumptions:
             return (
                 [observation.state] if is_input and not self._has_used_entries(relative_path, mapper) else []
             )
-        if self._has_extracted_time(observation, mapper):
-            return [observation.state]
+        if self._is_assumed(observation) and self.included_inputs.is_input_time(observation, mapper):
+            return [] if _is_accepted(mapper.to_path(observation.subject), view) else [observation.state]
         if not (is_listing and observation.subject in self._listings):
             return self._states.get((observation.kind, observation.subject), []) if is_absent else []
         directory, pattern, excluded_names = split_listing_subject(observation.subject)
@@ -130,14 +139,6 @@ class Assumptions:
             for item in self._listings[observation.subject]
             if names.difference(item.other_names) == set(item.output_names)
         ]
-
-    def get_input_time_ns(self, subject: str) -> int | None:
-        """Return the modification time of `subject` that the author's run read, or else its change time."""
-        states = self._states.get((ObservationKind.METADATA, subject), ())
-        for field, state in itertools.product((b"st_mtime_ns", b"st_ctime_ns"), states):
-            if match := re.fullmatch(field + rb"=(-?\d{1,19})", state):
-                return int(match[1])
-        return None
 
     def find_assumed_entries(self, mapper: PathMapper) -> dict[str, dict[str, bool]]:
         """Return `View.assumed_entries`: what the author's run only listed, in the directories that exist.
@@ -171,17 +172,12 @@ class Assumptions:
             return not all(os.path.exists(mapper.to_path(subject) or "") for subject in subjects)
 
     def list_url_observations(self) -> list[Observation]:
-        kinds = (ObservationKind.URL, ObservationKind.URL_LISTING)
-        return [Observation(*key, states[0]) for key, states in self._states.items() if key[0] in kinds]
-
-    def is_absent_output(self, observation: Observation, present_state: bytes) -> bool:
-        identity = (observation.kind, observation.subject, observation.state)
-        return present_state == ABSENT and identity in self._omitted_outputs
+        return [Observation(*key, states[0]) for key, states in self._states.items() if key[0] in URL_KINDS]
 
     def find_missed_inputs(self, observations: Iterable[Observation], view: View) -> dict[Observation, str]:
-        """Return those of `observations` that lacked an assumed input which is still absent, with its path.
+        """Return those of `observations` that missed a part of the author's inputs, which is still absent.
 
-        The subjects may be absolute paths.
+        Each comes with the first argument of an AbsentInputError. The subjects may be absolute paths.
         """
         if not self:
             return {}
@@ -195,21 +191,46 @@ class Assumptions:
                 for item in (mapper, *map(PathMapper, views))
             ]
         with suspend_tracing():
-            for item, paths in itertools.product(observations, self._paths_by_roots[roots]):
-                path = None
-                if item.kind is ObservationKind.PROBE and item.state == ABSENT:
-                    path = paths.find_probed_input(mapper.to_path(item.subject))
-                    if path and self._is_moved_root(path, view):
-                        continue
-                elif item.kind is ObservationKind.LISTING and not self._is_assumed(item):
-                    path = paths.find_unlisted_input(item, mapper, view)
-                elif item.kind in READER_KINDS and (name := find_withheld_variable(item, view)):
-                    path = _VARIABLE_PREFIX + name
-                elif _is_absent_url(item) and (item.kind, item.subject) in self._states:
-                    path = None if self._is_assumed(item) else item.subject
-                if path:
-                    missed[item] = path
+            for item in observations:
+                if description := self._describe_miss(item, self._paths_by_roots[roots], mapper, view):
+                    missed[item] = description
         return missed
+
+    def _describe_miss(
+        self, item: Observation, input_paths: list["_InputPaths"], mapper: PathMapper, view: View
+    ) -> str | None:
+        if item.kind is ObservationKind.PROBE and item.state == ABSENT:
+            for paths in input_paths:
+                path = paths.find_probed_input(mapper.to_path(item.subject))
+                if path and not self._is_moved_root(path, view):
+                    return describe_absent_file(path)
+        elif item.kind is ObservationKind.LISTING and not self._is_assumed(item):
+            for paths in input_paths:
+                if path := paths.find_unlisted_input(item, mapper, view):
+                    return describe_absent_file(path)
+                if description := paths.describe_unused_entries(item, mapper, view):
+                    return description
+        elif item.kind in READER_KINDS:
+            if name := min(find_withheld_variables(item, view).difference(_list_accepted(view)), default=""):
+                return (
+                    f"it depends on the environment variable {name}, whose value the imported notebook did "
+                    "not save. Set the author's value, or provide the input from which a cell loads it"
+                    + _describe_acceptance(name)
+                )
+        elif is_failed_request(item):
+            url = get_url(item.subject)
+            if url in self._urls and not (self._is_assumed(item) or is_created_since(item)):
+                return (
+                    f"it depends on {url}, an input of the imported notebook that its server lacks, denies "
+                    "or does not deliver. Restore the access, or read the data from another location"
+                )
+        elif item.kind in (ObservationKind.METADATA, ObservationKind.LINK) and not self._is_assumed(item):
+            path = mapper.to_path(item.subject) or ""
+            if not _is_accepted(path, view) and (
+                description := self.included_inputs.describe_difference(item, mapper)
+            ):
+                return description + _describe_acceptance(path)
+        return None
 
     def select_recreated_inputs(self, paths: Iterable[str], view: View) -> list[str]:
         """Return the new `paths` that are updated inputs, or that the author only read with other bytes."""
@@ -228,19 +249,6 @@ class Assumptions:
             ):
                 recreated.append(path)
         return recreated
-
-    def _has_extracted_time(self, observation: Observation, mapper: PathMapper) -> bool:
-        """Return whether `observation` is the author's change time of a file that is still as extracted.
-
-        No system call sets a change time, so the modification time that the extraction set stands for it.
-        """
-        is_metadata = observation.kind is ObservationKind.METADATA
-        if not (is_metadata and observation.state.startswith(b"st_ctime") and self._is_assumed(observation)):
-            return False
-        with suspend_tracing(), contextlib.suppress(OSError):
-            status = os.stat(mapper.to_path(observation.subject) or "")
-            return status.st_mtime_ns == self.get_input_time_ns(observation.subject)
-        return False
 
     def _has_used_entries(self, relative_path: str, mapper: PathMapper) -> bool:
         """Return whether this site has anything in `relative_path` that the author's run looked for."""
@@ -301,9 +309,8 @@ class _InputPaths:
         for listing in (item for item in layout.listings if item.has_unknown_names):
             path = mapper.to_path(split_listing_subject(listing.observation.subject)[0])
             self._unnamed_listings.setdefault(path, []).append(listing)
-        self._unused_entries: dict[str | None, list[UnusedEntries]] = {}
-        for entries in layout.unused_entries:
-            self._unused_entries.setdefault(mapper.to_path(entries.directory), []).append(entries)
+        self._unused_shapes = {mapper.to_path(name): item for name, item in layout.unused_shapes.items()}
+        self._partial_directories = {mapper.to_path(item.directory) for item in layout.partial_directories}
         self._author_patterns: dict[str | None, list[str]] = {}
         all_listings = [*listings, *layout.output_listings, *(layout.empty_listings or ())]
         for directory, pattern, _ in map(split_listing_subject, all_listings):
@@ -362,35 +369,40 @@ class _InputPaths:
                 for item in patterns & {pattern} or patterns
             ):
                 return os.path.join(directory, min(patterns & {pattern} or patterns))
-        if path := self._find_omitted_files(directory, pattern):
-            return path
         return self._find_absent_directory(directory, pattern) if listing.state == ABSENT else None
 
-    def _find_omitted_files(self, directory: str, pattern: str) -> str | None:
-        """Return the pattern of files that the author has and never used, if `pattern` may select them.
-
-        A site that has added such a file has chosen its own set of inputs.
-        """
-        if pattern in MODULE_SEARCH_PATTERNS or directory not in self._unused_entries:
+    def describe_unused_entries(
+        self, listing: Observation, site_mapper: PathMapper, view: View
+    ) -> str | None:
+        """Describe the entries that `listing` may select at the author's site, whose run never saw them."""
+        subject, pattern, _ = split_listing_subject(listing.subject)
+        directory = site_mapper.to_path(subject) or ""
+        if pattern in MODULE_SEARCH_PATTERNS or _is_accepted(directory, view):
             return None
         if any(_is_subpattern(pattern, item) for item in self._author_patterns.get(directory, ())):
             return None
-        selected_names = select_listed_names(self._names.get(directory, ()), pattern, ())
-        selected_types = {
-            get_entry_type(name, f"{directory}/{name}" in self._names) for name in selected_names
-        }
-        types = {
-            item.entry_type
-            for item in self._unused_entries[directory]
-            if _may_select_entries(pattern, item, selected_types)
-        }
-        entries = list_directory(directory) if types else {}
-        types -= {
-            get_entry_type(name, entries[name])
-            for name in entries.keys() - self._names.get(directory, ())
-            if name[0] != "." and name != "__pycache__"
-        }
-        return os.path.join(directory, f"*{min(types)}") + _UNUSED_FILES_SUFFIX if types else None
+        parent, selector = directory, pattern
+        while parent.strip("/") and parent not in self._absent_paths and not os.path.exists(parent):
+            parent, name = os.path.split(parent)
+            selector = glob.escape(name)
+        if parent == directory and directory in self._partial_directories:
+            entries = "entries"
+        elif shapes := self._find_absent_shapes(parent, selector):
+            entries = f"entries such as {os.path.join(parent, format_shape(shapes[0]))}"
+        else:
+            return None
+        return (
+            f"it lists {os.path.join(directory, pattern)}, and the author has {entries} that the exported "
+            f"run did not use. Provide those, or narrow the pattern{_describe_acceptance(directory)}"
+        )
+
+    def _find_absent_shapes(self, directory: str, pattern: str) -> list[str]:
+        """Return the shapes that `pattern` may select, and of which this site has fewer unused entries."""
+        counts = self._unused_shapes.get(directory, {})
+        if not (shapes := select_shapes(counts, pattern)):
+            return []
+        present_counts = count_shapes(list_directory(directory).keys() - self._names.get(directory, ()))
+        return [shape for shape in shapes if present_counts.get(shape, 0) < counts[shape]]
 
     def _find_absent_directory(self, directory: str, pattern: str) -> str | None:
         """Return the absent input that is or holds `directory`, unless the author's listing was empty."""
@@ -451,13 +463,17 @@ def _has_listed_entries(directory: str, listing: Observation, view: View) -> boo
     return False
 
 
-def _may_select_entries(pattern: str, entries: UnusedEntries, selected_types: set[str]) -> bool:
-    """`selected_types` are the entry types of the inputs that `pattern` selects."""
-    own_pattern = f"{glob.escape(entries.prefix)}*{glob.escape(entries.entry_type.removesuffix('/'))}"
-    is_input_directory = entries.entry_type.endswith("/") and entries.entry_type in selected_types
-    if is_input_directory or _is_subpattern(own_pattern, pattern):
-        entries = replace(entries, has_input_type=True)
-    return entries.may_match(pattern)
+def _list_accepted(view: View) -> list[str]:
+    return list(filter(None, view.environ.get(ACCEPTED_INPUTS_VARIABLE, "").split(":")))
+
+
+def _is_accepted(path: str | None, view: View) -> bool:
+    trees = {os.path.normpath(os.path.join(view.directory, item)) for item in _list_accepted(view)}
+    return is_covered(path or "", trees)
+
+
+def _describe_acceptance(name: str) -> str:
+    return f". To accept what this site has, add {name} to {ACCEPTED_INPUTS_VARIABLE}"
 
 
 def _is_subpattern(pattern: str, other_pattern: str) -> bool:
@@ -473,30 +489,8 @@ def select_searches(observations: Iterable[Observation]) -> list[Observation]:
     return [
         item
         for item in observations
-        if item.kind is ObservationKind.LISTING
+        if item.kind in (ObservationKind.LISTING, ObservationKind.METADATA, ObservationKind.LINK)
         or item.kind in READER_KINDS
         or (item.kind is ObservationKind.PROBE and item.state == ABSENT)
-        or _is_absent_url(item)
+        or is_failed_request(item)
     ]
-
-
-def _is_absent_url(observation: Observation) -> bool:
-    """Return False for S3, where work may delete or create the object itself."""
-    return (
-        observation.kind is ObservationKind.URL
-        and observation.state == ABSENT
-        and observation.subject.startswith(_HTTP_PREFIXES)
-    )
-
-
-def group_by_directory(paths: Iterable[str]) -> dict[str, set[str]]:
-    """Return the names of `paths` and of their ancestors, by parent directory without a final slash."""
-    names: dict[str, set[str]] = {}
-    for path in paths:
-        while "/" in path:
-            path, _, name = path.rpartition("/")
-            is_known = path in names
-            names.setdefault(path, set()).update(filter(None, [name]))
-            if is_known:
-                break
-    return names

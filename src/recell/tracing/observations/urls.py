@@ -24,6 +24,7 @@ from recell.tracing.scope import suspend_tracing
 
 ABSENT_VERSION = ""
 ABSENT_STATUSES = (404, 410)
+EMPTY_LISTING_VERSION = hash_parts(b"[]").hex()
 CREDENTIAL = re.compile(r"//[^/]*@|[?&][^=&]*(token|key|sig|secret|passw|auth|credential)", re.IGNORECASE)
 DELIMITED_EXTENT = "ls"
 MIN_CREDENTIAL_LENGTH = 8

@@ -354,7 +354,7 @@ class Validator:
                         Observation(observation.kind, observation.subject, state), self._view
                     ).state
                 ]
-        return self._assumptions.list_states(observation, state, self._mapper)
+        return self._assumptions.list_states(observation, state, self._view, self._mapper)
 
     @functools.cached_property
     def _lacks_imported_file(self) -> bool:
@@ -369,7 +369,7 @@ class Validator:
         if observation.state in self._list_assumed_states(observation, state):
             self.used_assumptions.add(observation)
             return True
-        return self._assumptions.is_absent_output(observation, state)
+        return self._assumptions.omitted_outputs.is_absent(observation, state)
 
 
 def _get_field(observation: Observation) -> str:

@@ -7,9 +7,13 @@ import msgspec
 from recell.formats.trace import Observation, ObservationKind, View
 from recell.tracing.environment.binaries import may_contain_constant
 from recell.tracing.environment.library_inputs import (
+    PACKAGE_PREFIX,
+    SOURCE_PREFIX,
     VARIABLE_DIGEST_SIZE,
     VARIABLE_KINDS,
     LibraryInputs,
+    decode_variable_digests,
+    find_binaries,
     pack_observations,
     unpack_observations,
 )
@@ -25,12 +29,13 @@ READER_KINDS = LIBRARY_READER_KINDS | {ObservationKind.ENVIRONMENT_VARIABLE}
 def list_variable_searches(
     log: AccessLog, library_subjects: Iterable[tuple[ObservationKind, str]]
 ) -> list[Observation]:
-    """Return observations for `find_withheld_variable` of the work of `log`."""
+    """Return observations for `find_withheld_variables` of the work of `log`."""
     read_paths = [item.subject for item in log.inputs if item.kind is ObservationKind.FILE]
     names = find_variable_subjects(log.commands, read_paths)
     names.update(note.subject for note in log.notes if note.kind is NoteKind.VARIABLE)
     subjects = {
         *library_subjects,
+        *((ObservationKind.BINARY_VARIABLES, command[0]) for command in log.commands),
         *((ObservationKind.ENVIRONMENT_VARIABLE, name) for name in names),
         *(
             (ObservationKind[note.detail], note.subject)
@@ -41,25 +46,30 @@ def list_variable_searches(
     return [Observation(kind, subject, ABSENT) for kind, subject in subjects if kind in READER_KINDS]
 
 
-def find_withheld_variable(observation: Observation, view: View) -> str | None:
-    """Return a variable that `observation` found unset, although a restored cell had set it.
+def find_withheld_variables(observation: Observation, view: View) -> set[str]:
+    """Return the variables that `observation` may have found unset, although a restored cell had set them.
 
-    BINARY_VARIABLES does not count: a name that occurs in a library's files is no evidence of a read.
+    `getenv` is no system call, so compiled code counts as a reader of the names among its constants.
     """
     kind, subject = observation.kind, observation.subject
-    names = withheld_variables.keys() - view.environ.keys()
-    if not names or kind is ObservationKind.BINARY_VARIABLES:
-        return None
+    if not (names := withheld_variables.keys() - view.environ.keys()):
+        return set()
     if kind is ObservationKind.LIBRARIES:
         members = (item for item in unpack_observations(observation) if item.kind in VARIABLE_KINDS)
-        return next(filter(None, (find_withheld_variable(item, view) for item in members)), None)
-    if kind is ObservationKind.LIBRARY_VARIABLES:
-        return min(_select_read_names(observation, view) - _decode_digests(observation).keys(), default=None)
+        return set[str]().union(*(find_withheld_variables(item, view) for item in members))
+    if kind in VARIABLE_KINDS:
+        names = _select_read_names(observation, view) - decode_variable_digests(observation).keys()
+        if kind is ObservationKind.LIBRARY_VARIABLES:
+            return names
+        paths = find_binaries(subject.replace(SOURCE_PREFIX, PACKAGE_PREFIX), view) if names else []
+        return {
+            name for name in names if any(may_contain_constant(path, name, view.environ) for path in paths)
+        }
     if subject.endswith("*"):
-        name = min((name for name in names if name.startswith(subject[:-1])), default=None)
-        program = name and subject.endswith("_*") and find_program(subject[:-2].lower(), view.environ)
-        return None if program and not may_contain_constant(program, subject[:-1], view.environ) else name
-    return subject if subject in names and observation.state == ABSENT else None
+        names = {name for name in names if name.startswith(subject[:-1])}
+        program = names and subject.endswith("_*") and find_program(subject[:-2].lower(), view.environ)
+        return set() if program and not may_contain_constant(program, subject[:-1], view.environ) else names
+    return names & {subject} if observation.state == ABSENT else set()
 
 
 def add_withheld_variables(observation: Observation, view: View) -> Observation:
@@ -70,7 +80,7 @@ def add_withheld_variables(observation: Observation, view: View) -> Observation:
         )
     if observation.kind not in VARIABLE_KINDS:
         return observation
-    digests = _decode_digests(observation) | {
+    digests = decode_variable_digests(observation) | {
         name: withheld_variables[name][:VARIABLE_DIGEST_SIZE]
         for name in _select_read_names(observation, view)
     }
@@ -90,7 +100,3 @@ def _select_read_names(observation: Observation, view: View) -> set[str]:
         name for name in withheld_variables.keys() - view.environ.keys() if not is_session_variable(name)
     ]
     return LibraryInputs(view).select_read_variables(observation.kind, observation.subject, names)
-
-
-def _decode_digests(observation: Observation) -> dict[str, bytes]:
-    return msgspec.msgpack.decode(observation.state, type=dict[str, bytes]) if observation.state else {}

@@ -10,6 +10,7 @@ from recell.formats.trace import EffectKind, Observation
 from recell.formats.volatility import VolatileKind, VolatileReason
 
 
+@enum.unique
 class NoteKind(enum.IntEnum):
     """What an in-process hook reports about `Note.subject`."""
 
@@ -41,6 +42,7 @@ class NoteKind(enum.IntEnum):
     OPTIONAL_TREE_REMOVAL = 25  # as OPTIONAL_DIRECTORY, and the directory is removed if it exists
     OPTIONAL_FILE = 26  # the path must be absent or a file
     UNSTAGE = 31  # the task must make its changes on the real files
+    FAILED_URL = 73  # a read of the URL subject was denied, found nothing or got no response
     NATIVE_URL = 35  # compiled code may request the URL
     EXCLUSIVE_DIRECTORY = 36  # the work created the path, which must have no other work's entries
     BEGIN_IMPORT = 45  # until the matching END_IMPORT, the body of a local module runs

@@ -2,8 +2,7 @@
 
 Promise: BRIEF-4: a partner with the included inputs continues the work.
 Trigger: the author read model_ssp1_r1/ and model_ssp5_r1/ by name. The partner's edit globs `*ssp5*/mean.txt`.
-Cause: `_may_select_entries` counts every unused directory beside the notebook once a pattern that starts
-with a wildcard selects an input's directory. docs/sharing.md states that rule.
+Cause: the check counted every unused directory once a pattern selected the directory of an input.
 Control: the author has no docs/.
 """
 

@@ -1,0 +1,61 @@
+# What a partner's edit may do with incomplete inputs
+
+## Problem
+
+An import assumes the inputs that a partner lacks, so that the author's cells are restored. Six kinds of edit still ran to the end on a part of the author's
+inputs, and printed another answer than the author would get. Each had an expected failure among the tests. The widened pattern alone had had four fixes, each a guess
+about suffixes or prefixes, and each had either missed a case or failed an ordinary edit.
+
+## Rule
+
+An assumption may restore the author's work. Work that executes fails if it touches something that the site has only in part. The checks over-approximate, so
+`RECELL_ACCEPTED_INPUTS` lets a partner take a directory, file or variable as it is. A result that was saved with it is checked again without it.
+
+## Unused entries
+
+| Option | Outcome |
+| --- | --- |
+| Suffix and common prefix, with exceptions (0.3.0) | Missed `*`, `*mask*` and the suffixes of outputs. Failed `*ssp5*` beside `docs`. |
+| Mark the directory, and fail every new pattern there | Sound, but a threshold edit that globs its own output `*_{threshold}.*` fails beside any README. That is the partner's main job (`test_unused_documents_do_not_fail_a_pattern_of_outputs`). Used only for bundles of 0.3.0, which lack anything better. |
+| Export the names | Exact, but discloses files that the run never saw, also in the parents of inputs. |
+| Export shapes (chosen) | The suffix and the punctuation, with masks for letters and digits. A pattern is widened to match the masks. |
+
+Shapes need no exception: a property test checks that a pattern which selects a name selects its shape. `README.md` has no underscore and `docs` no digit, so ordinary patterns pass.
+Two things had to be added. The outputs of the notebook's earlier runs have exactly the shape of the partner's next output, so they are not counted. And a listing of an absent directory
+is checked as a selection of that directory in its parent.
+
+**Cost.** A bundle discloses the lengths and punctuation of those names. `*` fails wherever the author has any unused entry, also when GDAL lists a directory for a new cell. A pattern fails for an entry that
+only has the shape of a match. A test for one absent name is not checked: the guard of a new output would fail whenever an unused file has its shape.
+
+## URLs
+
+A failed GET is a note of the access log, never an observation, so it adds nothing to the store. It is taken from the work's own request, through any hooked client, and not from the anonymous version check, which may be denied while
+the work's request succeeds. S3 had been exempt because work may create the object. It now follows the rule for files: the object must still be absent when the work ends. An empty S3 listing counts as absent.
+A status from 500 on remains a change, because the author would get it too.
+
+## Omitted outputs
+
+"Stop assuming the file once its writer's cell executes" was the first plan. It fails a threshold edit in a cell whose unchanged tasks wrote the file. The difficulty is that the reader and the writer have the same observation, the file's digest.
+The export now marks the writer's. A reader task matches only if an earlier cell, or a task that the running cell reused, stands for the write. The cell's record keeps those paths for the next run.
+
+## Withheld variables
+
+`getenv` cannot be observed. Failing every program while any variable is withheld would fail each `cdo` call of a partner whose author has a `.env` file. Counting all that makes a variable an input had
+[failed ordinary edits](bugs/unrelated-secret-failed-partner-edit.md), because `pyproj/database.so` counted for `DATABASE_*`. Compiled code now counts as a reader if the variable's whole name is among its constants.
+That keeps the `DATABASE_URL` edit working. GDAL does contain `API_KEY`, so an edit that uses rasterio fails until the partner accepts that variable (`unrelated_secret_fails_partner_edit.py --api-key`, one run). A name that compiled code assembles is still missed, unless its prefix is listed for the library or is the name of the program.
+
+## Times
+
+The bundle has the modification time of each included input, and the extraction sets it. An input with the author's content is assumed to have the author's times, and executing work that reads other ones fails.
+
+The extraction still sets no time beside other files. I wanted to delete that check, but the author's time makes a new input look older than any output of an earlier import, under any name.
+Comparing the two times within one cell would miss a guard that spans cells. With the check, that case is an error.
+
+**Cost.** A rebuild guard fails after an import into a used directory, where it used to be right by luck of order. `touch` on an included input reruns nothing until the input is accepted.
+
+## Links and modes
+
+Work that resolves or tests the copy of a link fails. A link that left the roots is exempt: `data -> /scratch/...` is how most sites mount inputs, and `Path.resolve` on it is common.
+Recreating links to directories was rejected, because the target would be another incomplete directory. Modes and hard links are not reproduced, as for any reused output.
+
+No time was measured for these checks. They run only under an import.

@@ -1,4 +1,4 @@
-# Open: a secret in a URL's path is saved in the store
+# A secret in a URL's path was saved in the store
 
 **Found by** the review of the known issues.
 
@@ -14,7 +14,21 @@ It [failed an unedited partner run](station-list-url-failed-partner.md), [let a 
 and [ended a cell's reuse](url-token-of-cell-prevented-reuse.md). It was undone, because the leak reaches only the site's own store.
 A bundle still withholds the URL.
 
-**Tests.** Expected to fail: `tests/bundle/regressions/secret_in_url_path_is_exported.py --store`, the `url_path` routes of
-`test_secret_is_neither_saved_nor_exported`, and `test_decoded_token_in_a_url_is_not_saved`.
+**Rejected, not built.** Saving a digest, and keeping the URL in a private file of its user. A colleague could not check the version, and would execute every cell that reads a computed URL, which ends
+the main job for a list of public stations. Workers, which check nested tasks, would not have the file either.
 
-**Cost.** There is no fix.
+**Fix.** A token that the store lacks came from an input of which the store has only a digest, and reuse requires an equal input. So the contents of those inputs are a key that exactly the right people have.
+`sealed_urls.py` encrypts the URL under them with AES-SIV, which is deterministic, so equal work has equal observations. It searches for no token, and so also covers a decoded one. Reasons for volatility name only the server.
+
+The three failures of the earlier attempt had one cause each:
+
+| Failure | Now |
+| --- | --- |
+| The export withheld public URLs | It decrypts first, and then applies its rule for words. |
+| An assumption did not match the task's observation | A failed request is taken from the access log, and a saved observation is decrypted before the comparison. |
+| A cell set the variable that was its task's source | The cell seals that URL again under its own inputs. |
+
+**Tests.** The `url_path` routes of `test_secret_is_neither_saved_nor_exported`, `test_colleague_with_equal_inputs_checks_a_sealed_url`, and the scripts of those three failures.
+
+**Cost.** An export that lacks a source, as from another directory, withholds even a public URL, and warns. A check reads the source files for each URL, beside its HTTP request; not measured.
+A token stays plain if its source is a binary file, a text of over 64 KiB, a program's own storage, or beyond the first 16 files. Entries of earlier releases keep their plain URLs, and stay reusable.

@@ -28,6 +28,10 @@ SOURCES = {
         "def read(): return fsspec.filesystem('http').cat_file(URL + '/' + os.environ['API_TOKEN'])\n"
         "recell.task(read).submit().result()"
     ),
+    "url_path_from_a_variable_that_the_cell_loads": (
+        "def read(): return fsspec.filesystem('http').cat_file(URL + '/' + os.environ['DB'])\n"
+        "os.environ['DB'] = open('.env').read()\nrecell.task(read).submit().result()"
+    ),
     "url_path_without_etag": "fsspec.filesystem('http').cat_file(URL + '/unversioned/' + os.environ['PIN'])",
     "url_query": "len(fsspec.filesystem('http').cat_file(URL + '/t?token=' + os.environ['API_TOKEN']))",
     "url_query_with_any_name": "len(fsspec.filesystem('http').cat_file(URL + '/t?k=' + os.environ['PIN']))",
@@ -62,9 +66,6 @@ SOURCES = {
 }
 
 
-UNSAFE_STORE_ROUTES = {name for name in SOURCES if name.startswith("url_path")}
-
-
 def read_bundle(directory):
     parts = [path.read_bytes() for path in directory.rglob("*") if path.is_file()]
     for path in directory.rglob("*.pack"):
@@ -86,7 +87,7 @@ def read_stores(cluster):
 
 
 @pytest.mark.parametrize("name", SOURCES)
-def test_secret_is_neither_saved_nor_exported(cluster, tmp_path, request, name):
+def test_secret_is_neither_saved_nor_exported(cluster, tmp_path, name):
     secret, marker = f"s{os.urandom(16).hex()}", os.urandom(8).hex()
     project = Project(tmp_path)
     project.environment |= dict.fromkeys(
@@ -110,8 +111,6 @@ def test_secret_is_neither_saved_nor_exported(cluster, tmp_path, request, name):
             False,
             False,
         ]
-        if name in UNSAFE_STORE_ROUTES:  # The bundle has passed, and only the store is expected to fail.
-            request.applymarker(pytest.mark.xfail(strict=True, reason="the store holds this secret"))
 
 
 def test_variable_that_is_not_saved_keeps_later_cells_reusable(cluster, tmp_path):
@@ -327,7 +326,6 @@ def test_url_with_a_copied_token_is_checked(author, call):
             assert (result.texts[-1], result.executed) == (f"{body}\n", expected_indexes)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the store holds the whole URL")
 def test_decoded_token_in_a_url_is_not_saved(cluster, tmp_path):
     project, secret = Project(tmp_path), f"s{os.urandom(16).hex()}"
     project.write_file("token.txt", secret[::-1])
@@ -335,6 +333,39 @@ def test_decoded_token_in_a_url_is_not_saved(cluster, tmp_path):
         source = f"fsspec.filesystem('http').cat_file('{url}/' + open('token.txt').read()[::-1])"
         project.run(["import fsspec", source])
     assert read_stores(cluster).count(secret.encode()) == 0
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        f"print({READ_URL})",
+        f"print(recell.task(lambda: {READ_URL}).submit().result())",
+        "Path('copy.txt').write_text(open('url.txt').read()[::-1])\n"  # A written file is saved as it is.
+        "read = lambda: fsspec.filesystem('http').cat_file(open('copy.txt').read()[::-1])\n"
+        "print(recell.task(read).submit().result())",
+    ],
+    ids=["cell", "task", "written_source"],
+)
+def test_colleague_with_equal_inputs_checks_a_sealed_url(cluster, author, source):
+    secret, cells = f"s{os.urandom(16).hex()}", ["import fsspec, recell\nfrom pathlib import Path", source]
+    with run_http_server(bodies := {f"/{secret}": b"1"}) as url:
+        author.write_file("url.txt", f"{url}/{secret}")
+        author.run([*cells, "threshold = 1"])
+        colleague = author.copy_for_colleague()
+        (colleague.directory / "copy.txt").unlink(missing_ok=True)
+        assert colleague.run([*cells, "threshold = 2"]).executed == [3]
+        bodies[f"/{secret}"] = b"2"
+        assert colleague.run().texts[1] == "b'2'\n"
+    assert secret.encode() not in read_stores(cluster)
+
+
+def test_export_without_the_source_of_a_sealed_url_withholds_it(author, bundle_path):
+    with run_http_server({"/mean.txt": b"1"}) as url:
+        path = author.write_file("url.txt", f"{url}/mean.txt")
+        author.run(["import fsspec", f"print({READ_URL})"])
+    assert "decrypting" not in author.run_command("export", author.name, "--dry-run").stdout
+    path.unlink()
+    assert "decrypting its URLs" in author.run_command("export", author.name, bundle_path).stderr
 
 
 def test_partner_restores_a_cell_that_loaded_secrets(author, partner, bundle_path):

@@ -24,6 +24,7 @@ from recell.formats.trace import (
     FileEffect,
     Observation,
     ObservationKind,
+    View,
     compute_variant,
     encode_effects,
 )
@@ -92,8 +93,8 @@ class Exclusions:
                 f"No variable or file matches the exclusion {min(self._unused_patterns)!r}"
             )
 
-    async def rewrite_checkpoint(self, records: CheckpointRecords) -> Content | None:
-        """Return the checkpoint to export, or None if it needs no change."""
+    async def rewrite_checkpoint(self, records: CheckpointRecords, view: View) -> Content | None:
+        """Return the checkpoint to export under the exporter's `view`, or None if it needs no change."""
         checkpoint, source = records.checkpoint, records.source
         cells = [replace(cell, groups=list(map(self._rewrite_group, cell.groups))) for cell in records.cells]
         cells = self._remove_library_objects(list(map(self._remove_copies, cells)))
@@ -102,6 +103,9 @@ class Exclusions:
         exported = CheckpointRecords(checkpoint, rewritten_source, cells, [])
         self.private_urls.add_known_texts(exported)
         self._disclosure.add_cells(exported)
+        self.private_urls.views = [
+            replace(view, roots=source.roots | view.roots, environ=item) for item in self._disclosure.environs
+        ]
         cells = [await self.private_urls.redact_reasons(cell) for cell in cells]
         for item in rewritten_source.guarded_files:
             item.inputs = await self._redact_observations(item.inputs)

@@ -37,7 +37,7 @@ from recell.tracing.locations.paths import (
     is_inside_root,
     iterate_ancestors,
 )
-from recell.tracing.outputs.private_files import MAX_CREDENTIAL_FILE_SIZE
+from recell.tracing.observations.sealed_urls import MAX_CREDENTIAL_FILE_SIZE
 
 _JOURNAL_SUFFIXES = ("-journal", "-wal", "-shm")  # SQLite keeps these files beside a database.
 

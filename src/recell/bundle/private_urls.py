@@ -3,8 +3,10 @@
 An HTTP URL is exported only if the bundle shows its words anyway. An S3 key grants no access.
 """
 
+import contextlib
 import re
 from collections.abc import Iterable
+from urllib.parse import urlsplit
 
 from msgspec.structs import replace
 
@@ -12,8 +14,10 @@ from recell.bundle.records import CheckpointRecords
 from recell.cluster.content_client import ContentClient
 from recell.cluster.store_client import StoreClient
 from recell.formats.content import Content, get_size
-from recell.formats.trace import Observation, ObservationKind
+from recell.formats.trace import Observation, ObservationKind, View
 from recell.notebook.records import CellRecord
+from recell.tracing.observations.sealed_urls import is_sealed, open_subject
+from recell.tracing.observations.urls import VersionUnavailableError, get_url
 
 WITHHELD_VERSION = b"withheld"
 MAX_SEARCHED_VALUE_SIZE = 16 * 2**20
@@ -27,10 +31,12 @@ _ZARR_KEYS = b".zarray .zattrs .zgroup .zmetadata zarr.json"
 
 
 class PrivateUrls:
-    """`hosts` collects the servers of the withheld URLs."""
+    """`hosts` collects the servers of the withheld URLs, and `sealed_hosts` those that no `views` decrypt."""
 
     def __init__(self, store: StoreClient) -> None:
         self.hosts: set[str] = set()
+        self.sealed_hosts: set[str] = set()
+        self.views: list[View] = []
         self._client, self._store = ContentClient(store), store
         self._known_words = set(_WORD.findall(_ZARR_KEYS))
         self._unsearched_contents: list[Content] = []
@@ -52,6 +58,8 @@ class PrivateUrls:
         """A withheld URL has no version to check, so the work that read it is never reused."""
         result = []
         for item in observations:
+            if item.kind is ObservationKind.URL and is_sealed(item.subject):
+                item = self._open_url(item)
             if item.kind is ObservationKind.URL and (host := await self._find_private_host(item.subject)):
                 self.hosts.add(host)
                 item = Observation(item.kind, _describe_url(host), WITHHELD_VERSION)
@@ -67,6 +75,14 @@ class PrivateUrls:
                     subject = subject.replace(word.rstrip(","), _describe_url(host))
             reasons.append(replace(reason, subject=subject))
         return replace(cell, volatile_reasons=reasons)
+
+    def _open_url(self, item: Observation) -> Observation:
+        """The partner may lack the sources of a sealed URL, so a bundle has it plain or not at all."""
+        for view in self.views:
+            with contextlib.suppress(VersionUnavailableError):
+                return replace(item, subject=open_subject(item.subject, view))
+        self.sealed_hosts.add(host := urlsplit(get_url(item.subject)).netloc)
+        return Observation(item.kind, _describe_url(host), WITHHELD_VERSION)
 
     async def _find_private_host(self, text: str) -> str | None:
         """Return the host of the URL in `text`, if that must be withheld."""

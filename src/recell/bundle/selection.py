@@ -123,7 +123,9 @@ class Selection:
         )
         if self._options.excluded_files:
             await self._exclude_file_aliases(original)
-        self.checkpoint = await self._exclusions.rewrite_checkpoint(original) or self._run.checkpoint
+        self.checkpoint = (
+            await self._exclusions.rewrite_checkpoint(original, self._view) or self._run.checkpoint
+        )
         self.records = await load_checkpoint_records(contents, self.checkpoint)
         checkpoint = self.records.checkpoint
         observation_sets, outputs, _ = await asyncio.gather(
@@ -381,6 +383,10 @@ class Selection:
             "The partner repeats the work that read from these servers, because its URLs may hold secrets "
             "and are left out; keep a public URL in the source or in a variable": sorted(
                 exclusions.private_urls.hosts
+            ),
+            "The partner repeats the work that read from these servers, because decrypting its URLs "
+            "needs the files and environment variables that it read; export where those are": sorted(
+                exclusions.private_urls.sealed_hosts
             ),
             "The partner does not get the environment variables that these cells set to possible secrets": [
                 f"cell {index}"

@@ -27,11 +27,14 @@ _ACCOUNT_VARIABLES = frozenset({"TZ", "USER", "LOGNAME", *LOCALE_VARIABLES})
 
 
 class VariableDisclosure:
-    """`allowed_patterns` are shell patterns. `environ`, the exporter's, may show that a value is public."""
+    """`allowed_patterns` are shell patterns. `environ`, the exporter's, may show that a value is public.
+
+    `environs` has it as it is, and then with each saved change of the cells.
+    """
 
     def __init__(self, allowed_patterns: Sequence[str], environ: Mapping[str, str]) -> None:
         self._allowed_patterns = allowed_patterns
-        self._environs = [dict(environ)]
+        self.environs = [dict(environ)]
         self._saved_values: set[tuple[str, str]] = set()
         self._checked: set[Observation] = set()
         self._names: set[str] = set()
@@ -46,7 +49,7 @@ class VariableDisclosure:
             for settings in (*(item.environment for item in cell.imports), cell.settings.items()):
                 self._names.update(map(get_variable_name, list_unsaved_variables(settings)))
                 if values := decode_variables(settings):
-                    self._environs.append(self._environs[-1] | values)
+                    self.environs.append(self.environs[-1] | values)
                     self._saved_values.update(values.items())
         self._names.update(name for name, value in self._saved_values if may_be_decoded(value, known_source))
 
@@ -83,7 +86,7 @@ class VariableDisclosure:
 
     def _add_digest(self, subject: str, digest: bytes) -> None:
         """`subject` is a name, or a "PREFIX*" pattern."""
-        for environ in self._environs:
+        for environ in self.environs:
             if get_variable_state(subject, environ).startswith(digest):
                 names = select_variable_names(subject, environ)
                 self._names.update(name for name in names if not self._is_public(name, environ[name]))

@@ -73,6 +73,7 @@ from recell.tracing.observations.failed_requests import list_failed_requests
 from recell.tracing.observations.identity import observe_outer_paths
 from recell.tracing.observations.nested_work import merge_effects, merge_observations
 from recell.tracing.observations.resolution import name_path
+from recell.tracing.observations.sealed_urls import seal_urls
 from recell.tracing.observations.withheld import list_variable_searches
 from recell.tracing.options import monitor
 from recell.tracing.outputs.backups import Backups
@@ -377,6 +378,9 @@ class Executor:
                 summary.groups, self._engine.list_earlier_records(), describe_change
             )
             record.task_components = {group.name: group.components for group in summary.groups}
+        if cell is not None:
+            trace = capture.trace
+            observations = seal_urls(observations, trace.observations, cell.view, bool(trace.changed_inputs))
         is_latest = cell is not None and self._engine.state is capture.initial_state
         if is_latest and record.has_volatile_kind(*IN_PLACE_KINDS):
             paths = self._tracer.log.modified_in_place if self._tracer.log else []

@@ -1,8 +1,10 @@
 """A bundle, or with --store the store, holds a secret that is part of a URL's path.
 
-Cause: tracing/observations/urls.py recognizes credentials only in the user information and the query.
+Cause: tracing/observations/urls.py recognized credentials only in the user information and the query.
 --control has the secret in the query.
 """
+
+# cases: default --store
 
 import http.server
 import sys

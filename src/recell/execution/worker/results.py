@@ -44,6 +44,7 @@ from recell.tracing.locations.paths import PathMapper
 from recell.tracing.observations.assumptions import select_searches
 from recell.tracing.observations.failed_requests import list_failed_requests
 from recell.tracing.observations.resolution import resolve_trace
+from recell.tracing.observations.sealed_urls import seal_urls
 from recell.tracing.outputs.accounts import is_foreign
 from recell.tracing.outputs.destinations import select_preconditions
 from recell.tracing.outputs.effects import BatchedFiles, discard_staged, save_effects
@@ -189,7 +190,8 @@ class ResultWriter:
             written = save_effects(trace.writes, files)
         except OSError as error:
             return TaskFailure(task_id, Failure(f"Cannot save a file that task {group.name} wrote: {error}"))
-        observations = sorted({*trace.observations, *details.observations})
+        inputs = {*trace.observations, *details.observations}
+        observations = sorted(seal_urls(inputs, inputs, group.view, bool(trace.changed_inputs)))
         effects = Effects([*details.effects, *written], details.stdout, details.stderr)
         if details.log and not reasons:
             effects.shared_subjects = sorted(map(mapper.to_subject, details.log.transient_paths))

@@ -26,6 +26,7 @@ from recell.tracing.observations.urls import (
     DELIMITED_EXTENT,
     VersionUnavailableError,
     account_network,
+    describe_url,
     fetch_version,
     is_network_accounted,
     is_version_check,
@@ -238,7 +239,7 @@ def _read_open_object(original: Function, file: Any, *args: Any, **kwargs: Any) 
         version = _record_version(file.fs, file.path)
         if getattr(file, "_recell_version", version) != version:
             mark_volatile(
-                f"read {file.path} through a handle that was opened before the object changed",
+                f"read {describe_url(file.path)} through a handle that was opened before the object changed",
                 VolatileKind.EXTERNAL_ACCESS,
             )
     with _account_read(file.fs):

@@ -4,6 +4,7 @@ Saved work that used such an input is reusable. Work that found it absent has an
 have at the author's site, so it must fail.
 """
 
+import contextlib
 import fnmatch
 import functools
 import glob
@@ -41,8 +42,9 @@ from recell.tracing.observations.failed_requests import URL_KINDS, is_created_si
 from recell.tracing.observations.identity import COPIED_PATH, split_copied_path
 from recell.tracing.observations.included_inputs import IncludedInputs
 from recell.tracing.observations.omitted_outputs import OmittedOutputs
+from recell.tracing.observations.sealed_urls import open_subject
 from recell.tracing.observations.unused_entries import count_shapes, format_shape, select_shapes
-from recell.tracing.observations.urls import EMPTY_LISTING_VERSION, get_url
+from recell.tracing.observations.urls import EMPTY_LISTING_VERSION, VersionUnavailableError, get_url
 from recell.tracing.observations.withheld import READER_KINDS, find_withheld_variables
 from recell.tracing.scope import suspend_tracing
 
@@ -218,6 +220,8 @@ class Assumptions:
                     + _describe_acceptance(name)
                 )
         elif is_failed_request(item):
+            with contextlib.suppress(VersionUnavailableError):
+                item = replace(item, subject=open_subject(item.subject, view))
             url = get_url(item.subject)
             if url in self._urls and not (self._is_assumed(item) or is_created_since(item)):
                 return (

@@ -5,7 +5,7 @@ It runs in the process of the work, which alone has its credentials.
 
 from recell.formats.volatility import VolatileKind
 from recell.tracing.files.threads import map_file_operation
-from recell.tracing.observations.urls import VersionUnavailableError, fetch_version, get_url
+from recell.tracing.observations.urls import VersionUnavailableError, describe_url, fetch_version
 from recell.tracing.recording.access_log import AccessLog, Note, NoteKind
 
 
@@ -21,4 +21,4 @@ def _describe_change(note: Note) -> str:
         version = fetch_version(note.subject, note.kind == NoteKind.URL_LISTING)
     except VersionUnavailableError as error:
         return str(error)
-    return "" if version == note.detail else f"read {get_url(note.subject)}, which then changed"
+    return "" if version == note.detail else f"read {describe_url(note.subject)}, which then changed"

@@ -27,6 +27,7 @@ ABSENT_STATUSES = (404, 410)
 EMPTY_LISTING_VERSION = hash_parts(b"[]").hex()
 CREDENTIAL = re.compile(r"//[^/]*@|[?&][^=&]*(token|key|sig|secret|passw|auth|credential)", re.IGNORECASE)
 DELIMITED_EXTENT = "ls"
+HTTP_PREFIXES = ("http://", "https://")
 MIN_CREDENTIAL_LENGTH = 8
 REQUEST_TIMEOUT = 30.0
 
@@ -76,6 +77,12 @@ def get_url(subject: str) -> str:
     return subject.partition("\n")[0]
 
 
+def describe_url(subject: str) -> str:
+    """Return the URL of `subject` for a text that is saved. The path of an HTTP URL may hold a token."""
+    match = re.match(r"(https?://)(?:[^/]*@)?([^/?#\n]*)", subject)
+    return f"{match[1]}{match[2]}/..." if match else get_url(subject)
+
+
 def fetch_version(subject: str, is_listing: bool) -> str:
     """Return the present version of an object, or of the names and sizes below a prefix.
 
@@ -93,7 +100,7 @@ def fetch_version(subject: str, is_listing: bool) -> str:
             error_type = (
                 type(error) if isinstance(error, VersionUnavailableError) else VersionUnavailableError
             )
-            raise error_type(f"read {url}, which has no version to check ({error})") from error
+            raise error_type(f"read {describe_url(url)}, which has no version to check ({error})") from error
 
 
 def find_mutable_urls(texts: Iterable[str], url_prefixes: Iterable[str]) -> list[str]:
@@ -128,7 +135,7 @@ def _fetch_http_version(url: str, method: str = "HEAD") -> str:
     import urllib.error
     import urllib.request
 
-    if not url.startswith(("http://", "https://")):
+    if not url.startswith(HTTP_PREFIXES):
         raise ValueError("unsupported URL scheme")
     try:
         request = urllib.request.Request(url, method=method)

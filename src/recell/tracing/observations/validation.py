@@ -56,6 +56,7 @@ from recell.tracing.locations.paths import (
 )
 from recell.tracing.observations.assumptions import Assumptions
 from recell.tracing.observations.identity import hash_location, observe_identity
+from recell.tracing.observations.sealed_urls import open_subject
 from recell.tracing.observations.site_fields import is_equivalent_mode
 from recell.tracing.observations.urls import (
     UnverifiableResponseError,
@@ -328,6 +329,7 @@ class Validator:
                 case _ if kind in LIBRARY_KINDS:
                     return self._libraries.get_state(kind, subject)
                 case _:
+                    subject = open_subject(subject, self._view)
                     return fetch_version(subject, kind == ObservationKind.URL_LISTING).encode()
         except UnverifiableResponseError:
             return _UNVERIFIABLE_VERSION

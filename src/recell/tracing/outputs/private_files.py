@@ -11,11 +11,11 @@ from recell.formats.volatility import VolatileReason
 from recell.tracing.files.states import get_status
 from recell.tracing.locations.paths import HOME_ROOT, PathMapper, is_covered, is_inside_root
 from recell.tracing.observations.resolution import Trace
+from recell.tracing.observations.sealed_urls import MAX_CREDENTIAL_FILE_SIZE
 from recell.tracing.recording.access_log import Write
 from recell.tracing.recording.policy import is_data_path
 
 MAX_PUBLIC_FILE_SIZE = 4096
-MAX_CREDENTIAL_FILE_SIZE = 64 * 1024
 # The inputs of which the store has only a digest.
 _UNSAVED_KINDS = (
     ObservationKind.FILE,

@@ -28,6 +28,8 @@ The three failures of the earlier attempt had one cause each:
 | An assumption did not match the task's observation | A failed request is taken from the access log, and a saved observation is decrypted before the comparison. |
 | A cell set the variable that was its task's source | The cell seals that URL again under its own inputs. |
 
+My first version failed one probe: a source that a later cell deletes. The export now takes such a file from the store, and `plan` does not count the URL while its source is not yet restored.
+
 **Tests.** The `url_path` routes of `test_secret_is_neither_saved_nor_exported`, `test_colleague_with_equal_inputs_checks_a_sealed_url`, and the scripts of those three failures.
 
 **Cost.** An export that lacks a source, as from another directory, withholds even a public URL, and warns. A check reads the source files for each URL, beside its HTTP request; not measured.

@@ -359,6 +359,17 @@ def test_colleague_with_equal_inputs_checks_a_sealed_url(cluster, author, source
     assert secret.encode() not in read_stores(cluster)
 
 
+def test_url_from_a_deleted_intermediate_is_planned_shown_and_exported(author, partner, bundle_path):
+    with run_http_server({"/mean.txt": b"1"}) as url:
+        writer = f"import fsspec, os, pathlib\npathlib.Path('url.txt').write_text('{url}/mean.txt');"
+        author.run([writer, f"print({READ_URL})", "os.remove('url.txt')"])
+        assert "execute" not in author.run_command("plan", author.notebook_path).stdout
+        assert f"{url}/...\n  reads env" in author.run_command("show", author.name, "--cell", 2).stdout
+        author.run_command("export", author.name, bundle_path)
+        partner.run_command("import", bundle_path, "--name", partner.name, "-o", partner.directory)
+        assert partner.run().executed == []
+
+
 def test_export_without_the_source_of_a_sealed_url_withholds_it(author, bundle_path):
     with run_http_server({"/mean.txt": b"1"}) as url:
         path = author.write_file("url.txt", f"{url}/mean.txt")

@@ -102,6 +102,7 @@ class Exclusions:
         rewritten_source = self._rewrite_source(source, cells)
         exported = CheckpointRecords(checkpoint, rewritten_source, cells, [])
         self.private_urls.add_known_texts(exported)
+        self.private_urls.add_written_files(records.effects)
         self._disclosure.add_cells(exported)
         self.private_urls.views = [
             replace(view, roots=source.roots | view.roots, environ=item) for item in self._disclosure.environs

@@ -5,7 +5,7 @@ An HTTP URL is exported only if the bundle shows its words anyway. An S3 key gra
 
 import contextlib
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from urllib.parse import urlsplit
 
 from msgspec.structs import replace
@@ -13,10 +13,15 @@ from msgspec.structs import replace
 from recell.bundle.records import CheckpointRecords
 from recell.cluster.content_client import ContentClient
 from recell.cluster.store_client import StoreClient
-from recell.formats.content import Content, get_size
-from recell.formats.trace import Observation, ObservationKind, View
+from recell.formats.content import Content, get_digest, get_size
+from recell.formats.trace import EffectKind, Effects, Observation, ObservationKind, View
 from recell.notebook.records import CellRecord
-from recell.tracing.observations.sealed_urls import is_sealed, open_subject
+from recell.tracing.observations.sealed_urls import (
+    MAX_CREDENTIAL_FILE_SIZE,
+    is_sealed,
+    list_source_files,
+    open_subject,
+)
 from recell.tracing.observations.urls import VersionUnavailableError, get_url
 
 WITHHELD_VERSION = b"withheld"
@@ -40,6 +45,7 @@ class PrivateUrls:
         self._client, self._store = ContentClient(store), store
         self._known_words = set(_WORD.findall(_ZARR_KEYS))
         self._unsearched_contents: list[Content] = []
+        self._written_contents: dict[bytes, Content] = {}
 
     def add_known_texts(self, records: CheckpointRecords) -> None:
         """`records` must hold only what is exported."""
@@ -54,12 +60,20 @@ class PrivateUrls:
             reverse=True,
         )
 
-    async def redact_observations(self, observations: Iterable[Observation]) -> list[Observation]:
+    def add_written_files(self, effects: Iterable[Effects]) -> None:
+        """The source of a sealed URL may be an intermediate that a later cell replaced or deleted."""
+        files = (item for record in effects for item in record.files if item.kind is EffectKind.WRITE)
+        small_contents = (
+            item.content for item in files if get_size(item.content) <= MAX_CREDENTIAL_FILE_SIZE
+        )
+        self._written_contents = {get_digest(content): content for content in small_contents}
+
+    async def redact_observations(self, observations: Sequence[Observation]) -> list[Observation]:
         """A withheld URL has no version to check, so the work that read it is never reused."""
-        result = []
+        result, written_sources = [], await self._load_written_sources(observations)
         for item in observations:
             if item.kind is ObservationKind.URL and is_sealed(item.subject):
-                item = self._open_url(item)
+                item = self._open_url(item, written_sources)
             if item.kind is ObservationKind.URL and (host := await self._find_private_host(item.subject)):
                 self.hosts.add(host)
                 item = Observation(item.kind, _describe_url(host), WITHHELD_VERSION)
@@ -76,11 +90,21 @@ class PrivateUrls:
             reasons.append(replace(reason, subject=subject))
         return replace(cell, volatile_reasons=reasons)
 
-    def _open_url(self, item: Observation) -> Observation:
+    async def _load_written_sources(self, observations: Sequence[Observation]) -> dict[str, bytes]:
+        subjects = {name for item in observations for name in list_source_files(item.subject)}
+        contents = {
+            item.subject: self._written_contents[item.state]
+            for item in (observations if subjects else ())
+            if item.subject in subjects and item.state in self._written_contents
+        }
+        frames = await self._client.get(list(contents.values())) if contents else []
+        return {subject: bytes(item[0]) for subject, item in zip(contents, frames, strict=True)}
+
+    def _open_url(self, item: Observation, file_contents: dict[str, bytes]) -> Observation:
         """The partner may lack the sources of a sealed URL, so a bundle has it plain or not at all."""
         for view in self.views:
             with contextlib.suppress(VersionUnavailableError):
-                return replace(item, subject=open_subject(item.subject, view))
+                return replace(item, subject=open_subject(item.subject, view, file_contents))
         self.sealed_hosts.add(host := urlsplit(get_url(item.subject)).netloc)
         return Observation(item.kind, _describe_url(host), WITHHELD_VERSION)
 

@@ -45,6 +45,7 @@ from recell.notebook.records import (
 from recell.notebook.restored_outputs import has_only_own_outputs, is_absence_observation
 from recell.notebook.state import State
 from recell.tracing.locations.paths import PathMapper
+from recell.tracing.observations.sealed_urls import list_source_files
 from recell.tracing.observations.withheld import READER_KINDS
 
 # A CELL_READS entry, with the dependencies of the execution that published it.
@@ -294,7 +295,11 @@ class CellIndex:
             self.used_assumptions |= validator.used_assumptions
             if validator.date_readings:
                 self.date_readings[observations] = validator.date_readings
-        return [item for item in changes if item.subject not in self.pending_paths]
+        return [
+            item
+            for item in changes
+            if self.pending_paths.isdisjoint([item.subject, *list_source_files(item.subject)])
+        ]
 
     def _exclude_own_outputs(self, entry: Entry, changes: list[Observation]) -> list[Observation]:
         """Return no `changes` if restoring `entry` made them all, and this site lacks its input file."""

@@ -12,6 +12,7 @@ from recell.notebook.dependencies import join_phrases
 from recell.notebook.records import ReadKind
 from recell.notebook.report import format_duration
 from recell.tracing.locations.paths import format_subject
+from recell.tracing.observations.urls import get_url
 
 MAX_LISTED_ITEMS = 12
 
@@ -26,7 +27,11 @@ def describe_cell(store: ContentStore, cell: SavedCell) -> list[str]:
         return [f"{item.read.name} = {item.preview}" if item.preview else item.read.name for item in present]
 
     def list_subjects(*kinds: ObservationKind) -> list[str]:
-        return [format_subject(item.subject) for item in observations if item.kind in kinds]
+        return [
+            format_subject(get_url(item.subject) if item.kind is ObservationKind.URL else item.subject)
+            for item in observations
+            if item.kind in kinds
+        ]
 
     distributions = [item for item in observations if item.kind is ObservationKind.DISTRIBUTION]
     tables = load_record(store, entry.tasks, list[TaskTable])

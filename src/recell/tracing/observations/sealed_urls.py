@@ -12,7 +12,8 @@ import contextlib
 import itertools
 import json
 import os
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, Mapping
+from types import MappingProxyType
 
 from msgspec.structs import replace
 
@@ -36,8 +37,17 @@ def is_sealed(subject: str) -> bool:
     return subject.startswith(HTTP_PREFIXES) and "\n" in subject
 
 
-def open_subject(subject: str, view: View) -> str:
-    """Return the plain form of a URL's `subject`. Raises VersionUnavailableError if its sources differ."""
+def list_source_files(subject: str) -> list[str]:
+    """Return the subjects of the files among the sources of `subject`, if it is sealed."""
+    sources = json.loads(subject.split("\n")[1]) if is_sealed(subject) else []
+    return [name for kind, name in sources if kind == ObservationKind.FILE]
+
+
+def open_subject(subject: str, view: View, file_contents: Mapping[str, bytes] = MappingProxyType({})) -> str:
+    """Return the plain form of a URL's `subject`. Raises VersionUnavailableError if its sources differ.
+
+    `file_contents` replaces the present contents of files, by subject.
+    """
     if not is_sealed(subject):
         return subject
     from cryptography.exceptions import InvalidTag
@@ -45,7 +55,7 @@ def open_subject(subject: str, view: View) -> str:
 
     try:
         _, sources, ciphertext = subject.split("\n")
-        key = _derive_key(json.loads(sources), view)
+        key = _derive_key(json.loads(sources), view, file_contents)
         url = _opened_urls[subject] = AESSIV(key).decrypt(base64.b64decode(ciphertext), None).decode()
     except (InvalidTag, TypeError, ValueError) as error:
         origin = subject.partition("\n")[0]
@@ -74,7 +84,7 @@ def seal_urls(
         if has_changed_input:
             return observations.difference(plain_urls)
         sources = list(_iterate_sources(observations.intersection(own), view)) if plain_urls else []
-        key = _derive_key(sources, view)
+        key = _derive_key(sources, view, {})
         return observations.difference(plain_urls).union(
             replace(item, subject=_seal_url(url, sources, key) if sources else url)
             for item, url in plain_urls.items()
@@ -91,10 +101,9 @@ def _seal_url(url: str, sources: list[_Source], key: bytes) -> str:
 
 def _has_sources(subject: str, read_files: Collection[str], view: View) -> bool:
     """Return whether the sources of the sealed `subject` are inputs of work that read `read_files`."""
-    sources = json.loads(subject.split("\n")[1])
     with contextlib.suppress(VersionUnavailableError):
         open_subject(subject, view)
-        return all(name in read_files for kind, name in sources if kind == ObservationKind.FILE)
+        return all(name in read_files for name in list_source_files(subject))
     return False
 
 
@@ -112,11 +121,11 @@ def _iterate_sources(observations: Collection[Observation], view: View) -> Itera
     yield from itertools.islice(texts, MAX_SOURCE_FILE_COUNT)
 
 
-def _derive_key(sources: Iterable[_Source], view: View) -> bytes:
+def _derive_key(sources: Iterable[_Source], view: View, file_contents: Mapping[str, bytes]) -> bytes:
     """The key depends on the contents themselves, so it does not follow from their saved digests."""
     mapper = PathMapper(view)
     contents = (
-        _read_small_text(mapper.to_path(name) or "")
+        (file_contents.get(name) or _read_small_text(mapper.to_path(name) or ""))
         if kind == ObservationKind.FILE
         else os.fsencode(view.environ.get(name, ""))
         for kind, name in sources

@@ -27,7 +27,9 @@ Entries that the cell's lookup had rejected are not rivals, so a rerun after a c
 ## What remains
 
 - Two executions with different sets of read variables have different keys. They agree through a [verdict](bugs/racing-cells-kept-two-results.md),
-  but the loser's entry is visible until it is withdrawn.
+  and a lookup follows it too. If a source has several read sets, a hit repeats its request, because one request is not atomic across keys, and proposes
+  a verdict on any entry under a later read set. The owner has usually published it already, so that is a read. Sources with one read set pay nothing.
+  Not covered: a third executing kernel that adopts an entry before publishing its own, and a lookup whose single request spans two whole saves.
 - The Jupyter kernel appends the winner as if the user had run the cell again. Dropping the cells that ran meanwhile, as `recell run` does,
   would discard interactive work, and waiting for the tasks would block the kernel for hours.
 

@@ -1,4 +1,4 @@
-# Open: `invalidate` misses another valid result of a task
+# `invalidate` misses another valid result of a task
 
 **Found by** the independent test of the fixes to the task queue.
 
@@ -13,6 +13,6 @@ a colleague who made the same calls on other files then lost their task results:
 That is more common and worse, so the change was undone. `tests/invalidation/regressions/invalidate_discards_tasks_of_other_inputs.py` guards against it.
 Discarding only the variants whose file observations agree with the cell's was not tried.
 
-**Test.** `history/invalidate_misses_other_matching_variant.py`, expected to fail.
+**Fix.** [A marker](../invalidation-markers.md) forces the next execution.
 
-**Cost.** There is no fix.
+**Test.** `tests/invalidation/regressions/invalidate_misses_other_matching_variant.py`.

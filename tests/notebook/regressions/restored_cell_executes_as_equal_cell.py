@@ -1,13 +1,10 @@
 """After `%recell restore`, running an unchanged cell executes it, and replaces the checkpoint's sample.
 
 Promise: BRIEF-2, BRIEF-4, and docs/jupyter.md, "Running a nondeterministic cell again gives its saved result".
-Trigger: `%recell restore NAME`, then a threshold edit and Run All. With `--new-ids`, the front end instead gives the
-cells other ids, as JupyterLab does when it reloads a notebook of nbformat 4.4.
+Trigger: `%recell restore NAME`, then a threshold edit and Run All.
 Cause: `InteractiveEngine._identify_source` takes each step with another `cell_id` for another cell, although the
 notebook has only one cell with that source. The steps of a restored checkpoint have no id.
 """
-
-import sys
 
 from tests.support.scenarios.kernels import JupyterSite
 from tests.support.scenarios.script import IS_CONTROL
@@ -25,14 +22,11 @@ def get_results(site):
     site.write_notebook(SOURCES)
     kernel = site.start_kernel()
     first_value = kernel.execute_cells(SOURCES).output.split()[0]
-    has_new_ids = "--new-ids" in sys.argv and not IS_CONTROL
-    if not has_new_ids:
-        kernel.stop_kernel()
-        kernel = site.start_kernel()
-        if not IS_CONTROL:
-            kernel.execute_cells(["%recell restore analysis"], first_index=0)
-    prefix = "reloaded" if has_new_ids else "cell"
-    sources = {f"{prefix}-{index}": text.replace("d = 1", "d = 2") for index, text in enumerate(SOURCES, 1)}
+    kernel.stop_kernel()
+    kernel = site.start_kernel()
+    if not IS_CONTROL:
+        kernel.execute_cells(["%recell restore analysis"], first_index=0)
+    sources = {f"cell-{index}": text.replace("d = 1", "d = 2") for index, text in enumerate(SOURCES, 1)}
     replies = [kernel.execute_cell(source, cell_id) for cell_id, source in sources.items()]
     print(*(reply.status_line for reply in replies), sep="\n")
     executed_indices = [index for index, reply in enumerate(replies, 1) if "] executed" in reply.status_line]

@@ -1,0 +1,45 @@
+# `invalidate` leaves a marker
+
+## Problem
+
+`invalidate` removed the results that it could list from a checkpoint. Each gap in that list had received its own mechanism: the fingerprints of unfinished
+calls, trees that workers indexed for dead parents, notes from forked processes, and a wait for running tasks. Three gaps remained: a second variant that also
+matches, a task on a disconnected worker, and the tasks of a subprocess. `%%recell force` needs no list, because it discards whatever answers each actual call.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Discard every variant of the listed calls | [Tried and undone](bugs/invalidate-misses-other-matching-variant.md). Colleagues lost their results for other files. |
+| A generation number in fingerprints | Not built. Per function it has the same effect, and per notebook it ends sharing. |
+| A marker that forces the next execution | Chosen. It replaces the four mechanisms above. |
+
+The marker is the cell's own index entry under a second key, which each lookup of that source fetches in its existing request. The listed results are still
+discarded at once, so that scripts and other cells stop using them.
+
+A plain forced execution would repeat work in two ordinary cases, so the marker differs from it:
+
+- It carries the force id. An execution that is killed and started again keeps the results of the first attempt.
+- A call whose listed result `invalidate` removed can only have a newer one, as after a colleague's run, and that is kept.
+
+A successful execution removes the marker. Another notebook obeys it only with the same variables and inputs.
+
+Subprocesses learn the force id from a file, whose path is in their environment from the kernel's start. The id itself in the environment would miss a pool
+that an earlier cell started, and would keep forcing one that outlives the cell. The file also replaced the shared memory for forks.
+
+## Wrong guesses
+
+- That the marker matters only after a miss. The notebook that had forced the task had also saved a second entry of the cell, and the next run restored it.
+  A lookup now discards every match while a marker holds.
+- That the cell's own notebook should have to match its variables too. A variable that cannot be saved, such as a `Popen`, differs in every run.
+
+## What it costs
+
+- The marker belongs to the cell's source. If the cell is edited first, only the listed results are gone, whereas the deleted mechanisms also reached unfinished
+  and forked calls then. `%%recell force` covers that case.
+- A forced Dask graph skips its saved summaries, so it also recomputes the upstream blocks that it would have read. This was reasoned, not measured.
+
+## A cell under a new id
+
+A front end that sends an unchanged cell under a new id, without saving, makes the requests of a user who pastes a copy. A copy must draw its own sample, so no
+rule can serve both. The original's result stays saved. The manual states this as a limit.

@@ -12,12 +12,12 @@ first frame. The links depend only on the bytes, so a restored value has the sam
 **Rejected.** Linking what this process has pickled makes a payload differ after a restore, which reruns tasks. Linking from the cell
 would export the value of an excluded variable.
 
-**Still open.** A compressed or encrypted pickle shows no tag, and no collector can invert an arbitrary encoding. Files are not scanned.
-`Ref.digest` is no reference, because no call turns it into a Ref.
+**Hidden pickles.** A compressed pickle shows no tag, and files are not scanned. Making every foreign pickler raise was rejected by reasoning: it would break
+`pickle.dumps(ref)`, `deepcopy` and process pools, which work. Instead, pickling the Ref of a `put` value records that value as a task result of the running cell
+or task. `gc` then keeps it, and an export drops it with the other tasks of a cell whose variable or file is excluded, which answers the objection above.
+A task's result needs nothing, because the work that submitted it keeps it. `Ref.digest` is no reference, because no call turns it into a Ref.
 
-**Test.** `test_gc_keeps_refs_in_the_bytes_of_a_pickle`, and two expected failures beside it.
+**Test.** `test_gc_keeps_refs_in_the_bytes_of_a_pickle`, `test_gc_keeps_a_ref_in_a_compressed_pickle_or_a_file` and the export test beside it.
 
 **Cost.** One substring search per payload, not measured. A cell now fails with ContentMissingError if a variable holds the bytes of a Ref
 whose value the store lacks. That error replaces a silent loss, and is [limited to Refs that the process pickled](bytes-of-collected-ref-failed-cell.md).
-
-**Status of the open case.** `test_gc_keeps_a_ref_in_a_compressed_pickle` is expected to fail. No attempt is recorded.

@@ -283,15 +283,41 @@ def test_bytes_of_a_collected_ref_can_be_committed(project):
     )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the serializer cannot see the reference")
-def test_gc_keeps_a_ref_in_a_compressed_pickle(project):
+def test_gc_keeps_a_ref_in_a_compressed_pickle_or_a_file(project):
     project.run(
         [
-            "import os, pickle, recell, zlib",
-            "data = zlib.compress(pickle.dumps(recell.put(os.urandom(2000))))",
+            "import os, pathlib, pickle, recell, zlib\n"
+            "def dump_ref(): return zlib.compress(pickle.dumps(recell.put(os.urandom(2000))))",
+            "data = dump_ref()",
+            "returned = recell.task(dump_ref).submit().result()",
+            "pathlib.Path('ref.bin').write_bytes(dump_ref());",
         ]
     )
     collect_garbage(project)
-    script = """import pickle, sys, recell, zlib
-print(len(pickle.loads(zlib.decompress(recell.load_checkpoint(sys.argv[1])['data'])).result()))"""
-    assert project.run_python("-c", script, project.name).stdout == "2000\n"
+    script = """import pathlib, pickle, sys, recell, zlib
+state = recell.load_checkpoint(sys.argv[1])
+pickles = state['data'], state['returned'], pathlib.Path('ref.bin').read_bytes()
+print(*(len(pickle.loads(zlib.decompress(item)).result()) for item in pickles))"""
+    assert project.run_python("-c", script, project.name).stdout == "2000 2000 2000\n"
+    assert project.run().executed == []
+
+
+def test_export_has_the_value_of_a_hidden_ref_unless_its_variable_is_excluded(project, tmp_path):
+    project.run(
+        [
+            "import os, pickle, recell, zlib",
+            "data = zlib.compress(pickle.dumps(recell.put(os.urandom(10**6))))",
+        ]
+    )
+    sizes = []
+    for name, options in [("whole", []), ("partial", ["--exclude-variable", "data"])]:
+        project.run_command("export", project.name, tmp_path / name, *options)
+        sizes.append(sum(path.stat().st_size for path in (tmp_path / name).rglob("*") if path.is_file()))
+    assert sizes[0] > 10**6 > sizes[1]
+
+
+def test_put_value_that_only_recell_serializes_is_no_task(project):
+    source = (
+        "import os, recell\nrefs = [recell.put(os.urandom(2000))]\nrecell.task(len).submit(refs).result()"
+    )
+    assert project.run([source]).report["cells"][0]["tasks"]["submitted"] == 1

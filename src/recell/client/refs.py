@@ -16,12 +16,24 @@ from recell.client.read_ahead import record_read
 from recell.client.results import ResultColumn, Segment, wait_for_segments
 from recell.cluster.process_store import get_process_store
 from recell.fingerprint.input_binding import bind_inputs, get_binding
-from recell.formats.content import Content, Links, get_digest, get_size, pack_links
+from recell.formats.content import (
+    STORED_TAG,
+    Content,
+    Links,
+    get_digest,
+    get_size,
+    pack_links,
+    serialized_links,
+)
 from recell.formats.errors import SerializationError
-from recell.tracing.scope import mark_volatile
+from recell.tracing.scope import is_recording, mark_volatile, state
 
 # `RefList.result` fetches each block of results while later tasks still run.
 FETCH_BLOCK_LENGTH = 1024
+# The name of the ResultColumn of a value that this process has saved with `recell.put`.
+PUT_NAME = "recell.put"
+# Receives such values when another pickler writes their Refs. task.py, which defines `put`, adds it.
+put_value_retainers: list[Callable[[str, list[Content]], None]] = []
 TIMEOUT_REASON = "stopped waiting for a task after a timeout"
 
 
@@ -232,8 +244,18 @@ def _require_done(refs: RefList, timeout: float | None) -> None:
         raise TimeoutError(f"Tasks are still running after timeout={timeout} seconds")
 
 
+def _retain_put_values(refs: RefList) -> None:
+    """recell's own serializer links the values, and a task's result stays with the work that submitted it."""
+    if serialized_links.get() is None and is_recording() and not state.is_forked_from_work:
+        segments = [segment for segment in refs.segments if segment[0].name == PUT_NAME]
+        if contents := [item for item in RefList(segments=segments).get_contents() if item[:1] == STORED_TAG]:
+            for retain_values in put_value_retainers:
+                retain_values(PUT_NAME, contents)
+
+
 def _get_contents_to_serialize(refs: RefList) -> list[Content]:
     wait_for_segments(refs.segments, None)
+    _retain_put_values(refs)
     try:
         return refs.get_contents(reads_failure=False)
     except Exception as error:

@@ -11,7 +11,8 @@ from recell.client.batch import Batch
 from recell.client.capture import Capture, CapturedArgument
 from recell.client.definitions import capture_definition
 from recell.client.local_calls import run_calls_locally
-from recell.client.refs import Ref, RefList
+from recell.client.pickled_refs import retain_pickled_values
+from recell.client.refs import PUT_NAME, Ref, RefList, put_value_retainers
 from recell.client.session import get_session
 from recell.cluster.process_store import get_process_store
 from recell.execution.task_context import get_task_context
@@ -23,6 +24,8 @@ from recell.tracing.scope import mark_volatile
 
 P = ParamSpec("P")
 R = TypeVar("R")
+
+put_value_retainers.append(retain_pickled_values)
 
 
 class Task(Generic[P, R]):
@@ -154,7 +157,9 @@ def task(function: Any = None, /, **options: Any) -> Any:
 
 def put(value: object) -> Ref:
     """Save `value` and return its Ref."""
-    return put_many([value])[0]
+    (ref,) = put_many([value])
+    ref.column.name = PUT_NAME
+    return ref
 
 
 def put_many(values: Iterable[object]) -> list[Ref]:

@@ -1,6 +1,6 @@
 """A partner's run that lacks an input gives a wrong answer, and exits with 0.
 
-Promise: BUNDLE-16. The partner edits the last cell, and repeats a failed run once. The control's bundle has the inputs.
+The partner edits the last cell, and repeats a failed run once. The control's bundle has the inputs.
 --guard: the cell writes an intermediate unless it exists. The first run fails, and the second reads its file.
   Cause: a cell that fails with AbsentInputError keeps the files that it computed from no inputs.
 --caught: tasks raise FileNotFoundError, and the cell skips those that failed.

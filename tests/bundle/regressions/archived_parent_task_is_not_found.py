@@ -1,6 +1,6 @@
 """A parent task gets a second result under an import, after a local notebook has made the same call.
 
-Promise: BRIEF-10, STORE-1 (the first saved result is the answer), BRIEF-2.
+Promise: the first saved result is the answer.
 Trigger: a nondeterministic parent, which reads a file and nests a deterministic task of the import, is added to the
 imported notebook. A local notebook then makes the same call. From then on, the imported notebook gets
 the local result in place of its own. With `--alternate`, the nested task is nondeterministic too, and the parent

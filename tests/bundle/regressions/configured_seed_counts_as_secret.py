@@ -1,7 +1,7 @@
 """A cell that puts a seed from a configuration file into the environment executes in every run.
 
 `--with-inputs` then also omits the cell's small inputs, so a partner's edit that reads the seed fails.
-Promise: BRIEF-2: only what a change affects reruns.
+Promise: only what a change affects reruns.
 Trigger: config.json has the seed 1234, and a cell assigns it to MODEL_SEED.
 Cause: `_may_be_copied` in notebook/process/known_text.py takes any four digits from a text input for a PIN.
 Control: the seed is 42.

@@ -1,6 +1,6 @@
 """A project's copy reads and overwrites the original's files if a local module derives a path from `__file__`.
 
-Promise: BRIEF-3, and docs/inputs.md: a copy reruns the cells that use derived absolute paths in variables.
+Promise: docs/inputs.md: a copy reruns the cells that use derived absolute paths in variables.
 Trigger: `from paths import DATA`, where `DATA = Path(__file__).parent / "data"`. The copy has other data, and edits the
 last cell. It reads the original's input, and replaces the original's output.
 Cause: the import cell does not depend on the notebook's directory, so the copy restores the original's `DATA`.

@@ -1,6 +1,5 @@
 """A partner's unedited run computes on no files if the notebook derives an absolute path of its data.
 
-Promise: BUNDLE-1, BUNDLE-6 and BUNDLE-16.
 Trigger: one cell sets `data_directory = Path.cwd() / "data"`, and another globs it. `resolve()` and `abspath` have the
 same effect. The partner's run prints 0 instead of 10, and exits with 0. With `--with-inputs`, the export also omits the
 files, and warns that they are outside the notebook's directory. With `--link`, `data` is a link to `v2`, and the last

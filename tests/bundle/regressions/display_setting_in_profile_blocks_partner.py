@@ -1,6 +1,6 @@
 """One display setting in the author's IPython profile makes a bundle unusable for a partner without the inputs.
 
-Promise: BRIEF-2 and BRIEF-4. The partner's `recell run` of the unchanged notebook executes every cell, and fails with
+The partner's `recell run` of the unchanged notebook executes every cell, and fails with
 AbsentInputError. No option helps, because `recell run` uses no profile.
 Trigger: `c.InlineBackend.figure_formats = {"retina"}` in ipython_kernel_config.py. The notebook has no figure. With
 `--autoreload`, the profile has the usual `exec_lines` for autoreload, which docs/jupyter.md says does not count.

@@ -5,7 +5,6 @@ store and cell 3 reads a slice, which the partner widens. The partner's edit of 
 Cause: bundle/selection.py, `Selection._select_editable_inputs`, takes only the FILE observations of the later cells.
 Those lack the mapped file, and lack the metadata by which `list_unread_chunks` recognizes a store.
 Control: the export uses `--with-inputs`.
-Extra packages: numpy; xarray, dask and zarr for `--zarr`.
 """
 
 # cases: default --zarr

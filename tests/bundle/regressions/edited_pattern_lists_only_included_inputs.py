@@ -1,6 +1,6 @@
 """A partner's edit of a glob pattern computes on the included files alone, without a notice.
 
-Promise: BRIEF-4, and docs/sharing.md: work that lists the directory of an absent input fails.
+Promise: docs/sharing.md: work that lists the directory of an absent input fails.
 Trigger: the author lists `data`, and reads the first of its yearly directories. The bundle is exported with
 `--editable-from 3`. The partner takes both years. `os.listdir` shows `data/1991`, which is absent, and a glob in it is
 empty, so the run prints 1 instead of 3. With `--flat`, the files are in one directory and the edit widens the pattern.

@@ -1,6 +1,5 @@
 """One failed edit deletes an import's saved cell, so the unedited notebook never runs again at the partner.
 
-Promise: BUNDLE-1, BUNDLE-6 and BRIEF-13.
 Trigger: a local module reads a settings file when it is imported. `--editable-from 3` omits that file, so the partner's
 edit of cell 3 fails; `--edit` checks only that. The partner undoes the edit and imports the bundle again. The notebook
 that was restored before now fails in cell 1.

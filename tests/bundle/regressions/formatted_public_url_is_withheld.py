@@ -1,6 +1,6 @@
 """A partner repeats the tasks that read public URLs which the notebook's source formats, and fails without the server.
 
-Promise: BRIEF-4: after importing a bundle, a partner sees identical results in minutes.
+Promise: after importing a bundle, a partner sees identical results in minutes.
 Trigger: a task reads f'{server}/precip{year}.csv'. The partner cannot reach that server.
 Cause: bundle/private_urls.py takes `precip2020` for one unknown word, although the source shows both of its parts.
 Control: the name is precip_{year}.csv.

@@ -1,6 +1,6 @@
 """A partner's unedited run fails if a cell leaves a hard link to a download, and the server is unreachable.
 
-Promise: BRIEF-4, and docs/sharing.md: such a URL is an absent input, and a cell that left hard links
+Promise: docs/sharing.md: such a URL is an absent input, and a cell that left hard links
 executes only with all inputs present.
 Trigger: `get_file(url, '2020.csv')` and `os.link('2020.csv', 'latest.csv')` in one cell.
 Cause: `Assumptions.has_absent_file` checks only files, so the validator takes all inputs for present.

@@ -1,6 +1,6 @@
 """Cells that write the same hidden file in the home directory execute in every unchanged run.
 
-Promise: BRIEF-2: only what a change affects reruns.
+Promise: only what a change affects reruns.
 Trigger: two cells each write ~/.modelrc. With --remove, the second one removes the file instead.
 Cause: `withhold_private_files` makes each written version an input, which the later cell then changes.
 Control: the file is ~/modelrc.

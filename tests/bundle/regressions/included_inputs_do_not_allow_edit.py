@@ -1,6 +1,5 @@
 """A partner's edit fails although the bundle was exported with the inputs for it.
 
-Promise: BUNDLE-6.
 --module-path: a local module has `DATA = Path(__file__).parent / "data"`. The control's path is relative.
   Cause: the reads are recorded under the author's absolute paths, which `--with-inputs` omits as outside the notebook's
   directory. The restored variable also names the author's directory.

@@ -1,6 +1,6 @@
 """A bundle silently lacks the names of a listed directory, so a partner's edit computes on an empty listing.
 
-Promise: BUNDLE-16, and docs/sharing.md: a cell fails if it lists the directory of an absent input.
+Promise: docs/sharing.md: a cell fails if it lists the directory of an absent input.
 Trigger: a cell takes the available years from file names, and opens no file. One more file arrives between the run and
 the export. With `--other-directory`, no file arrives, but `export` runs outside the notebook's directory. With
 `--second-export`, the bundle is an export of an import. The partner's edit prints 0 instead of 5, and exits with 0.

@@ -1,6 +1,6 @@
 """A run hangs if the result of a task is lost and its input was reverted to an earlier version.
 
-Promise: STORE-24 (if every copy of a result is lost, its task runs again), BRIEF-9.
+Promise: if every copy of a result is lost, its task runs again.
 Trigger: a deterministic task reads a file, which is changed and reverted. A bit of the first result's only copy flips.
 Cause: `_fill_selections` (client/matching.py) stops at the flagged entry, so the newer variant of the key is not among
 the call's rejected variants. `TaskQueue._answer_from_index` returns the same entries instead of queueing the task, and

@@ -1,6 +1,6 @@
 """A partner's unedited run fails, because a cell imports a path that a local module derives from `__file__`.
 
-Promise: BRIEF-4: after importing a bundle, a partner sees identical variables and results.
+Promise: after importing a bundle, a partner sees identical variables and results.
 Trigger: a cell has `from paths import FIGURES`, never uses it, and reads an input by its relative path.
 Cause: `has_module_path` gives the cell an observation of the notebook's location, so it executes without its input.
 Control: FIGURES is a relative path.

@@ -1,6 +1,5 @@
 """A partner's unchanged run fails if tasks read their inputs through a Path that a local module defines.
 
-Promise: BRIEF-2 and BRIEF-4.
 Trigger: `config.DATA` is `Path(__file__).parent / "data"`, tasks read files there, and the partner lacks those files.
 The last cell uses `config.OUTPUT`. With `--write`, it writes there.
 Cause: the substitute of `build_substitute_entries` restores cell 1 without its paths. Its replay is refused for an

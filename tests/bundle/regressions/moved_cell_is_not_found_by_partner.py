@@ -1,6 +1,6 @@
 """Code that the author moved to another cell executes for the partner, who fails without the inputs.
 
-Promise: BRIEF-4, and docs/sharing.md, "executes nothing".
+Promise: docs/sharing.md, "executes nothing".
 Trigger: in the kernel, the author cuts the text of an executed cell, pastes it into a new cell, and runs both. With
 `--no-ids`, a front end without cell ids runs the notebook twice. With `--sample`, the moved code draws a random sample,
 and the partner's unchanged run silently prints another one than the author's kernel.

@@ -1,6 +1,6 @@
 """A partner who has all of the author's inputs and adds a file gets AbsentInputError, although nothing is absent.
 
-Promise: docs/sharing.md: a file that the author did not have is a change. BRIEF-2.
+Promise: docs/sharing.md: a file that the author did not have is a change.
 Trigger: the author exports from another directory than the notebook's. The run globbed files and read only one.
 Cause: with `has_unknown_names`, `find_unlisted_input` reports every listing whose digest is not the author's.
 Control: the author exports from the notebook's directory.

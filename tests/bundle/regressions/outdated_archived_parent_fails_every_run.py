@@ -1,6 +1,6 @@
 """After an input was reverted, invalidating a nested task makes every run of its parent fail.
 
-Promise: VERIFY-3, BRIEF-9 (a miss means recompute), GC-20.
+Promise: a miss means recompute.
 Trigger: cell 2 calls a task that reads a file, and cell 3 a parent that nests the same call. The file is changed and
 reverted, with a run after each step. The user invalidates cell 2. Each later run fails with "The store keeps losing
 the files or inputs that a double_nested task recorded".

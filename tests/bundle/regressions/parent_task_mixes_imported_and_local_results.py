@@ -1,6 +1,6 @@
 """A parent task's result crosses between an import and the cluster's own notebooks, with its nested results.
 
-Promise: BUNDLE-18 (only a notebook under the import sees its results), BRIEF-10, BRIEF-4.
+Promise: only a notebook under the import sees its results.
 Trigger: a nondeterministic task has one result in an import and another in the cluster. A cell with a new parent
 task, which nests that call, is added to the imported notebook and then to the local one. The local notebook gets the
 author's sample from the parent, and its own from a direct call. With `--reverse`, the imported notebook runs second

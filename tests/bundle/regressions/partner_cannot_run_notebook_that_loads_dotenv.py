@@ -1,6 +1,6 @@
 """A partner cannot run an imported, unchanged notebook whose first cell loads a `.env` file.
 
-Promise: BRIEF-4. The run fails in that cell with AbsentInputError, and restores nothing. The export gives no warning.
+The run fails in that cell with AbsentInputError, and restores nothing. The export gives no warning.
 With `--dotenv` the cell uses python-dotenv. With `--secret` the file also has a password that no cell uses.
 
 Cause: notebook/process/settings.py `_redact_value` saves only digests of the values, so the cell is volatile and

@@ -8,7 +8,6 @@ Cause: once intake_esm is imported, notebook/libraries/tracker.py `find_reachabl
     bundle/selection.py `_select_editable_inputs` does not include the inputs of replayed cells.
     With --chunked, a further cell uses Dask, which reaches intake through its patch of PyYAML.
 Control: the same catalog is read with pandas.
-Extra packages: intake-esm, xarray, dask, netCDF4.
 """
 
 # cases: default --default-export --chunked

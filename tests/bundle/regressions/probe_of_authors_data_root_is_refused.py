@@ -1,6 +1,6 @@
 """A partner who has all the data cannot edit a notebook that chooses between the two sites' directories.
 
-Promise: BRIEF-4; data may be mounted elsewhere under the same root name (docs/sharing.md).
+Promise: data may be mounted elsewhere under the same root name (docs/sharing.md).
 Trigger: a cell takes the first existing one of two directories, the author's and the partner's. Each site names its
 own as the data root. After any edit the cell computes the right value, and fails with AbsentInputError.
 Cause: `Assumptions.find_missed_inputs` (tracing/observations/assumptions.py) also maps the inputs under the author's

@@ -1,6 +1,6 @@
 """Importing a bundle again does not repair a cell whose value was lost, once a run has noticed the loss.
 
-Promise: BRIEF-4, BRIEF-11; `gc` and docs/storage.md advise importing again.
+Promise: `gc` and docs/storage.md advise importing again.
 Trigger: the only copy of an imported value is corrupt. A run fails, because the partner lacks the input. The partner
 imports the bundle again. The value is back, but the cell still executes and fails.
 Cause: the cell lookup discards a cell with a lost value, which retires its entry. `publish_entries`

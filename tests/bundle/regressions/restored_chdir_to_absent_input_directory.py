@@ -1,6 +1,6 @@
 """A partner's unedited run crashes if the notebook changes into the directory of its inputs.
 
-Promise: BUNDLE-1 and BUNDLE-16: an absent input is taken at its recorded digest, and nothing executes.
+Promise: an absent input is taken at its recorded digest, and nothing executes.
 Trigger: a cell calls `os.chdir("data")`, and the bundle has no inputs. `recell run` ends with a FileNotFoundError
 traceback of its own.
 Cause: `apply_settings` in notebook/process/settings.py calls `os.chdir` on the restored directory, which is absent.

@@ -1,6 +1,6 @@
 """A partner without the inputs can run an unedited import once. Every later run fails.
 
-Promise: BRIEF-4, and docs/sharing.md: `recell run` of an imported notebook executes nothing.
+Promise: docs/sharing.md: `recell run` of an imported notebook executes nothing.
 Trigger: a cell reads an input, and creates its output directory `if not os.path.exists(...)`. The author exports
 after one run. `--parquet` has no test in the notebook: it calls Dask's `to_parquet(overwrite=True)`.
 Cause: the saved cell depends on the absence of its own output, which the partner's first run restores. The

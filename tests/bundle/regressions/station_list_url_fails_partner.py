@@ -1,6 +1,6 @@
 """A partner's unedited run fails if a cell builds public URLs from a list of station numbers.
 
-Promise: BRIEF-4: after importing a bundle, a partner sees identical results in minutes.
+Promise: after importing a bundle, a partner sees identical results in minutes.
 Trigger: a cell reads 725030-14732 from stations.txt, and then 725030-14732.csv from a server.
 With --with-inputs the bundle holds the list itself, and the partner still executes the cell.
 Cause: bundle/private_urls.py withholds each URL with a hashed token that no source or value shows, even a

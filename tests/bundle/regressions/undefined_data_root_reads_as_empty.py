@@ -1,6 +1,6 @@
 """A partner that lacks the author's data root computes on an empty listing, and commits the result.
 
-Promise: BUNDLE-16, "An absent input is taken at its recorded digest [...]. Work that must read it fails".
+Promise: "An absent input is taken at its recorded digest [...]. Work that must read it fails".
 Trigger: the author has a data root, and a cell globs its path. The partner has no such data, and so does not define the
 root. The unchanged notebook is restored. After an edit of a parameter, the cell executes, finds no file and prints 0
 instead of 12. The run exits with 0, without a notice. With `--other-directory`, the partner defines the root as an

@@ -1,6 +1,6 @@
 """A partner who has all inputs cannot select some of their directories, because the author has docs/.
 
-Promise: BRIEF-4: a partner with the included inputs continues the work.
+Promise: a partner with the included inputs continues the work.
 Trigger: the author read model_ssp1_r1/ and model_ssp5_r1/ by name. The partner's edit globs `*ssp5*/mean.txt`.
 Cause: the check counted every unused directory once a pattern selected the directory of an input.
 Control: the author has no docs/.

@@ -1,6 +1,6 @@
 """A partner's unedited run fails because an unrelated, empty directory beside the import is named `data`.
 
-Promise: BRIEF-4, and docs/sharing.md: an absent input is taken at its recorded digest.
+Promise: docs/sharing.md: an absent input is taken at its recorded digest.
 Trigger: a local module mentions `__file__`, and a cell reads a literal path such as /home/alice/data/a.txt beside the
 project. The partner has a directory of their own such as /home/bob/data.
 Cause: `observe_outer_paths` also observes the paths that the source spells out, so the cell executes without its input.

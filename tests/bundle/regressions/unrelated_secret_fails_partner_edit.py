@@ -1,6 +1,6 @@
 """A partner's threshold edit fails because the name of an unrelated secret resembles text in a library's binary.
 
-Promise: BRIEF-2 and BRIEF-4; docs/security.md fails only work that reads a withheld variable.
+Promise: docs/security.md fails only work that reads a withheld variable.
 Trigger: the author loads DATABASE_URL from `.env`, and the edited cell buffers geopandas points in memory. With
 `--api-key`, the variable is API_KEY and the cell uses rasterio. The bundle includes the inputs.
 Cause: every match of `select_variables` counted as a read, such as DATABASE_* for the file name of

@@ -1,6 +1,5 @@
 """`--with-inputs` silently omits an input that the run also changed, and the partner computes without it.
 
-Promise: BUNDLE-1, BUNDLE-6 and BUNDLE-16.
 Trigger: a cell loads a state file if it exists, and writes the same number. The partner's unedited run prints 0 instead
 of 5, and exits with 0. With `--move`, the cell moves the files of `incoming` to `done`, and counts those. An HDF5 file
 that is opened in mode "a" has the same effect.

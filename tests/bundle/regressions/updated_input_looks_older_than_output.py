@@ -1,6 +1,6 @@
 """A partner who imports an updated bundle into the same directory gets the result of the earlier input.
 
-Promise: BRIEF-4: after importing a bundle, a partner sees identical variables and results.
+Promise: after importing a bundle, a partner sees identical variables and results.
 Trigger: a cell rebuilds its output if the input is newer. The author exports two versions with their inputs.
 The partner runs the first, removes the input and notebook that block the extraction, and imports the second.
 Cause: the input gets the author's modification time, but the restored output has the time of the partner's run,

@@ -1,6 +1,6 @@
 """A cell runs every time if it sets an environment variable from which its task builds a URL.
 
-Promise: BRIEF-2: an unchanged notebook executes nothing.
+Promise: an unchanged notebook executes nothing.
 Trigger: one cell sets DATASET=era5_monthly and submits a task that reads era5_monthly.csv from a server.
 Cause: the cell inherits the task's URL subject with a reference to $DATASET, which is unset before the cell,
 so `resolve_references` finds no token.

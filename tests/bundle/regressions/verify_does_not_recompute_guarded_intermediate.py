@@ -6,7 +6,6 @@ the old file. `verify` exits with 0. With `--zarr`, the intermediate is a Zarr s
 Cause: notebook/verification/files.py, `NotebookFiles.begin_cell`, hides only a path that the checkpoint's own
 execution both probed and wrote. It ignores `NotebookSource.guarded_files`, and fails to hide the Zarr store.
 Control: the notebook runs once with a text file, and `verify` exits with 0.
-Extra packages: xarray and zarr for `--zarr`.
 """
 
 # cases: --zarr

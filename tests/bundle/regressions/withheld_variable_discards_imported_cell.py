@@ -1,6 +1,6 @@
 """After one failed edit, a partner's unedited notebook fails too, also after a second import.
 
-Promise: BRIEF-4, BRIEF-11: an imported checkpoint restores the author's state.
+Promise: an imported checkpoint restores the author's state.
 Trigger: a cell sets a variable from a file that the partner lacks, and a local module reads it at import. The partner
 edits the last cell, and then reverts the edit.
 Cause: the repeated import gives another module state. The executor discards the imported cell, because

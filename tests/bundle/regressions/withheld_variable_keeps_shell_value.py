@@ -1,6 +1,6 @@
 """A partner's unedited run uses the shell's value of a variable that the notebook overwrites, and succeeds.
 
-Promise: BRIEF-4, and docs/security.md: work that reads the variable of a restored cell without its value fails.
+Promise: docs/security.md: work that reads the variable of a restored cell without its value fails.
 Trigger: both sites export SCENARIO=default. A cell assigns SCENARIO from a text file, which `--with-inputs` omits.
 Cause: `ProcessSettings.apply_settings` resets a withheld variable to its initial value, and
 `_find_withheld_variable` reports only unset ones.

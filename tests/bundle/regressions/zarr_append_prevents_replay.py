@@ -1,6 +1,6 @@
 """In Jupyter, an edited cell fails below a restored cell that appended to a Zarr store.
 
-Promise: BRIEF-2: an edited notebook gives the results of a plain run.
+Promise: an edited notebook gives the results of a plain run.
 Trigger: the appending cell also uses a library that needs replays, networkx, and so does the edited cell.
 With --from-cell, `recell run --from-cell` needs an unsaved object of the appending cell instead.
 Cause: that cell is now restored with the previous zarr.json as an input, so `check_replay_files` takes the

@@ -1,6 +1,5 @@
 """A worker whose credential has expired keeps taking tasks, and fails those that submit nested tasks.
 
-Promises: STORE-27, OPS-18, SEC-14.
 Trigger: the credential of one additional worker expires while it runs. The script shortens its lifetime with the
   test cluster's own CA. The client's credential and the other worker are valid.
 Effect: `cluster status` shows the worker as up, and it logs nothing. A map of parent tasks fails with "this

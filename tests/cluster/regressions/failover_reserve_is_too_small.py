@@ -1,6 +1,6 @@
 """The first failover uses up the reserve of a full store node that holds a map of only 2,000 tasks, and reads fail.
 
-Promise: GC-22, reads continue on a completely full disk.
+Promise: reads continue on a completely full disk.
 Trigger: another program fills the disk of one of three store nodes, and a second node is killed.
 Cause: `FailoverReserve._adjust_reserve` (server/failover_reserve.py) reserves only the size of the index file, which
 is less than the node writes after a failover.

@@ -1,6 +1,6 @@
 """With one completely full disk, lookups of saved results fail while another store node is down.
 
-Promise: GC-22, reads continue on a completely full disk. Commit 3f4243d fails too.
+Promise: reads continue on a completely full disk. Commit 3f4243d fails too.
 Trigger: another program fills the disk of one of three store nodes, and a second node is killed.
 Cause: `replication/controller.py::Controller._plan_successor` needs the full node for the partitions that the two
 shared. They start to recover, so `replication/primary.py::Primary._confirm_operation` commits before each read.

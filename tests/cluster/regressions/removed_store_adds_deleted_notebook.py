@@ -1,6 +1,6 @@
 """A removed store node boots again and adds a deleted notebook to the running cluster. Every `gc` then fails.
 
-Promise: STORE-25 (`list` shows no deleted notebook), GC-2, GC-3. Commit e14c2808 passes.
+Promise: `list` shows no deleted notebook. Commit e14c2808 passes.
 Trigger: the coordinator is lost, and one store node's host stays down. As docs/cluster.md#backup says, the operator
 restores a backup and removes that node with `drain --force`. Later a notebook is deleted and collected. The repaired
 host then boots, and starts the node from its own copy of the node file.

@@ -1,6 +1,6 @@
 """`cluster restore` makes a finished import attached again, and `import --wait` then fails for good.
 
-Promise: BUNDLE-22, "the bundle is not needed once `import --wait` returns".
+Promise: "the bundle is not needed once `import --wait` returns".
 Trigger: the backup is taken while an import is attached. The import finishes, the bundle is deleted, and the
   coordinator is lost and restored. To keep the import attached for the backup, the script damages a pack until then.
 Effect: every `import --wait` of the cluster fails with "stays attached", although the store has all results.

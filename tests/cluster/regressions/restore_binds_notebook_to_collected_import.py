@@ -1,6 +1,5 @@
 """After `cluster restore`, an imported notebook uses a deleted import, and replaces the author's results.
 
-Promises: BRIEF-4, BRIEF-10, OPS-16.
 Trigger: after the backup, an import is deleted, collected and repeated under its name. The coordinator is then lost
   and restored. One repetition shows the bug in half of the runs. The script repeats it until the nonces, which it
   reads from backups, are in that order.

@@ -1,6 +1,6 @@
 """Restoring the store nodes' newer backup omits the later runs of each notebook that the older backup has.
 
-Promise: BRIEF-13, and docs/cluster.md on `coordinator-backup.before-restore.json`: "If it is newer than `FILE`, restore
+Promise: docs/cluster.md on `coordinator-backup.before-restore.json`: "If it is newer than `FILE`, restore
   it too, before the next `gc`". Only a run that was committed after the backup may lose its place in the history.
 Trigger: a notebook is committed before and after an off-site backup. The coordinator is lost. The operator restores the
   off-site backup, starts the cluster, and restores the newer file, as the manual says.

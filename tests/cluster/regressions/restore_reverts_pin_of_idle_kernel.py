@@ -1,6 +1,6 @@
 """After `cluster restore`, `gc` deletes values that an idle kernel holds.
 
-Promises: GC-10, and docs/cluster.md, "Idle kernels keep their values".
+Promise: docs/cluster.md, "Idle kernels keep their values".
 Trigger: a kernel is idle during the backup, loads a checkpoint afterwards and is idle again. The coordinator is lost
   and restored, and the loaded notebook is deleted and collected. A kernel counts as idle after 30 s.
 Effect: the kernel's variable raises ContentMissingError.

@@ -1,6 +1,6 @@
 """`cluster status` shows a store node as `up` after an interrupted `drain` has moved all of its data away.
 
-Promise: OPS-18, "`cluster status` gives each node's true state". docs/cluster.md lists the state `draining`.
+Promise: "`cluster status` gives each node's true state". docs/cluster.md lists the state `draining`.
 Trigger: `cluster drain` is interrupted while it waits for a stopped node. That node starts again.
 Effect: the drained node serves no partition and gets no new data, also after `cluster restart`, but is listed as `up`.
 Cause: server/cluster_status.py takes a node's state from its process, and ignores `Member.is_draining`.

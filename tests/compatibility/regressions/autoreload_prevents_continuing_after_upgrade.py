@@ -1,6 +1,6 @@
 """`--from-cell` fails on a checkpoint of 0.2.0 whose notebook starts with `%load_ext autoreload`.
 
-Promise: OPS-20, and CHANGELOG.md, "`recell run --from-cell N` continues an old checkpoint".
+Promise: CHANGELOG.md, "`recell run --from-cell N` continues an old checkpoint".
 Trigger: the documented upgrade, and the usual two `autoreload` magics in the first cell.
 Effect: "Cell 1 cannot be replayed, because it changes a library differently each time". The only advice is
   `--from-cell 1`, which executes the whole notebook and all its tasks.

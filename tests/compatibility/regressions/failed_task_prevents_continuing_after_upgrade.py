@@ -1,6 +1,5 @@
 """`--from-cell` on a checkpoint of 0.2.0 refuses the replay of a cell whose tasks are deterministic.
 
-Promises: OPS-20, BRIEF-11.
 Trigger: the cell has an unsaved object, and catches the exception of one task. With --set, the tasks return sets.
 Effect: "task invert gives other results than those that an earlier release saved", although they are equal.
 Cause: `_check_recomputed_results` in notebook/replay/files.py compares all results of the replay's batches with the

@@ -1,6 +1,5 @@
 """`--from-cell` on a checkpoint of 0.1.0 or 0.2.0 executes a replayed cell's tasks, and fails if their results differ.
 
-Promises: OPS-20, BRIEF-10, BRIEF-11.
 Trigger: the documented upgrade. An earlier cell submits tasks and is replayed, here for a SQLite connection. A
   generator, or `logging.basicConfig` in that cell, causes the replay too.
 Effect: all of the cell's tasks execute again, and no task count reports it. If they are nondeterministic, the

@@ -10,7 +10,6 @@ a bare path, `fingerprint/adapters/xarray.py:_reduce_file_manager` skips relativ
 `fingerprint/adapters/zarr.py` has no reducer for the FsspecStore that `da.from_zarr` creates. The reads of the
 resulting tasks are not compared with the checkpoint's.
 
-Extra packages: pyarrow, rioxarray.
 """
 
 # requires: rioxarray

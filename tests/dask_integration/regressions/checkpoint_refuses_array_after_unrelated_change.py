@@ -1,6 +1,5 @@
 """Lazy values of a checkpoint raise InputChangedError for a file that has nothing to do with them.
 
-Promise: BRIEF-4 and BRIEF-11.
 Trigger: one cell computes with a CSV file, which later gains a row. Other cells apply a user function to a synthetic
 array, to a netCDF variable whose blocks are all saved, and to a persisted dataframe.
 Cause: client/dask/unbound_reads.py refuses every user function if any file that any Dask cell read has changed.

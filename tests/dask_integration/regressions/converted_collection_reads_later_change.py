@@ -1,6 +1,6 @@
 """A collection from `load_checkpoint` reads a changed file once it is converted to another kind of collection.
 
-Promise: BRIEF-11, and docs/dask.md#lazy-variables: a lazy value gives the checkpoint's data or InputChangedError.
+Promise: docs/dask.md#lazy-variables: a lazy value gives the checkpoint's data or InputChangedError.
 Trigger: load a bag from a checkpoint, change its file, then call `to_dataframe` and compute. With --values, take
   `frame.value.values` of a loaded dataframe, change the file, then compute. `Bag.to_delayed` and `dask.optimize` of a
   delayed call fail alike. The file changes neither during the computation nor after pickling.

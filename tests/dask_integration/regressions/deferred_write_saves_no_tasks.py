@@ -8,7 +8,6 @@ Cause: xarray wraps the write in `dask.delayed`. client/dask/graph/source.py the
     and the write as one operation (inferred from the task names). It moves to the kernel as a whole,
     because it holds the netCDF lock or is judged to mutate its argument.
 Control: the same write without `compute=False`.
-Extra packages: xarray, dask, netCDF4, zarr.
 """
 
 # cases: default --zarr

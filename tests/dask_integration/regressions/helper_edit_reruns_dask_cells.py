@@ -6,7 +6,6 @@ Trigger: `apply_ufunc(utils.smooth, ..., dask="parallelized")` or `map_blocks(ut
 Cause: Dask's `tokenize` pickles and unpickles the function. notebook/runtime.py `handle_unpickling`
     reports that to `record_dynamic_import`, so the cell depends on the source of all of `utils`.
 Control: the same call on data in memory.
-Extra packages: xarray, dask, netCDF4.
 """
 
 # cases: --partner

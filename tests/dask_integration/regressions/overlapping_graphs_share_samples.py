@@ -8,7 +8,6 @@ Cause: `client/dask/sample_counts.py:SampleCounts.get_count` waits only for the 
 and `_count_calls` then forgets that graph. For (2), `submission.py:_count_samples` counts a graph only after
 its tasks have finished.
 
-Extra packages: distributed.
 """
 
 from tests.support.scenarios.reference import DaskProject

@@ -1,6 +1,5 @@
 """A call joins the running attempt of a killed run, so `%%recell force` and `timeout` have no effect on it.
 
-Promise: JUP-7, BRIEF-3. With `--timeout`: TASK-19, IN-4.
 Trigger: a run is killed while a task, which has read an unobserved input, continues. The user corrects the input and
 forces the cell, which prints and saves the old value. With `--timeout`, the task loops forever on an observed input.
 The user corrects the file and adds `timeout=5`, and the run hangs.

@@ -1,6 +1,6 @@
 """A worker that receives SIGTERM never exits if its task waits for nested tasks and no other worker takes them.
 
-Promise: OPS-6 (on SIGTERM a worker finishes and saves its running tasks), TASK-17 (nesting does not deadlock).
+Promise: on SIGTERM a worker finishes and saves its running tasks, nesting does not deadlock.
 Trigger: the only worker receives SIGTERM while a parent task runs, which then submits a nested task.
 Cause: a draining worker accepts no lease, not even of the nested tasks for which its own running tasks wait.
 Control: the task calls the other function directly.

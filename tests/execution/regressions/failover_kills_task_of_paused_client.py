@@ -1,6 +1,5 @@
 """A store failover kills the logging tasks of a suspended client, whose call then fails.
 
-Promise: TASK-23, TASK-14, STORE-1.
 Trigger: a task appends a line to a log and computes. Its client receives SIGSTOP, each store node is restarted in
 turn, and the client continues. No worker is lost.
 Cause: the new queue has no call until the client submits it again, so `Claims._revoke_when_unawaited`

@@ -1,6 +1,6 @@
 """Nested tasks keep running, and hold their slots, if their parents are cancelled during a store node's failover.
 
-Promise: TASK-24, and a cancellation kills nested tasks too (docs/execution.md).
+Promise: a cancellation kills nested tasks too (docs/execution.md).
 Trigger: a store node is paused just before a script cancels a map of parent tasks. It resumes after the failover.
 Cause: `cancel_nested_calls` (execution/worker/queue_links.py) notifies the present queues once. A claim that moves to a
 new primary afterwards has no `parent_attempt_id`, and no queue remembers the cancelled attempts.

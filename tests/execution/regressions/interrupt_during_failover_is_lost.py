@@ -1,6 +1,5 @@
 """An interrupt during a store node's failover kills none of the tasks that the node had leased.
 
-Promise: TASK-24, JUP-11.
 Trigger: the store node that leased a task is paused, and the user interrupts the run. The node then resumes. The task
 keeps its slot until it ends by itself.
 Cause: `QueueClient._withdraw_batches` (execution/queue_client.py) sends CANCEL once, to the old primary. The worker

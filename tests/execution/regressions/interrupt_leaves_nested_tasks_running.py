@@ -1,6 +1,5 @@
 """An interrupt kills a parent task but not its nested tasks, which then occupy every worker slot.
 
-Promise: TASK-24, JUP-11.
 Trigger: nested tasks have an endless loop. The user interrupts the run, corrects the loop and runs again. That run,
 and every other user's, waits until the workers are restarted.
 Cause: the worker kills the parent's process, which the queues see as a disconnected client.

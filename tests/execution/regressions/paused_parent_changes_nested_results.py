@@ -1,6 +1,5 @@
 """A parent task on a resumed worker saves a nested result from before `invalidate`, or discards a committed one.
 
-Promise: STORE-1, VERIFY-3, BRIEF-10.
 Trigger: a worker is paused while it runs a parent and its nested task, and loses its connections because the store
 nodes restart. The run finishes on another worker. The user corrects an unobserved input and invalidates the cell. The
 worker resumes, and every later run reuses the old value.

@@ -1,6 +1,5 @@
 """Parent tasks that poll their nested tasks keep their slots, so the cluster stops for every user.
 
-Promise: TASK-17.
 Trigger: a map with at least one task per slot, each of which runs `while not ref.done(): time.sleep(0.05)`.
 With `--callback`, each waits on a queue that `add_done_callback` fills. Killing the client frees no slot.
 Cause: only a blocking `ResultColumn.wait` (client/results.py) calls `release_slot`. A poll returns before that.

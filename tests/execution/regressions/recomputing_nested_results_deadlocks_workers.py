@@ -1,6 +1,6 @@
 """Parent tasks that must recompute an absent nested result keep their slots, so the cluster stops for every user.
 
-Promise: TASK-17, BRIEF-9 (a miss means recompute).
+Promise: a miss means recompute.
 Trigger: a partner imports a thin bundle, which omits intermediate results, and reads those of a map whose tasks
 nest other tasks. The map has at least as many tasks as the workers have slots. No fault is needed.
 Cause: a parent frees its slot only while it waits for a pending task (`release_slot` in client/results.py). Here the

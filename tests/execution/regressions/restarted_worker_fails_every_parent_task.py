@@ -1,6 +1,5 @@
 """After an ordinary restart of a worker, every task that submits tasks fails, and further restarts do not help.
 
-Promise: TASK-1, STORE-1.
 Trigger: on Python 3.11, a library imports asyncio during some task, here Dask's `compute`. The embedded cluster then
 stops, as it does when idle. Each later parent task raises "RuntimeError: Timeout should be used inside a task", because
 `asyncio.current_task()` returns None in every task process. A worker that got SIGTERM behaves in the same way.

@@ -1,6 +1,6 @@
 """Each retry of a parent that timed out starts its running nested task again, so every attempt fails.
 
-Promise: TASK-14 (a running task is not started again while its worker is alive), TASK-19. Commit e14c2808 passes.
+Promise: a running task is not started again while its worker is alive. Commit e14c2808 passes.
 Trigger: a parent with `timeout=5, retries=3` waits for a nested task of 7 s, which has no timeout.
 Cause: `LeaseRun` (execution/worker/lease_run.py) calls `cancel_nested_calls` after any `kill_reason`, even if the call
 has retries left. The next attempt would have joined the running task.

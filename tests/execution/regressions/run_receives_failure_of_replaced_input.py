@@ -1,6 +1,6 @@
 """A run that starts after an input was corrected fails with the exception that the earlier content caused.
 
-Promise: IN-4 (a run sees every change of an input that ended before it began), TASK-13, CELL-1.
+Promise: a run sees every change of an input that ended before it began.
 Trigger: a task has read a malformed file and is still running. The user corrects the file, and starts the notebook
 again while the first run still waits. The cell skips failed tasks, so it exits with 0 and commits a wrong total.
 Cause: the second call merges into the running task. `Delivery.deliver_failure` (execution/queue/delivery.py) fails

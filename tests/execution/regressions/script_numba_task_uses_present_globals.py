@@ -2,7 +2,6 @@
 
 Trigger: a global array changes after the function was compiled. numba keeps the old content; the task uses the new one.
 Cause: fingerprint/adapters/numba.py `compile_with_frozen_globals` is not hooked in a script.
-Extra packages: numba.
 --control leaves the array unchanged.
 """
 

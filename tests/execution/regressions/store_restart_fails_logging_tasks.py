@@ -1,6 +1,6 @@
 """A rolling restart of the store nodes fails tasks that append to a log, although no worker is lost.
 
-Promise: TASK-23, OPS-10 ("runs continue"), TASK-14, STORE-27.
+Promise: "runs continue".
 Trigger: each task of a map appends a line to a log. The store nodes receive SIGTERM and start again in turn, with
 full replication in between. With `--join`, the only event is the start of a store node that was down.
 Cause: when one key of a batch changes its primary, `QueueClient._reroute_batches` (execution/queue_client.py)

@@ -1,6 +1,5 @@
 """A restart of the store nodes fails a running parent task, or saves its fallback value for every later run.
 
-Promise: STORE-1, STORE-8, BRIEF-3.
 Trigger: all store nodes are down for 6 s, during which a running task makes its first nested submit. The task has
 `except Exception: return None`, and None is saved. With `--uncaught`, the run fails instead of waiting for 120 s.
 Cause: the first submit of a task opens a new Session (client/session.py), whose `discover_routes` raises after

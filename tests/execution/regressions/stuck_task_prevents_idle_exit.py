@@ -1,6 +1,6 @@
 """A stuck task of a killed client keeps the embedded cluster and its slot forever, so later runs hang.
 
-Promise: BRIEF-12, and docs/cluster.md#the-embedded-cluster (RECELL_IDLE_TIMEOUT).
+Promise: docs/cluster.md#the-embedded-cluster (RECELL_IDLE_TIMEOUT).
 Trigger: tasks that never return occupy every slot, and the user kills the script. Another script starts long after
 RECELL_IDLE_TIMEOUT.
 Cause: `EmbeddedLifetime._is_idle` (server/embedded_lifetime.py) waits for claimed tasks without a limit, and nothing

@@ -1,6 +1,6 @@
 """A task ignores an item that a cell added to a library's public list.
 
-Promise: BRIEF-3, and docs/identity.md#library-settings-in-tasks.
+Promise: docs/identity.md#library-settings-in-tasks.
 Trigger: the task can reach, but does not call, a function that appends to the list and resets a private cache.
 The control's function resets no cache.
 Cause: `is_repeated_by_task` takes that function for an idempotent setup, so the list is not sent.

@@ -2,7 +2,6 @@
 
 Trigger: `pendulum.set_locale("de")`, then an edit to "fr".
 Cause: tracing/options/tasks.py `capture_options` sends only OPTION_STORES; client/library_notices.py only notifies.
-Extra packages: pendulum.
 --control makes the call in the task.
 """
 

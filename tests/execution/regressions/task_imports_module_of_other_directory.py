@@ -1,6 +1,6 @@
 """A task that selects a module with `sys.path.insert(1, directory)` silently gets another directory's module.
 
-Promise: BRIEF-3; such a task fails (docs/tasks.md#limits), as it did before b6a6c39.
+Promise: such a task fails (docs/tasks.md#limits), as it did before b6a6c39.
 Trigger: the client can import another module of that name, from a directory that it appended to `sys.path`. The
 control inserts at index 0, which raises the documented error. A Dask function gets the wrong module too.
 Cause: `_find_replacement` searches only the entries before the notebook's directory, which is `sys.path[0]` in a task.

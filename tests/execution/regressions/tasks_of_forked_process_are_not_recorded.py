@@ -1,6 +1,5 @@
 """A cell does not record the tasks that its forked process submits, so a change of their input file is missed.
 
-Promise: BRIEF-1, BRIEF-3.
 Trigger: a function in a `ProcessPoolExecutor` or `multiprocessing.Pool` (fork) calls `task.submit().result()`.
 The task reads a file, and the file changes. With `--nested`, a parent task creates the pool instead of the cell.
 With `--dask`, the child calls Dask's `compute`, which recell turns into tasks.

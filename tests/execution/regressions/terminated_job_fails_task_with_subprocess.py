@@ -1,6 +1,5 @@
 """SIGTERM to all of a worker's processes fails a task that runs a program, although another worker is available.
 
-Promise: STORE-1, STORE-2, TASK-22.
 Trigger: every process of a worker receives SIGTERM, as at a machine's shutdown or a batch job's preemption, while a
 task waits for a subprocess. With `--unchecked`, the task ignores the exit status, and the run commits a wrong value.
 Cause: the task process survives the signal, so that the worker can drain, but its subprocess dies. The worker reports

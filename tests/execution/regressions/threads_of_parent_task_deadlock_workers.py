@@ -1,6 +1,5 @@
 """Parent tasks that wait for nested tasks on several threads keep their slots, so the cluster stops for every user.
 
-Promise: TASK-17.
 Trigger: each task of a map calls `task.submit().result()` from a `ThreadPoolExecutor` with two threads.
 Cause: `TaskContext.release_slot` (execution/task_context.py) sends a flag, not a count. The first thread that wakes
 takes the slot back while the other still waits for a queued task.

@@ -1,6 +1,5 @@
 """The loss of a worker fails a task that is safe to execute again.
 
-Promise: STORE-1, STORE-2, TASK-22.
 Trigger: the worker is killed while a parent task runs. One of its nested tasks has created a file, and a second has
 rewritten it. With `--query`, the task has only queried a SQLite database, in which another process then changes
 another table. With `--link`, it has created a hard link to an input.

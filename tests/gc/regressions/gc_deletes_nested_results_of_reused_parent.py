@@ -1,6 +1,5 @@
 """`gc` deletes the nested results of a parent task that a running notebook has just reused and then commits.
 
-Promise: GC-1, GC-7, GC-11, BRIEF-8, BRIEF-13, BRIEF-10.
 Trigger: a notebook reuses saved parent tasks that no checkpoint references while `gc` runs. No fault is needed.
 The checkpoint commits. The unchanged notebook then executes its cell again, and gets other values.
 Cause: a hit stamps only the parent's key. `Sweeper._mark_parent_tasks` (cluster/gc/sweep.py) marks the nested tasks of

@@ -1,6 +1,5 @@
 """`gc` deletes the value of a Ref that a checkpoint's variable pickles in its own `__getstate__`.
 
-Promise: BRIEF-13, BRIEF-11, TASK-7, GC-7.
 Trigger: an object holds `recell.put(value)` and compresses its pickled state. `gc` runs after the retention time.
 `load_checkpoint` then gives a Ref without content, and `fsck` reports no problem.
 Cause: a Ref becomes a link of the variable only if recell's own pickler meets it. An inner `pickle.dumps` hides it.

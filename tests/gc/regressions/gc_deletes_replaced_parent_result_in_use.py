@@ -1,6 +1,6 @@
 """`gc` deletes the result of a parent task while a running cell holds its Ref.
 
-Promise: GC-1, GC-11 (`gc` keeps everything reused since the oldest open session began).
+Promise: `gc` keeps everything reused since the oldest open session began.
 Trigger: a long cell reuses a parent task, and has not fetched the value yet. Another user invalidates a cell that
 called only the nested task, calls the parent again, and runs `gc --keep-unused 0s`.
 Cause: a hit stamps only the entry's key. The outdated parent's entry is flagged, and `EntryLists.add_entry`

@@ -1,6 +1,6 @@
 """`gc` deletes the result of a task that a widget callback submitted, although a variable holds its Ref.
 
-Promise: GC-1, GC-10, and docs/storage.md (GC keeps the "live Refs" of an idle kernel).
+Promise: docs/storage.md (GC keeps the "live Refs" of an idle kernel).
 Trigger: within 30 s of the last cell, a callback submits a task that finishes after those 30 s. Then another user runs
 `gc --keep-unused 0s`, and the next cell reads the Ref.
 Cause: a callback does not stop the idle timer. `KernelCheckpoints._release_session` pins only finished results, and

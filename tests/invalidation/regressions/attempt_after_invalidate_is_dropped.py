@@ -1,6 +1,6 @@
 """Attempts that began after an `invalidate` are dropped as if they had begun before it.
 
-Promise: TASK-23 (a task's outcome survives the loss of its queue's store node), BRIEF-12.
+Promise: a task's outcome survives the loss of its queue's store node.
 Trigger: a cell is invalidated and runs again. Its client is suspended, a store node dies, and the tasks finish. When
 the client resumes, the tasks of that node's queue execute a second time.
 Cause: `QueueService._drop_invalidated_results` drops every result that no call awaits if its key has a retired

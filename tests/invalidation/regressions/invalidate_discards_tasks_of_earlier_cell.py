@@ -1,6 +1,6 @@
 """`invalidate` of a cell without tasks discards the results of the map in the cell above it.
 
-Promise: VERIFY-3, BRIEF-2. Commit e14c2808 passes.
+Commit e14c2808 passes.
 Trigger: one cell computes a map and writes a file unless it exists. The user splits it into a cell for each step, runs
 the notebook and invalidates the second. The next run executes the first cell and all its tasks again.
 Cause: `invalidate_file_writers` (notebook/saving/invalidation.py) applies `invalidate_cell` to the unsplit cell of the

@@ -1,6 +1,5 @@
 """`invalidate` discards the task results of another notebook, whose input file has other content.
 
-Promises: BRIEF-2, BRIEF-11, BRIEF-13.
 Trigger: two directories have the same notebook and different `input.txt`. The first notebook's cell is invalidated.
 Effect: `--from-cell` on the second executes its tasks again and fails with ReplayError. With --edit, an edit of its
   cell executes them again. With --export, its bundle lacks them.

@@ -1,6 +1,5 @@
 """`invalidate` keeps the tasks that a failed parent task submitted, so the parent fails on a stale value forever.
 
-Promise: VERIFY-3, BRIEF-1.
 Trigger: a nested task reads an unobserved input, and its parent raises an error about the value, which the cell
 catches. The user corrects the input and invalidates the cell.
 Cause: a TaskFailure carries no task tree (execution/worker/results.py), so the cell's tree lacks the nested tasks.

@@ -1,6 +1,5 @@
 """`invalidate` keeps the nested tasks of a parent that exceeded its timeout or crashed, so the stale value stays.
 
-Promise: VERIFY-3, BRIEF-1.
 Trigger: a nested task reads an unobserved input, whose value makes its parent crash, or with `--timeout` exceed its
 timeout. The cell catches the TaskError. The user corrects the input and invalidates the cell.
 Cause: only the parent's own process stores its task tree (`record_finished_tasks` in client/session.py), so the

@@ -1,6 +1,5 @@
 """After `invalidate` and the deletion of its output, a guarded cell is restored with the discarded content.
 
-Promise: VERIFY-3, BRIEF-3.
 Trigger: a cell writes a file from an unobserved input unless the file exists, and the notebook has run twice. The user
 corrects the input, invalidates the cell, deletes the file and runs again. With `--task`, a task has the guard.
 With `--other-name`, the run that wrote the file had another notebook name.

@@ -1,6 +1,5 @@
 """After `invalidate`, a run reuses a task result that was saved before the command.
 
-Promise: VERIFY-3.
 Trigger: two notebooks share a task that uses Dask. The second forces it, an ignored database changes, and the
 first notebook's cell is invalidated. The command reports one discarded task, but the next run prints "old".
 Cause: the first execution on a new worker records another LIBRARIES observation than later ones, although both

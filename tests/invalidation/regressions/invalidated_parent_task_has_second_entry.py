@@ -1,6 +1,6 @@
 """After `invalidate` under an import, a parent task's stale result is reused from a second entry.
 
-Promise: BRIEF-3, BRIEF-10; `invalidate` makes a cell's tasks execute again.
+Promise: `invalidate` makes a cell's tasks execute again.
 Trigger: a parent task reads an unobserved source and nests a task of the import. The imported notebook calls it, and
 then a local one. The source changes, and the imported notebook's cell is invalidated. Its next run executes nothing
 and prints the old value. With `--thin`, no other notebook runs: the parent is in a thin bundle, and an edit has

@@ -1,6 +1,6 @@
 """A cell shows what an invalidated task printed, once another run has recomputed that task with the same return value.
 
-Promise: TASK-9, BRIEF-10, and `invalidate` discards the saved results of a cell's tasks (docs/reruns.md).
+Promise: `invalidate` discards the saved results of a cell's tasks (docs/reruns.md).
 Trigger: two notebooks call a task that prints a report from an unobserved input and returns None. That changes, and
 the first notebook is invalidated and run. The second then restores the discarded report.
 Cause: `_match_candidates` (client/resolver.py) records the digest of a task's effects only if they have files, so

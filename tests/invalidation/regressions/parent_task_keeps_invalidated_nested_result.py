@@ -1,6 +1,6 @@
 """After `invalidate`, a saved parent task still returns what it computed from the discarded nested result.
 
-Promise: VERIFY-3, BRIEF-3, BRIEF-10. `invalidate --help`: "every result that depends on a value that then differs".
+`invalidate --help`: "every result that depends on a value that then differs".
 Trigger: cell 2 calls a task, and cell 3 calls a parent that nests the same call. The user corrects an unobserved
 input, invalidates cell 2 and runs the unedited notebook. Cell 3 reads a variable of cell 2, so its fingerprint changes.
 With `--script`, a script calls both tasks instead.

@@ -1,6 +1,5 @@
 """A paused worker's parent task gives a run that began after `invalidate` a result of the discarded value.
 
-Promise: STORE-1, VERIFY-3, BRIEF-10.
 Trigger: cell 2 calls a task, and cell 3 a long parent that nests the same call. The parent's worker is paused, and the
 user kills the run, corrects an unobserved input, invalidates cell 2 and runs again. The worker resumes and
 finishes first. The run prints and commits the new value beside a result of the discarded one.

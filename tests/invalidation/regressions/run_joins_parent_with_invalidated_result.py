@@ -1,6 +1,6 @@
 """A run that begins after `invalidate` joins a running parent task that has read the discarded nested result.
 
-Promise: VERIFY-3, BRIEF-3, BRIEF-10, and the rule `discarded-result` of docs/promise-check.md.
+Promise: the rule `discarded-result` of docs/promise-check.md.
 Trigger: cell 2 calls a task, and cell 3 calls a long parent that nests the same call. The run is killed during the
 parent, which continues. The user corrects an unobserved input, invalidates cell 2 and runs the notebook again.
 That run prints and commits the new value beside a result of the discarded one.

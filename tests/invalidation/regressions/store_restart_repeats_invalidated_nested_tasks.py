@@ -1,6 +1,6 @@
 """After `invalidate`, a store restart makes each running nested task execute twice, although its worker is alive.
 
-Promise: TASK-23 (a task keeps running when its queue's store node is lost, and its outcome reaches the caller).
+Promise: a task keeps running when its queue's store node is lost, and its outcome reaches the caller.
 Commit e14c2808 passes.
 Trigger: a cell with nested tasks is invalidated, or with `--force` it has `%%recell force`. The store node is killed
 and restarted while the next run executes the nested tasks.

@@ -1,6 +1,6 @@
 """After a threshold edit, `recell run` executes every cell of a notebook that was saved in Jupyter.
 
-Promise: BRIEF-2; the kernel shares results with `recell run` (JUP-1).
+Promise: the kernel shares results with `recell run` ().
 Trigger: the first cell has `%load_ext autoreload`. With `--kernel`, the clients are exchanged: the kernel reports that
 cell 1 cannot be replayed, and saves no later cell. The control loads no extension.
 Cause: `read_shell_settings` describes all loaded extensions as one value, and only the kernel has loaded `storemagic`.

@@ -1,6 +1,5 @@
 """A kernel that was once suspended never commits again after it restores a checkpoint with invalidated tasks.
 
-Promise: BRIEF-1, BRIEF-4.
 Trigger: the kernel is suspended for 75 s, and `gc` ends its session. It resumes and commits normally. It then runs
 `%recell restore` on a checkpoint of which a cell was invalidated. Every later commit fails and blames `gc`.
 Cause: `Registration._has_expired` (client/registration.py) is never reset, so `_confirm_checkpoint` takes any new

@@ -1,6 +1,6 @@
 """A function that the running cell defines reads an unsaved object, and the replay in mid-call damages the result.
 
-Promise: a run gives the results and files of a fresh run (docs/reruns.md; BRIEF-3).
+Promise: a run gives the results and files of a fresh run (docs/reruns.md; ).
 Trigger: the function opens a file for writing, and then queries a connection whose cell had read that file. A kernel
 refuses the replay, and the file stays empty. With `--thread`, a pool thread reads that cell's lock: the connection is
 rebuilt in that thread and raises ProgrammingError in the main one. With `--assignment`, the main thread assigns a

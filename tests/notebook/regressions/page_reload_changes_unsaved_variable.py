@@ -1,6 +1,5 @@
 """A comm message that no handler receives makes earlier cells execute again after a threshold edit.
 
-Promise: BRIEF-2.
 Trigger: the front end opens the comm `jupyter.widget.control`, as the widget manager does when a page loads. The
 notebook has no widget, does not import ipywidgets, and has a variable that cannot be saved.
 Cause: `RecellKernel._handle_comm` calls `IdleCode.add_callbacks` although the target is not registered, so no code ran.

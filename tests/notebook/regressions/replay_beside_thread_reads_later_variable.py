@@ -1,6 +1,6 @@
 """A replay beside a thread silently computes its value from an environment variable that a later cell set.
 
-Promise: BRIEF-3. Commit e14c2808 passes, and the parent of f821638c raises ReplayError.
+Commit e14c2808 passes, and the parent of f821638c raises ReplayError.
 Trigger: a restored cell reads a session variable through a library (COLUMNS, a proxy), a later cell changes it, and
 a thread runs during the replay. The control starts no thread.
 Cause: `find_unused_settings` takes a variable without an observation as unused, but a library's read of a session

@@ -1,6 +1,6 @@
 """After an edit, the threads of a ThreadPoolExecutor see an earlier cell's variables: NameError, or a wrong sum.
 
-Promise: BRIEF-3; a run gives the result of a fresh run (docs/reruns.md).
+Promise: a run gives the result of a fresh run (docs/reruns.md).
 Trigger: the edited cell defines the pool's function, which uses a `threading.Lock` of a restored cell. The other
 threads raise NameError. With `--thread-start`, in a kernel, nothing uses the lock, but the cell starts a Thread while
 the pool works. The threads then use a `scale` that a later cell had overridden. The control has no lock.

@@ -1,6 +1,6 @@
 """A thread that runs during a replay gives another result than in a fresh run.
 
-Promise: BRIEF-3; a replay is refused, or the variables of threads stay in place (docs/reruns.md#replays).
+Promise: a replay is refused, or the variables of threads stay in place (docs/reruns.md#replays).
 Trigger: the edited cell needs a restored connection beside a running thread. The thread reads the loop variable of the
 connection's cell, and sees its earlier values. With `--assignment`, in a kernel, it assigns a global that the same cell
 initialized, and the assignment is lost. With `--method`, it reads a global in a second method of its class, and raises

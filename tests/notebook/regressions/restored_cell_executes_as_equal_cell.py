@@ -1,6 +1,6 @@
 """After `%recell restore`, running an unchanged cell executes it, and replaces the checkpoint's sample.
 
-Promise: BRIEF-2, BRIEF-4, and docs/jupyter.md, "Running a nondeterministic cell again gives its saved result".
+Promise: docs/jupyter.md, "Running a nondeterministic cell again gives its saved result".
 Trigger: `%recell restore NAME`, then a threshold edit and Run All.
 Cause: `InteractiveEngine._identify_source` takes each step with another `cell_id` for another cell, although the
 notebook has only one cell with that source. The steps of a restored checkpoint have no id.

@@ -1,6 +1,5 @@
 """Run All after a threshold edit executes a cell that persisted an array, and the cells that read that array.
 
-Promise: BRIEF-2.
 Trigger: in the kernel, with a `Client`, a cell returns before the tasks of its `persist()` have finished. The user
 edits a later cell and runs all cells in the same kernel. The control waits for the tasks in their cell.
 Cause: the cell marks its sample counts as undecided (client/dask/sample_counts.py), and then reads its own mark as a

@@ -1,6 +1,6 @@
 """A threshold edit runs an earlier cell, or fails, for a connection that the edited cell never reads.
 
-Promise: BRIEF-2; the kernel behaves as ipykernel does (docs/jupyter.md).
+Promise: the kernel behaves as ipykernel does (docs/jupyter.md).
 Trigger: the edited cell defines a class, and a method that it does not call names a restored connection. `recell run`
 replays the connection's cell. With `--kernel`, that cell writes a file and then submits tasks, so its replay is refused
 and the edited cell raises ReplayError. In the control, the method does not name the connection.

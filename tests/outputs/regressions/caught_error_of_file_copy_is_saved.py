@@ -1,6 +1,5 @@
 """A task's fallback for an unreadable `recell.File` is saved, although only the worker's disk was full.
 
-Promise: BRIEF-3, STORE-1, TASK-27.
 Trigger: the file system of `RECELL_HOME/files` is full when a task opens its File argument, and the task has
 `except OSError: return None`. After space is freed, every run still gets None.
 Cause: `File.__fspath__` (client/file.py) makes the copy under `suspend_tracing`, and does not mark the work volatile if

@@ -1,6 +1,5 @@
 """When its client dies, a task that is rewriting a file is killed, and the user's only copy stays empty.
 
-Promise: TASK-25, OUT-4.
 Trigger: a task appends a line to a log, reads a file, opens it with "w", computes for 9 s and writes. Its client
 receives SIGTERM meanwhile, and no other run starts. With `--lock`, the task holds a lock directory instead, which
 its `finally` block never removes.

@@ -1,6 +1,6 @@
 """A partner's edit is refused if it leaves no output in a directory that the same cell lists.
 
-Promise: BRIEF-4. Only an absent input makes a partner's cell fail (docs/sharing.md), and this notebook has none.
+Only an absent input makes a partner's cell fail (docs/sharing.md), and this notebook has none.
 Trigger: a cell's tasks write a file for each value over a threshold, and the cell then globs those files. The partner
 raises the threshold, so that no file is written. The cell fails with AbsentInputError for `events/*.txt`.
 Cause: `ListingNames.output_names` has only the outputs of earlier cells, so `Assumptions._list_input_listings`

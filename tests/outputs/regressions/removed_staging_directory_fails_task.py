@@ -1,6 +1,5 @@
 """After a cleanup of an idle worker's TMPDIR, a task's valid write raises FileNotFoundError, and its fallback is saved.
 
-Promise: BRIEF-3, OUT-1, TASK-27.
 Trigger: the worker's TMPDIR is emptied while it is idle, as systemd-tmpfiles does. The next task writes
 a file under `except OSError`. Every later run reuses its fallback, and has no file. With `--uncaught`, the run fails.
 Cause: the supervisor of an idle task process keeps the path of the deleted `staging_root`, and passes ENOENT from the

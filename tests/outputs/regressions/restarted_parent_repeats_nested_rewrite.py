@@ -1,6 +1,6 @@
 """A parent task that starts again has its nested task convert the user's file a second time, and the run succeeds.
 
-Promise: STORE-1, OUT-4, BRIEF-12, and "no run continues from doubled data" in docs/outputs.md.
+Promise: "no run continues from doubled data" in docs/outputs.md.
 Trigger: a nested task reads a file and writes it back in other units. The parent's worker is killed afterwards.
 With `--retry`, the parent has `retries=1` and raises once instead.
 Cause: a parent publishes its nested tasks' files before its own result is saved. `authorize_nested_publication`

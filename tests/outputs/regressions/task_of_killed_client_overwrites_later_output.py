@@ -1,6 +1,5 @@
 """A task of a killed run writes into the output of a later run, after that run has returned.
 
-Promise: OUT-4, OUT-15, TASK-25, OUT-1.
 Trigger: a task appends a line to a log, opens its output, computes and writes. Its client receives SIGTERM during
 the computation. The user runs the script with another threshold, and that run ends first. No worker is paused.
 Cause: the append ends staging, so the output is the real file. The worker confirms that a client waits only at the

@@ -1,6 +1,5 @@
 """A task that hard-links an input into a temporary directory executes after every threshold edit.
 
-Promise: BRIEF-2, TASK-1, OUT-4.
 Trigger: the task links its input into a `TemporaryDirectory`, reads the link and removes the directory, so no output
 is a link. With `--reader`, the count is that of another task, which only reads the input meanwhile. With `--failure`,
 the task raises while it writes its output, and the previous output is lost.

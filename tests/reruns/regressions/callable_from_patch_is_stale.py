@@ -1,7 +1,7 @@
 """A cell that uses a callable which a library's patch returned earlier does not count as a user of that library.
 
 Trigger: a library (written for this case) patches a codec's factory. The codec cache keeps the callable that it
-returned,   and that callable reads state that the watch cannot see. The cell that sets the state is edited.
+returned, and that callable reads state that the watch cannot see. The cell that sets the state is edited.
 Cause: tracing/library_state/plugins.py `PluginCalls.find_uncalled_plugins` counts only calls of the patch itself.
 --control calls the patch in the reading cell.
 """

@@ -7,7 +7,6 @@ Cause: once intake_esm is imported, notebook/libraries/tracker.py `find_reachabl
     intake-esm and polars from xarray, so `CellLibraries.capture_lineages` makes each xarray cell depend on
     the lineage of polars.
 Control: the same catalog is read with polars itself.
-Extra packages: intake-esm (which brings polars), xarray, dask, netCDF4.
 """
 
 # requires: intake-esm polars

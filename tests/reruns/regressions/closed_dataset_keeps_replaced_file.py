@@ -1,6 +1,5 @@
 """A restored chunked dataset still reads its replaced file after `close()`. A plain run reopens the new file.
 
-Promise: BRIEF-3.
 Trigger: a cell replaces the file and then closes the dataset. With --append, it renames the file, closes the dataset,
 and cannot append to the renamed file. The control closes the dataset first.
 Cause: `FileCloser` calls `close_read_only_files`, which skips each manager that holds a replaced file.

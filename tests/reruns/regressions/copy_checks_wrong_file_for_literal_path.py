@@ -1,7 +1,7 @@
 """In a colleague's copy, a literal path that the work also derived is checked at the wrong place.
 
 Trigger: a CSV catalogue has the absolute path of the author's baseline file. A task opens that path, and its own
-file by a   relative path; for the author both are one file. After the copy was made, the author's file changes.
+file by a relative path; for the author both are one file. After the copy was made, the author's file changes.
 Cause: tracing/locations/path_literals.py `mark_dual_paths` finds literals only in files with _CONFIGURATION_SUFFIXES.
 --control names the catalogue catalogue.txt.
 """

@@ -1,6 +1,5 @@
 """A NumPy warning in a Dask task makes its cell, and those that read it, execute again after a threshold edit.
 
-Promise: BRIEF-2.
 Trigger: in the kernel, with a `Client`, a cell calls `persist()`, and a task warns after the cell has returned.
 `std()` over a masked grid cell suffices. The notebook then runs under `recell run`, or for a partner.
 Cause: `InteractiveEngine._collect_task_output` makes such a cell volatile. Its second execution gives the persisted

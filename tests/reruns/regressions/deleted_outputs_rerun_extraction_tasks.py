@@ -1,6 +1,6 @@
 """After the outputs are deleted, a threshold edit executes the tasks that extracted archives into them.
 
-Promise: BRIEF-2; deleted outputs are restored (docs/outputs.md).
+Promise: deleted outputs are restored (docs/outputs.md).
 Trigger: the directories existed when the tasks last executed, as after any edit of the task. The control deletes them
 before that execution too. `zipfile` and `tarfile` behave like `shutil.unpack_archive`, also in a cell.
 Cause: these call `makedirs` only after a probe of the parent, so the saved effects do not create it, and

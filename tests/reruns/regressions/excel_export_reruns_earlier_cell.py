@@ -1,6 +1,5 @@
 """A threshold edit in a cell that calls `to_excel` executes an earlier, expensive cell that wrote another workbook.
 
-Promise: BRIEF-2.
 Trigger: the notebook imports seaborn, and never uses it. `import statsmodels.api` and `tqdm.pandas()` have the same
 effect, as has `read_excel` in the edited cell. The control has no such import.
 Cause: the import makes recell watch the audited packages, so the first export counts as a change to openpyxl. The

@@ -2,7 +2,6 @@
 
 Trigger: a newer download replaces ~/.cache/pooch/co2_mm_mlo.txt, which a cell reads with `numpy.loadtxt`.
 Cause: tracing/recording/policy.py `PathPolicy._is_application_state` tracks only the suffixes of `_DATA_SUFFIX` there.
-Extra packages: pooch, which only has to be installed.
 --control names the file co2_mm_mlo.csv.
 """
 

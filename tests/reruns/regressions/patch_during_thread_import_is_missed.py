@@ -1,6 +1,6 @@
 """An edit of a library's value is missed if a thread imports another module of that library meanwhile.
 
-Promise: BRIEF-3: no stale answer is served.
+Promise: no stale answer is served.
 Trigger: a thread imports `scipy.stats` while the cell imports `scipy.constants` and assigns one of its values.
 Cause: `LibraryWatch._has_running_import` delays the watch of all new modules of the package until no import of it
 runs, so the assigned value counts as the initial state.

@@ -1,6 +1,5 @@
 """A cell that polls its tasks and waits for all of them executes again after a threshold edit.
 
-Promise: BRIEF-2.
 Trigger: the cell counts its finished tasks for a progress line until the task that sums them is done. With
 `--throttle`, it bounds its pending futures with `wait(FIRST_COMPLETED)`, and the executor's exit awaits the rest.
 Cause: client/polls.py forgets a poll only when the same task is polled again or its result is read. Awaiting a

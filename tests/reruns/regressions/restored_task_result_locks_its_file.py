@@ -1,6 +1,6 @@
 """Starting a program opens the file of a restored array that never had it open, so a rewrite leaves 0 bytes.
 
-Promise: a run gives the results and files of a fresh run (BRIEF-11).
+Promise: a run gives the results and files of a fresh run ().
 Trigger: a task returns a lazy selection from inside `with open_dataset`. A new cell, which does not use that variable,
 starts a program that rewrites the file. HDF5 truncates it, and then fails to lock it. With `--first-run`, no cell
 is restored.

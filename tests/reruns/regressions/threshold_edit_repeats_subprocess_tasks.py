@@ -1,6 +1,6 @@
 """In a kernel, each threshold edit executes the upstream Dask tasks that run a program, although it affects none.
 
-Promise: BRIEF-2. `recell run` reuses those tasks after the same edit.
+`recell run` reuses those tasks after the same edit.
 Trigger: delayed calls run a subprocess, and the edited cell computes them. The control restarts the kernel first.
 Cause: client/dask/sample_counts.py counted the superseded execution of the same cell as an earlier graph.
 """

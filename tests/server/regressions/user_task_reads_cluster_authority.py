@@ -1,8 +1,8 @@
 """After `recell cluster up`, the task of an ordinary user can read the cluster's CA keys.
 
 Trigger: a task under a `user` credential opens authority.json of the temporary cluster that this script creates. The
-task   returns only whether the read succeeded. Under root, the client runs as `nobody`, who cannot read that file.
-With   default settings the task then moves to a private worker, but not if the client lists the path in
+task returns only whether the read succeeded. Under root, the client runs as `nobody`, who cannot read that file.
+With default settings the task then moves to a private worker, but not if the client lists the path in
 RECELL_IGNORE_PATHS.
 Cause: cluster/deployment/processes.py `_spawn_node` starts workers under the account that owns the cluster
 directory, unconfined.

@@ -6,7 +6,6 @@ Cause: fsspec merges its configuration into `storage_options`, so tracing/observ
 the old endpoint as if the cell had passed it, and `_fetch_s3_version` asks the old server. FSSPEC_* variables are
 no inputs (tracing/environment/variables.py), so nothing else differs.
 Control: the endpoint is set with AWS_ENDPOINT_URL.
-Extra packages: s3fs.
 """
 
 from tests.support.scenarios.object_server import ObjectServer

@@ -7,7 +7,6 @@ Cause: the worker process, not the task process, resolves the task's observation
 (tracing/observations/resolution.py:_resolve_urls). observations/urls.py:_fetch_s3_version uses that process's own
 environment instead of the view's, and a failed check counts as a change.
 Control: the cluster is started with the user's credentials.
-Extra packages: s3fs.
 """
 
 import json

@@ -6,7 +6,6 @@ Cause (inferred): `compute()` changes a cache of the Zarr store inside the Delay
     `write` again. notebook/verification/verifier.py continues with the first cell's saved value, whose
     digest after `compute()` differs from the saved one in each repetition.
 Control: the same write without `compute=False`.
-Extra packages: xarray, dask, netCDF4, zarr.
 """
 
 from tests.support.scenarios.climate_data import WRITE_ARCHIVE

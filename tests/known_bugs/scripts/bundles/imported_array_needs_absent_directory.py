@@ -1,6 +1,6 @@
 """An imported Dask array that holds its data raises InputChangedError at a partner who lacks the raw inputs.
 
-Promise: BRIEF-4: after importing a bundle, a partner sees identical variables and results.
+Promise: after importing a bundle, a partner sees identical variables and results.
 Trigger: a cell reads globbed files into memory, and maps a user function that opens no file over the array.
 Cause: `LoadedInputs._list_changed_import_directories` counts an absent directory as changed, unlike an absent file.
 Only `--library` shows the bug: a function that names only listed numpy functions is known to open no file.

@@ -1,6 +1,5 @@
 """A partner's unchanged run fails on a database that the notebook itself creates and fills.
 
-Promise: BRIEF-4.
 Trigger: the author's run that created the database failed later in that cell. With `--prune`, that run was pruned.
 Cause: `find_updated_inputs` takes a database for an input unless a saved checkpoint shows its creation.
 `--without-inputs` exports a bundle without inputs.

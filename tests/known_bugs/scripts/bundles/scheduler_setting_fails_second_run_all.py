@@ -1,6 +1,5 @@
 """A second Run All executes a cell that selects Dask's scheduler, so it fails for a partner without the inputs.
 
-Promises: BRIEF-2, BRIEF-4.
 Trigger: a cell calls `dask.config.set(scheduler="threads")` and computes from a file. Nothing is edited.
 Cause: `dask.config.set` reads the previous value, so the cell depends on the option that it changes itself.
 

@@ -1,6 +1,6 @@
 """A partner without the inputs can select Run All only once: the second time, the reading cell fails.
 
-Promise: BRIEF-4, and docs/sharing.md: an unedited imported notebook executes nothing and needs no input.
+Promise: docs/sharing.md: an unedited imported notebook executes nothing and needs no input.
 Trigger: a cell reads an input with rasterio. The partner runs all cells twice in one kernel, with no edit.
 Cause: that cell depends on the library state that its own restored execution left, so it executes when it
 runs again, and needs the absent input.

@@ -1,6 +1,6 @@
 """A cell that appends to an earlier cell's Zarr store runs every time, so a partner's unedited run fails.
 
-Promise: BRIEF-2, BRIEF-4, and docs/outputs.md: a cell that updates a file that an earlier cell wrote is restored.
+Promise: docs/outputs.md: a cell that updates a file that an earlier cell wrote is restored.
 Trigger: `to_zarr(mode="w")` in one cell, and `to_zarr(append_dim="time")` in the next.
 Cause: Zarr reads zarr.json and then renames a new version over it. The cell is volatile with the reason
 "read out.zarr/zarr.json, which then changed or became unreadable", although only the cell changed it.

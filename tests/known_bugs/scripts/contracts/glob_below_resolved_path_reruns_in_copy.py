@@ -1,6 +1,6 @@
 """A colleague's copy reruns a cell that only reads the files that it finds below a resolved relative path.
 
-Promise: BRIEF-4; docs/inputs.md says that opening or extending such a path does not depend on the location.
+Promise: docs/inputs.md says that opening or extending such a path does not depend on the location.
 
 Cause: tracing/hooks/path_functions.py `_may_use_text` records the location whenever `is_locator_call` cannot follow
 the path, as through `glob`. Regression of e3b6e38.

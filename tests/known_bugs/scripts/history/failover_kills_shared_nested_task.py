@@ -1,6 +1,5 @@
 """A store node's failure kills nested tasks for which a live script waits, if their first parent was cancelled.
 
-Promise: TASK-24, STORE-2.
 Trigger: a parent submits tasks, and a second script submits the same calls. The parent is cancelled, and the tasks
 continue for the second script. Within 60 s, a store node is killed, and its tasks start again.
 Cause: `TaskQueue.restore_parent_attempts` (execution/queue/task_queue.py) cancels a moved claim at once if it has

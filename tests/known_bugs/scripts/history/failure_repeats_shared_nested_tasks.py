@@ -1,6 +1,6 @@
 """One exception in a recursion with shared nested tasks executes every path of the graph before it is reported.
 
-Promise: TASK-12 (equal concurrent calls merge into one task). Commit e14c2808 executes about 190.
+Promise: equal concurrent calls merge into one task. Commit e14c2808 executes about 190.
 Trigger: `count_paths(12)` nests `count_paths(11)` and `count_paths(10)`, and so on: 13 distinct calls. The base case
 raises. The number of executions grows as the Fibonacci numbers do, to 465 here.
 Cause: `Delivery.deliver_failure` (execution/queue/delivery.py) fails only the calls that waited when the attempt was

@@ -1,6 +1,5 @@
 """An unrelated `%%recell force` cell discards and then fails the task of an earlier cell's process pool.
 
-Promise: JUP-7, BRIEF-2, BRIEF-10.
 Trigger: cell 2 calls `pool.apply_async`, whose function submits a task while the forced cell 3 runs. That task
 submits a nested one, which has a saved result, after cell 3 has ended. Cell 4 raises "The execution of the
 `%%recell force` cell that submitted this task has ended". With --flat, the function submits the saved task

@@ -1,6 +1,5 @@
 """The embedded cluster exits as idle while a task is running, so the task of a killed client is never saved.
 
-Promise: TASK-25.
 Trigger: a client is killed while its task needs longer than RECELL_IDLE_TIMEOUT (600 s by default) to finish.
 Cause: `EmbeddedLifetime._is_idle` (server/embedded_lifetime.py) counts users, but not claimed tasks. The store
 exits, and the worker then stops without draining.

@@ -1,6 +1,5 @@
 """A lost result that a task returned as a Ref or as a `recell.File` fails every later run, instead of being recomputed.
 
-Promise: BRIEF-9, STORE-24.
 Trigger: a bit flips in the only copy of a nested task's result, whose Ref the parent returns. With `--file`, in
 the content of a returned `recell.File`. Each later run of the script raises ContentMissingError, also after `fsck`.
 A script has no checkpoint for `invalidate`.

@@ -1,6 +1,6 @@
 """A running parent task is killed instead of saved when its client dies, if a nested task writes a file.
 
-Promise: TASK-25 (running tasks are saved, and the next run that uses them installs their files).
+Promise: running tasks are saved, and the next run that uses them installs their files.
 Trigger: the client is killed during a long parent task, which then calls a task that writes a file.
 Cause: `authorize_nested_publication` (client/private_worker.py) asks `Claims.authorize_update`, which revokes an
 attempt for which no call waits.

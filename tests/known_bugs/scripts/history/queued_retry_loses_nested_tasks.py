@@ -1,6 +1,5 @@
 """Nested tasks are cancelled while their parent's retry waits for a slot, so the retry repeats them and fails.
 
-Promise: TASK-6, TASK-14.
 Trigger: a parent with `retries` exceeds its `timeout`, while its nested tasks occupy every slot for more than
 `timeout` * `retries` + 10 further seconds.
 Cause: the timer of `_cancel_calls_of_killed_parent` (execution/worker/lease_run.py) also runs while the retry is

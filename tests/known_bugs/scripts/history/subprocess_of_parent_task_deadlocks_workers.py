@@ -1,6 +1,5 @@
 """Tasks that run a script which submits tasks keep their slots, so the cluster stops for every user.
 
-Promise: TASK-1, TASK-17.
 Trigger: a map with at least one task per slot, each of which runs a recell script with `subprocess.check_output`.
 Cause: the subprocess inherits the worker's RECELL_CLUSTER but has no TaskContext, so its wait frees no slot, and its
 calls have depth 0.

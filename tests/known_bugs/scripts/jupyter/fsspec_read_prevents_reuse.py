@@ -1,6 +1,6 @@
 """After `with fsspec.open(url) as file`, that cell and every cell below it execute in every run.
 
-Promise: BRIEF-2, and docs/inputs.md: an fsspec read over HTTP or S3 reruns only when its ETag changes.
+Promise: docs/inputs.md: an fsspec read over HTTP or S3 reruns only when its ETag changes.
 Trigger: the server keeps connections alive, as HTTP/1.1 servers do, and a variable holds the closed file.
 Cause: the idle thread fsspecIO reaches objects that the variable's file system holds too, so
 `BackgroundWork.capture_jobs` counts it as active, and all later cells "overlapped with the thread fsspecIO".

@@ -1,6 +1,5 @@
 """A cell that uses scikit-learn with `n_jobs=2` executes whenever a file appears beside the notebook.
 
-Promise: BRIEF-2.
 Trigger: a new CSV file. The control has `n_jobs=1`.
 Cause: in joblib's processes, `importlib.metadata` lists the working directory to find distributions. Its system calls
 are those of an `os.listdir` by user code, so all names are an input.

@@ -1,6 +1,6 @@
 """A threshold edit executes every later cell that uses Dask, also those that read nothing of the edited cell.
 
-Promise: BRIEF-2: only what a change affects reruns.
+Promise: only what a change affects reruns.
 Trigger: optional packages such as MetPy, pint and flox are installed. The edited cell is the first to open a
 dataset, so xarray imports its plugins in it.
 Cause: below a restored import cell, the edited cell records a change of the "state of dask", which its first run

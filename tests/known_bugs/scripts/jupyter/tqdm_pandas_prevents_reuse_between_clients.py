@@ -1,6 +1,6 @@
 """After a threshold edit, `recell run` executes every pandas cell of a notebook that was saved in Jupyter.
 
-Promise: BRIEF-2; the kernel shares results with `recell run` (JUP-1).
+Promise: the kernel shares results with `recell run` ().
 Trigger: `from tqdm.auto import tqdm` and `tqdm.pandas()`. The control imports from `tqdm`.
 Cause: `tqdm.auto` selects another class in each client. The replay of cell 1 therefore changes pandas differently,
 which counts for every user of pandas, also one that never calls `progress_apply`.

@@ -1,6 +1,6 @@
 """After an edit of the import cell and `%recell update`, no cell that executes is saved until the kernel restarts.
 
-Promise: BRIEF-2. The next threshold edit executes the earlier cells again, in the kernel and under `recell run`.
+The next threshold edit executes the earlier cells again, in the kernel and under `recell run`.
 Trigger: a local module calls `logging.basicConfig` or registers an xarray accessor. The user adds an import to the cell
 that imports it. The module is unchanged, and the edited cell still imports it. The control restarts the kernel.
 Cause: `StaleModules.list_volatile_reasons` accepts only the exact record of the discarded importer.

@@ -2,7 +2,6 @@
 
 Trigger: cell 2 takes 5 s and leaves only a list. The threshold in cell 3 is edited.
 Cause: polars is unlisted and native, so notebook/replay/lineage.py `classify_usage` puts every user into its lineage.
-Extra packages: polars.
 --control uses pandas.
 """
 

@@ -2,7 +2,6 @@
 
 Trigger: cell 2 takes 5 s, only reads a GeoTIFF and leaves a float. The threshold in cell 3 is edited.
 Cause: rasterio is unlisted and native, so notebook/replay/lineage.py `classify_usage` puts every user into its lineage.
-Extra packages: rasterio.
 --control reads the pixels with numpy.
 """
 

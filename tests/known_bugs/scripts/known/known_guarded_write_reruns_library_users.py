@@ -2,7 +2,6 @@
 
 Trigger: cell 4 writes a file only if it is absent, and xarray loads the backends of unlisted libraries for it.
 Cause (inferred): its second execution gives those libraries a new lineage (notebook/replay/lineage.py).
-Extra packages: intake-esm, xclim.
 With --unguarded the cell must be replayed instead. That is refused, because it submits tasks after it has written.
 --control uses only core libraries, and names the backend.
 """

@@ -1,7 +1,7 @@
 """The Jupyter kernel asks for a restart if a new cell changed the library of a long cell's unsaved object.
 
 Trigger: a restored cell of over 10 s used a Python library (written for this case) and left a generator. A new cell
-changes   a setting of the library, and the next reads the generator.
+changes a setting of the library, and the next reads the generator.
 Cause: notebook/cell_execution.py sets `is_replayed_early` only under MAX_SPECULATIVE_DURATION, and a kernel cannot
 reset a library.
 --control leaves the setting alone.

@@ -1,11 +1,10 @@
 """`verify` calls a right checkpoint stale after its Zarr input was replaced by an equal copy.
 
 Trigger: one cell opens a store, applies `map_blocks` and computes. The store is then replaced by a copy. Plain
-reductions,   `rolling` and `persist` are not affected.
+reductions, `rolling` and `persist` are not affected.
 Cause (inferred): xarray derives Dask's names from the store's modification time, and fingerprints leave out only the
-names of   listed steps. notebook/verification/comparison.py `compare_variables` then compares two digests of equal
+names of listed steps. notebook/verification/comparison.py `compare_variables` then compares two digests of equal
 data.
-Extra packages: zarr.
 --control leaves the store alone.
 """
 

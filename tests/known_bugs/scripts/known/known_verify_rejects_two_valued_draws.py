@@ -1,7 +1,7 @@
 """`verify` calls a right checkpoint stale for unseeded draws with two values.
 
 Trigger: a cell prints, for 200 stations, whether each is held out with probability 0.1. The false alarm probability
-of 3.9%   applies to each line, so it is 99.96% for the notebook.
+of 3.9% applies to each line, so it is 99.96% for the notebook.
 Cause: notebook/verification/verifier.py `verify_checkpoint` calls an item stale after MAX_REPETITION_COUNT equal draws.
 --control prints the uniform number itself.
 """

@@ -1,6 +1,6 @@
 """A partner executes an expensive cell again, although the content of all its data is equal.
 
-Promise: BRIEF-4. docs/inputs.md exempts credential files, and the times that an audited package uses.
+docs/inputs.md exempts credential files, and the times that an audited package uses.
 Trigger: the cell loads units.txt into pint, and the bundle includes that file. The control passes its lines.
 Cause: `is_unaudited_call` makes the `st_mtime` that pint's dependency flexparser reads an input.
 With `--api-key`, a library reads each user's own key from ~/.config/LIBRARY/api.json. That control has equal keys.

@@ -1,6 +1,5 @@
 """An unchanged script executes its task again if the task sorts a library's set that the script extended.
 
-Promise: TASK-1.
 Trigger: two runs have different hash seeds, as they do by default. In the control they have the same.
 Cause: `uses_order` counts every use but a membership test, so the digest of the setting has the order of the set.
 """

@@ -1,6 +1,5 @@
 """A task whose shell script stops its own background program executes after every threshold edit.
 
-Promise: BRIEF-2, TASK-1.
 Trigger: the script has the form `monitor & model; kill $!`.
 Cause: `record_killed_programs` (tracing/hooks/faults.py) exempts only signals that the Python process sent, so it
 takes a signal from one of the task's own programs for a fault.

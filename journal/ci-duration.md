@@ -1,0 +1,81 @@
+# The duration of CI
+
+## Problem
+
+`.ci/run` took 35 minutes on 32 idle cores. It ran 11 stages in series, stopped at the first failure, and nobody had
+recorded where the time went. 325 regression scripts ran only in its last stage, so `pytest` passed without them.
+
+## Measurements
+
+All on a 32-core virtual machine that was shared with other test runs (load 20 to 80), which inflates CPU time as well as
+wall time. A plugin recorded each test's wall time and the CPU time of its children. A subreaper around the stage also
+counted the daemons.
+
+| Stage of 0.3.0 | Tests | Sum of test durations | CPU time | Longest test |
+| --- | --- | --- | --- | --- |
+| `tests`, 10 processes | 5,206 | 12,996 s | 12,999 s | 72 s |
+| of those, `-m kernel` (run 6 times) | 906 | 1,408 s | | |
+| of those, `-m libraries` (run 3 times) | 1,086 | 1,879 s | | |
+| `known-bugs`, 6 processes | 404 | 5,712 s | 4,473 s | 184 s |
+| `yama` | 9 | 190 s with the boot | | |
+| Installation of one stage | | 30 to 38 s | | |
+
+The whole is about 12,996 + 5,712 + 5 × 1,408 + 2 × 1,879 = 29,500 s, without `optional`, and with no allowance for ptrace.
+A test keeps one core busy on average. So the floor on 32 cores is about 15 minutes, and the serial script left more than half
+of the machine idle: in installations, in `lint` and `yama`, in `known-bugs` with its 16 processes, and at the end of each stage.
+
+Wrong guesses:
+
+- *Sleeps dominate.* Only 9 tests take over a minute, and the median of the `tests` stage is 1.1 s. The suite is CPU-bound, so more processes than cores
+  would gain nothing and would starve the fault tests.
+- *Process start-up is wasteful.* A trivial `recell run` costs 0.3 s of CPU and its reference 0.2 s. Importing numpy and
+  `scipy.linalg` costs 3.4 s with OpenBLAS's spinning threads, but `conftest.py` already sets `OPENBLAS_THREAD_TIMEOUT`,
+  which gives 0.41 s. `OPENBLAS_NUM_THREADS=1` gives 0.38 s, which is not worth testing in an unusual configuration.
+
+## Options for sharing the cores
+
+Only the last was built.
+
+| Option | Problem |
+| --- | --- |
+| All stages at once with `-n auto` | 9 tests for each core. Lease and failover tests would time out. |
+| A fixed share of processes for each stage | Any error in the shares is idle time, and the shares go stale as tests are added. |
+| A jobserver pipe, as in make | A test process that crashes loses its token. |
+| File locks, one for each slot (`tests/support/scheduling.py`) | Waiting processes cost memory and a collection. |
+
+A test process holds a lock while it collects or runs tests, and queues again after 20 s. Without that time slice, each test
+would wait for one turn of the queue, and stages of short tests would starve. It waits outside pytest-timeout's timer, so no test's limit changes.
+
+Each stage starts 1.5 times its share of processes, so the largest stage can take over the slots of the others. The first
+version had a factor of 2, but each process costs up to 15 s of collection, and its idle shared cluster 3.5% of a core and 480 MB.
+
+## What each change gains
+
+| Change | Gain |
+| --- | --- |
+| Concurrent stages | The idle half of the machine. See the last section. |
+| One concurrent installation | Under a minute for all environments with warm caches, where each stage took 30 to 38 s. No test starts before it ends, because uv's hard links change the ctime of files in other environments. |
+| No import of unmarked modules under `-m kernel` or `-m libraries` | Collection takes 5.7 s instead of 15.1 s, in each process of six stages. |
+| Slow tests first (`slow_tests.txt`), one at a time | At most the longest test, 184 s, for each stage. Not measured by itself. It needs `--maxschedchunk=1`: by default xdist would give all of them to one process. That sets up module fixtures in more processes. |
+
+The stages share no fixed port, account database, munge socket or SLURM directory, and each pytest session has its own base
+directory. Only one job runs apt, and micromamba runs under a lock.
+
+## The regression scripts
+
+The scripts of fixed bugs are now in `tests/*/regressions`, where plain pytest runs them. The 12 harnesses (2,605 lines) became
+`tests/support/scenarios`, with one implementation of processes, notebooks and exit statuses. The scripts kept their steps,
+limits and expectations, and only calls of the harness were renamed. The ten whose calls changed most still fail on 0.2.0.
+
+Twenty scripts that only compared a notebook with a fresh run became cases in `tests/reruns/cases`, on the shared cluster.
+Of the 28 cases, 23 fail on 0.2.0 and 5 on the parent of their fix. The cases that run without optional libraries took 190 s, and their
+scripts 339 s, under different loads. The others still start a private cluster. They inject faults, or rely on notebook names and on
+first executions that a shared cluster would not give them. Converting all of them at that ratio would save about 6% of CI.
+
+The move found two things. Seven scripts were in no list, and had not run since their rows were closed. And one script
+passed only with the optional libraries: without them, a restored dataset read the file that had replaced its own, and printed 12 for 6.
+
+## Result
+
+The whole script has not yet been timed on an idle machine. From the sums above, 16 to 18 minutes on 32 cores is an extrapolation. On
+2 cores the same work takes hours, as it did before.

@@ -105,6 +105,7 @@ CHANGES = {
     "task update": ("run_task(update_number)", "update_number, which modified data/a", {"a": "21"}, []),
     "task rewrite": ("run_task(prepend_digit)", "data/a has changed", {"a": "21"}, []),
     "nested task": ("run_task(lambda: run_task(append_row))", "append_row, which modified", {"a": "1+"}, []),
+    "failed task": ("run_failing_task(lambda: append_row() or 1 / 0)", "side effect", {"a": "1+"}, []),
     "unstaged task": (
         "run_task(lambda: os.symlink('a', 'link') or os.unlink('link') or prepend_digit())",
         "created the symbolic link",
@@ -117,7 +118,10 @@ CHANGES = {
 @pytest.mark.parametrize(
     ("name", "is_same_cell"),
     [(name, False) for name in CHANGES]
-    + [(name, True) for name in ("append", "rewrite", "listing", "task rewrite", "unstaged task")],
+    + [
+        (name, True)
+        for name in ("append", "rewrite", "listing", "task rewrite", "failed task", "unstaged task")
+    ],
 )
 def test_run_stops_instead_of_repeating_a_change(project, name, is_same_cell):
     source, description, changed, removed = CHANGES[name]

@@ -15,7 +15,7 @@ from recell.formats.digest import Digest, hash_parts
 from recell.formats.errors import RecellError
 from recell.formats.task_tree import TaskTable, encode_task_tree
 from recell.formats.trace import FileEffect, Observation, UpdatedFile, observe_versions
-from recell.formats.volatility import VolatileReason, sort_reasons
+from recell.formats.volatility import VolatileKind, VolatileReason, sort_reasons
 
 if TYPE_CHECKING:
     from recell.client.batch import Batch, ResultDiscarder
@@ -125,16 +125,7 @@ class TaskLog:
             versions.update(batch.definition.group.environment.items())
             indices = sorted(batch.effects.keys() - batch.withdrawn_indices)
             effects += [file for index in indices for file in batch.effects[index].files]
-            task_reasons = {reason for items in batch.volatile_reasons.values() for reason in items}
-            task_reasons.update(
-                VolatileReason("was cancelled" if isinstance(error, CancelledError) else "failed")
-                for index, error in batch.errors.items()
-                if index not in batch.withdrawn_indices
-            )
-            samples = batch.samples
-            if samples and samples.is_uncounted and (samples.random_indices or batch.has_run_program()):
-                task_reasons.add(VolatileReason("may have drawn random numbers after the cell ended"))
-            reasons += [reason.attribute_to_task(batch.name) for reason in sort_reasons(task_reasons)]
+        reasons += self.list_task_reasons()
         observations.update(observe_versions(versions))
         return TaskSummary(
             self.store_tree(),
@@ -143,6 +134,22 @@ class TaskLog:
             list(dict.fromkeys(reasons)),
             [self._summarize_group(name, batches) for name, batches in batches_by_name.items()],
         )
+
+    def list_task_reasons(self) -> list[VolatileReason]:
+        """Return the volatile reasons that stem from the outcomes of the finished tasks."""
+        reasons = []
+        for batch in self.batches:
+            task_reasons = {reason for items in batch.volatile_reasons.values() for reason in items}
+            task_reasons.update(
+                _create_failure_reason(error)
+                for index, error in batch.errors.items()
+                if index not in batch.withdrawn_indices
+            )
+            samples = batch.samples
+            if samples and samples.is_uncounted and (samples.random_indices or batch.has_run_program()):
+                task_reasons.add(VolatileReason("may have drawn random numbers after the cell ended"))
+            reasons += [reason.attribute_to_task(batch.name) for reason in sort_reasons(task_reasons)]
+        return reasons
 
     def store_tree(self) -> Content:
         """Store and return the tree of the tasks that have finished."""
@@ -208,3 +215,11 @@ def _build_table(name: str, batches: "list[Batch]") -> TaskTable:
             saved = [item for index, item in enumerate(column) if index not in unsaved] if unsaved else column
             target += cast(list[bytes], saved)
     return table
+
+
+def _create_failure_reason(error: BaseException) -> VolatileReason:
+    if isinstance(error, DeferredFailure) and (
+        error.failure.has_modified_in_place or error.failure.may_have_external_effect
+    ):
+        return VolatileReason("failed after a possible side effect", VolatileKind.UNTRACKED_CHANGE)
+    return VolatileReason("was cancelled" if isinstance(error, CancelledError) else "failed")

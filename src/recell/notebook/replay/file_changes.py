@@ -34,13 +34,7 @@ def collect_accesses(engine: Engine, log: AccessLog, tasks: TaskLog, view: View)
     trace = resolve_trace(log, view, engine.session.digests)
     observations = set(trace.observations).union(*(batch.observations for batch in tasks.batches))
     return FileAccesses(
-        trace.volatile_reasons
-        + [
-            reason.attribute_to_task(batch.name)
-            for batch in tasks.batches
-            for reasons in batch.volatile_reasons.values()
-            for reason in reasons
-        ],
+        trace.volatile_reasons + tasks.list_task_reasons(),
         engine.session.create_validator().find_changes(filter(_is_file_observation, observations)),
         map(PathMapper(view).to_subject, log.logged_texts),
         bool(log.writes or tasks.written_files.list_changed_paths()),

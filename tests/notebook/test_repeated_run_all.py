@@ -92,7 +92,7 @@ def test_result_after_an_omitted_replay_is_not_shared(project, seed, omission):
                 index = 3 if omission == "refused" else 2
                 kernel.execute_cell(cells[index], f"id{index}", "error")
                 project.write_file("level.txt", "1")
-            kernel.execute_cell(cells[3], "id3")
+            kernel.execute_cell(cells[3], "id3", "error" if omission == "refused" else "ok")
         if omission == "skipped":
             complete_kernel.execute_cell(cells[2], "id2")
         output = complete_kernel.execute_cell(cells[3], "id3").text
@@ -111,21 +111,57 @@ def get_blocking(): return os.get_blocking(_descriptor)"""
 TOGGLING_CELLS = ["import spool", "spool.toggle_blocking(int(open('level.txt').read()))"]
 
 
-def test_repeated_cell_keeps_the_change_of_its_restored_execution(project, tmp_path, request):
+def test_replacing_execution_leaves_the_library_state_of_a_fresh_run(project, tmp_path):
     install_library(tmp_path / "site-packages", "spool", "1.0", DESCRIPTOR_LIBRARY)
     with restore_and_change_input(project, TOGGLING_CELLS) as kernel:
         kernel.execute_cell(TOGGLING_CELLS[1], "id1")
-        output = kernel.execute_cell("print(spool.get_blocking())", "new").text
-    request.applymarker(pytest.mark.xfail(strict=False, reason="the first execution cannot be replayed"))
-    assert output == "False\n"  # After 1 + 22 toggles.
+        assert kernel.execute_cell("print(spool.get_blocking())", "new").text == "True\n"  # 22 toggles.
 
 
-def test_continuation_keeps_the_change_of_a_cell_whose_input_is_absent(project, tmp_path, request):
+def test_library_cannot_be_used_until_its_refused_cell_executes(project, tmp_path):
+    install_library(tmp_path / "site-packages", "spool", "3.0", DESCRIPTOR_LIBRARY)
+    with restore_and_change_input(project, TOGGLING_CELLS) as kernel:
+        for _ in range(2):
+            reply = kernel.execute_cell("print(spool.get_blocking())", "new", "error").reply
+            assert "Cell 2 cannot be replayed, because level.txt has changed" in reply["evalue"]
+        assert kernel.execute_cell("print(1)", "other").text == "1\n"
+        kernel.execute_cell(TOGGLING_CELLS[1], "id1")
+        assert kernel.execute_cell("print(spool.get_blocking())", "new").text == "True\n"
+
+
+def test_object_is_not_rebuilt_after_an_omitted_replay(project, tmp_path):
+    install_library(tmp_path / "site-packages", "spool", "4.0", DESCRIPTOR_LIBRARY)
+    cells = [*TOGGLING_CELLS, "modes = (item for item in [spool.get_blocking()])", "print(*modes)"]
+    with restore_and_change_input(project, cells[:3]) as kernel:
+        kernel.execute_cell(cells[3], "id3", "error")
+        project.write_file("level.txt", "1")
+        assert "omitted replay" in kernel.execute_cell(cells[3], "id3", "error").reply["evalue"]
+    with open_kernel(project) as kernel:
+        assert run_all_cells(kernel, cells)[-1].text == "False\n"
+
+
+def test_replay_is_refused_if_a_caught_task_failure_does_not_repeat(project):
+    source = """import os, recell
+try:
+    level = recell.task(lambda: int(open('late.txt').read())).submit().result()
+except OSError:
+    level = 0
+levels = (item for item in [level] * 2)
+del level"""
+    project.run([source])
+    assert project.run([source, "print(next(levels))"], "--from-cell", "2").texts[-1] == "0\n"
+    project.write_file("late.txt", "5")
+    result = project.run([source, "print(list(levels))"], "--from-cell", "2", exit_code=1)
+    assert "gives other results than those that were saved" in result.process.stderr
+
+
+def test_continuation_says_that_it_omits_a_cell_whose_input_is_absent(project, tmp_path):
     install_library(tmp_path / "site-packages", "spool", "2.0", DESCRIPTOR_LIBRARY)
     reader = "print(spool.get_blocking())"
     project.run(TOGGLING_CELLS)
     assert project.run([*TOGGLING_CELLS, reader], "--from-cell", "3").texts[-1] == "False\n"
     (project.directory / "level.txt").unlink()
     result = project.run([*TOGGLING_CELLS, f"{reader}\nis_edited = True"], "--from-cell", "3")
-    request.applymarker(pytest.mark.xfail(strict=False, reason="the cell is assumed to change no library"))
-    assert result.texts[-1] == "False\n"
+    assert (
+        "level.txt" in result.process.stderr and "assumed to have changed no library" in result.process.stderr
+    )

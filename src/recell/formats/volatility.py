@@ -27,6 +27,7 @@ class VolatileKind(enum.StrEnum):
     CREATED_FILE = "created_file"  # Here and for the next two, the subject is an absolute path.
     INTERLEAVED_UPDATE = "interleaved_update"
     OPEN_FILE = "open_file"
+    OMITTED_REPLAY = "omitted_replay"  # The subject names the libraries.
     UNSTAGED_ATTEMPT = "unstaged_attempt"
     SANDBOX_UPDATE = "sandbox_update"  # The files that a task wrote depend on their earlier content.
 
@@ -46,6 +47,7 @@ _TEMPLATES = {
     VolatileKind.CREATED_FILE: "created {} in place",
     VolatileKind.INTERLEAVED_UPDATE: "changed other files while it updated {} in place",
     VolatileKind.OPEN_FILE: "left {} open for writing",
+    VolatileKind.OMITTED_REPLAY: "followed an omitted replay for {}",
     VolatileKind.UNSTAGED_ATTEMPT: "had to change its files in place",
     VolatileKind.SANDBOX_UPDATE: "updated a private copy of a file",
 }

@@ -25,6 +25,7 @@ def exclude_refused_replays(engine: Engine, replayer: Replayer, executions: list
     Only origins that cannot be replayed and were not seen to change a library are excluded. The new execution
     replaces those in `executions`. Others are postponed if the cell at most imports their libraries.
     """
+    replayer.discard_refusals(executions)
     state, progress = engine.state, replayer.get_progress()
     if not (executions and replayer.has_pending_changes(state)):
         return

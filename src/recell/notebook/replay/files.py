@@ -113,13 +113,19 @@ def isolate_imports(
 def _check_recomputed_results(engine: Engine, step: Step, tasks: TaskLog) -> None:
     """Raise ReplayError if an unsaved object may have other task results than in the saved execution.
 
-    The tasks of a record without `cell_version` had other fingerprints, so a replay executes them again.
+    A replay executes the tasks that failed or were volatile again. It also executes those of a record without
+    `cell_version`, which had other fingerprints.
     """
-    record = step.cell.record
-    if record.cell_version or not (tasks.batches and any(group.has_errors() for group in record.groups)):
+    record, names = step.cell.record, {batch.name for batch in tasks.batches}
+    if record.cell_version:
+        reasons = (
+            record.volatile_reasons + tasks.list_task_reasons() if record.has_values_without_content() else []
+        )
+        names.intersection_update(reason.task_names[0] for reason in reasons if reason.task_names)
+    if not (names and any(group.has_errors() for group in record.groups)):
         return
     tables = load_record(engine.session.store, step.cell.entry.tasks, list[TaskTable])
-    for name in sorted({batch.name for batch in tasks.batches}):
+    for name in sorted(names):
         expected = [result for table in tables if table.name == name for result in table.results]
         results = [
             result
@@ -128,7 +134,8 @@ def _check_recomputed_results(engine: Engine, step: Step, tasks: TaskLog) -> Non
             if batch.name == name and index not in batch.errors  # A table has no row for a failed task.
         ]
         if expected != results:
-            reason = f"task {name} gives other results than those that an earlier release saved"
+            source = "were saved" if record.cell_version else "an earlier release saved"
+            reason = f"task {name} gives other results than those that {source}"
             raise ReplayError(reason, [step.origin])
 
 

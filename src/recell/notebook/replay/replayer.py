@@ -14,7 +14,7 @@ from typing import Any, NoReturn, Protocol
 
 from recell.formats.class_keys import get_class_name
 from recell.formats.module_names import get_package
-from recell.formats.volatility import VolatileReason
+from recell.formats.volatility import VolatileKind, VolatileReason
 from recell.notebook.dependencies import join_phrases
 from recell.notebook.events import CellReplayed, EventSink, Notice
 from recell.notebook.records import CellRecord, Group, ReadKind, Variable
@@ -95,6 +95,8 @@ class Replayer:
         self._postponed_versions: set[LibraryVersion] = set()
         # The members of `_versions` that this process lacks, because their replay was refused or skipped.
         self._omitted_versions: set[LibraryVersion] = set()
+        # Why the replay of each cell was refused, until it executes again. Its libraries cannot be used.
+        self._refusals: dict[Origin, str] = {}
         # The records with `is_replayed_early` whose cells have run in this process, or failed to, by id.
         self._attempted_records: dict[int, CellRecord] = {}
         # The cells that were replayed for a plan that then failed.
@@ -114,7 +116,16 @@ class Replayer:
 
         `take_values` then has the objects of each of `bindings` that is unsaved or was made by `origins`.
         """
-        bindings, settings, origins = list(bindings), set(settings), list(origins)
+        settings = set(settings)
+        for origin in self._list_refused_origins(state):
+            if not settings.isdisjoint(origin.record.library_changes):
+                self.failure = ReplayError(self._refusals[origin], [origin])
+                raise self.failure
+        return self._run_plan(state, list(bindings), settings, list(origins))
+
+    def _run_plan(
+        self, state: State, bindings: list[Binding], settings: set[str], origins: list[Origin]
+    ) -> Any:
         self._replay_earlier_users(state, settings)
         plan = plan_replay(state, self._get_progress(), bindings, settings, origins, not self.is_interactive)
         required = {item for item in bindings if state.is_unsaved(item) or item.origin in origins}
@@ -160,7 +171,7 @@ class Replayer:
     def replay_setup(self, origin: Origin) -> None:
         """Replay what has to precede the repeated imports of `origin`, and `origin` if it `needs_setup`."""
         if libraries := set(map(get_setting_library, _list_patched_settings(origin.record))):
-            self.replay_cells(origin.state, settings=map(get_use_setting, libraries))
+            self._run_plan(origin.state, [], set(map(get_use_setting, libraries)), [])
         if self.needs_setup(origin):
             self.replay_cells(origin.state, origins=[origin])
 
@@ -193,6 +204,11 @@ class Replayer:
             )
         )
 
+    def discard_refusals(self, origins: Iterable[Origin]) -> None:
+        """Allow the use of the libraries of `origins`, because their cell is about to execute again."""
+        for origin in origins:
+            self._refusals.pop(origin, None)
+
     def postpone_replays(self, origins: Iterable[Origin]) -> None:
         """Replay none of `origins` for its libraries until `resume_replays`."""
         for origin in origins:
@@ -208,9 +224,7 @@ class Replayer:
         settings = {setting for setting, _ in self._omitted_versions | self._postponed_versions}
         settings.intersection_update(record.list_reads(ReadKind.SETTING))
         libraries = sorted(set(map(get_setting_library, settings)))
-        return (
-            [VolatileReason(f"followed an omitted replay for {join_phrases(libraries)}")] if libraries else []
-        )
+        return [VolatileReason(join_phrases(libraries), VolatileKind.OMITTED_REPLAY)] if libraries else []
 
     def take_values(self, binding: Binding) -> dict[str, Any] | None:
         """Hand over the objects of `binding`, if a replay made them."""
@@ -218,7 +232,7 @@ class Replayer:
 
     def has_pending_changes(self, state: State) -> bool:
         """Return whether a cell of `state` may have changed a library, and has not run in this process."""
-        return bool(self._list_early_origins(state)) or not all(
+        return bool(self._list_early_origins(state) or self._list_refused_origins(state)) or not all(
             map(Progress((), self._versions).has_library_changes, reversed(state.library_origins))
         )
 
@@ -281,6 +295,9 @@ class Replayer:
         """Keep later users of the libraries of `settings` from being saved: no state describes those."""
         self._versions.update((setting, UNHASHED_CHANGE) for setting in settings)
 
+    def _list_refused_origins(self, state: State) -> list[Origin]:
+        return [item for item in state.library_origins if item in self._refusals] if self._refusals else []
+
     def _list_early_origins(self, state: State) -> list[Origin]:
         origins = state.library_origins if self.is_interactive else ()
         return [
@@ -315,6 +332,14 @@ class Replayer:
                 f"it drew unseeded random numbers, and {_describe_objects(required)} cannot be loaded",
                 [origin],
             )
+        # The saved execution had library changes that this process lacks, unless it lacked them too.
+        omissions = (
+            []
+            if record.has_volatile_kind(VolatileKind.OMITTED_REPLAY)
+            else self.list_volatile_reasons(record)
+        )
+        if required and omissions:
+            raise ReplayError(f"it would have {omissions[0]}", [origin])
         if not self.is_interactive:
             self._check_process(origin, required)
         elif required and (libraries := self._find_changed_libraries(origin)):
@@ -343,13 +368,16 @@ class Replayer:
         is_compared = bool(kept) or needs_equal_values
         is_repeated = self._get_progress().has_library_changes(origin)
         self._add_attempt(record)
+        self._omitted_versions.update(list_versions(record) if omissions and not is_repeated else ())
         try:
             outcome = self._execute_cell(origin, inputs, describes_values=is_compared)
         except ReplayError as error:
             settings = list(filter(is_state_setting, record.library_changes))
             if required or settings or not isinstance(error, UnavailableInputError):
                 self._add_foreign_changes(list_seen_changes(record))
-                self._omitted_versions.update(() if is_repeated else list_versions(record))
+                if not is_repeated:
+                    self._omitted_versions |= list_versions(record)
+                    self._refusals[origin] = error.reason
                 raise
             self._emit(
                 Notice(f"{error}. It is assumed to have changed no library, as none was seen to change")
@@ -367,6 +395,7 @@ class Replayer:
             raise ReplayError(_DIVERGENCE_REASON, [origin])
         if (
             is_compared
+            and not omissions
             and not outcome.has_new_temporary_names
             and _reproduces_values(outcome, record)
             and record.text_digest in (b"", outcome.text_digest)

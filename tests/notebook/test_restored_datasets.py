@@ -1,10 +1,8 @@
 """A restored dataset reads the same version of a replaced file as its saved original."""
 
-import numpy
 import pytest
 import xarray as xr
 
-from recell.tracing.outputs.previous_entries import MAX_CONTENT_SIZE
 from tests.notebook.test_jupyter_kernel import open_kernel, run_cells
 from tests.support.notebooks import Project
 
@@ -49,22 +47,25 @@ def test_restored_closed_dataset_opens_the_new_file(project):
     assert result.texts[-1] == "30\n"
 
 
-@pytest.mark.parametrize(
-    "removal",
-    [
-        "os.remove('data/a.nc')",
-        "!rm data/a.nc",
-        pytest.param(
-            REPLACEMENTS["native"],
-            marks=pytest.mark.xfail(strict=True, reason="no hook loads the dataset before a native unlink"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("removal", ["os.remove('data/a.nc')", "!rm data/a.nc"])
 def test_dataset_keeps_its_file_if_the_removing_cell_does_not_read_it(project, removal):
-    values = numpy.zeros(MAX_CONTENT_SIZE, "int8")
-    xr.Dataset({"t": ("x", [1, 2]), "large": ("y", values)}).to_netcdf(project.directory / "data/a.nc")
     project.run([IMPORTS, OPEN])
     assert project.run([IMPORTS, OPEN, removal, PRINT]).texts[-1] == "3\n"
+
+
+@pytest.mark.parametrize("removal", ["native", "task"])
+def test_run_names_the_file_that_an_unloaded_dataset_has_lost(project, removal):
+    project.run([IMPORTS, OPEN])
+    result = project.run([IMPORTS, OPEN, REPLACEMENTS[removal], PRINT], exit_code=1)
+    assert "Cell 2 cannot be replayed, because data/a.nc has changed" in result.process.stderr
+
+
+def test_dataset_of_many_files_does_not_read_a_replacing_file(project):
+    for index in range(20):
+        xr.Dataset({"t": ("x", [index])}).to_netcdf(project.directory / f"data/{index}.nc")
+    project.run(cells := [IMPORTS, "parts = [xr.open_dataset(f'data/{index}.nc') for index in range(20)]"])
+    source = "len(parts)\nctypes.CDLL(None).rename(b'data/7.nc', b'data/3.nc')\nprint(int(parts[3].t.sum()))"
+    assert "data/3.nc has changed since its" in project.run([*cells, source], exit_code=1).process.stderr
 
 
 @pytest.mark.parametrize("new_values", ["depths * 2", "[7, 8, 9]"])
@@ -102,51 +103,69 @@ def test_restored_chunked_dataset_closes_only_its_own_files(project, order):
     assert project.run([*cells, "\n".join([OPEN, *statements, PRINT])]).texts[-1] == "3\n"
 
 
-@pytest.mark.parametrize("chunks", [None, {"x": 1}])
-def test_dataset_that_loading_opened_keeps_its_replaced_file(project, chunks):
-    cells = [IMPORTS, f"data = xr.open_dataset('data/a.nc', chunks={chunks})"]
+def test_dataset_that_loading_opened_keeps_its_replaced_file(project):
     replacement = "(data * 2).to_netcdf('new.nc')\nos.replace('new.nc', 'data/a.nc')"
-    project.run(cells)
-    assert project.run([*cells, replacement, PRINT]).texts[-1] == "3\n"
+    project.run([IMPORTS, OPEN])
+    assert project.run([IMPORTS, OPEN, replacement, PRINT]).texts[-1] == "3\n"
 
 
 CHUNKED_CELLS = [IMPORTS, "data = xr.open_mfdataset(['data/a.nc'])", "doubled = data * 2"]
+PRINT_DOUBLED = "print(int(doubled.t.sum()))"
+VERSION_ERROR = "Cell 2 cannot be replayed, because data/a.nc has changed since its dataset was opened"
+
+
+@pytest.mark.parametrize("name", REPLACEMENTS)
+def test_restored_chunked_dataset_does_not_read_a_replacing_file(project, name):
+    project.run(CHUNKED_CELLS)
+    result = project.run([*CHUNKED_CELLS, REPLACEMENTS[name], PRINT_DOUBLED], exit_code=1)
+    assert VERSION_ERROR in result.process.stderr
+
+
+@pytest.mark.parametrize("scheduler", ["None", "'threads'"])
+@pytest.mark.parametrize("is_replacement_restored", [False, True])
+def test_run_goes_back_to_the_cell_that_opened_a_replaced_output(project, scheduler, is_replacement_restored):
+    cells = [
+        f"{IMPORTS}\nshutil.copy('data/a.nc', 'c.nc');",
+        "data = xr.open_mfdataset(['c.nc'])",
+        CHUNKED_CELLS[2],
+    ]
+    replacement = "shutil.copy('b.nc', 'new.nc')\nos.replace('new.nc', 'c.nc')"
+    project.run([*cells, replacement] if is_replacement_restored else cells)
+    source = f"print(int(doubled.t.sum().compute(scheduler={scheduler})))"
+    result = project.run([*cells, replacement, source])
+    assert "The run continues from cell 2" in result.process.stderr
+    assert result.texts[-1] == "6\n"
 
 
 @pytest.mark.parametrize(
-    ("source", "expected"),
+    ("sources", "expected"),
     [
-        *((REPLACEMENTS[name], "6") for name in ("remove", "replace", "rename directory", "remove tree")),
-        (f"data.close()\n{REPLACEMENTS['replace']}", "60"),
-        (f"{REPLACEMENTS['replace']}\ndata.close()", "60"),
-        (f"doubled.to_netcdf('c.nc')\n{REPLACEMENTS['replace']}\ndata.close()", "60"),
-        (f"{REPLACEMENTS['replace']}\n{CHUNKED_CELLS[1]}\n{CHUNKED_CELLS[2]}", "60"),
-        pytest.param(
-            REPLACEMENTS["shell"], "6", marks=pytest.mark.xfail(strict=True, reason="no path is known")
+        ([f"total = int(doubled.t.sum())\n{REPLACEMENTS['replace']}\nprint(total)"], "6"),
+        ([REPLACEMENTS["replace"], f"{CHUNKED_CELLS[1]}\n{CHUNKED_CELLS[2]}", PRINT_DOUBLED], "60"),
+        (
+            [
+                "old = doubled.t.sum().compute()",
+                REPLACEMENTS["replace"],
+                f"{CHUNKED_CELLS[1]}\nprint(int(data.t.sum() - old))",
+            ],
+            "24",
         ),
     ],
+    ids=["read before", "opened again", "computed value"],
 )
-def test_array_derived_from_restored_chunked_dataset_reads_the_file_of_a_plain_run(project, source, expected):
+def test_replacing_the_file_of_a_restored_chunked_dataset_is_no_error(project, sources, expected):
     project.run(CHUNKED_CELLS)
-    result = project.run([*CHUNKED_CELLS, source, "print(int(doubled.t.sum()))"])
+    result = project.run([*CHUNKED_CELLS, *sources])
     assert not {2, 3} & set(result.executed)
     assert result.texts[-1] == f"{expected}\n"
 
 
-def test_closing_a_restored_chunked_dataset_keeps_the_replaced_file_of_another(project):
-    cells = [*CHUNKED_CELLS, "other = xr.open_dataset('data/a.nc', chunks={'x': 1})"]
-    project.run(cells)
-    source = f"{REPLACEMENTS['replace']}\ndata.close()"
-    assert project.run([*cells, source, "print(int(data.t.sum()), int(other.t.sum()))"]).texts[-1] == "30 3\n"
-
-
-def test_kernel_reads_the_new_file_after_a_rerun_of_the_opening_cell(project):
-    cells = [*CHUNKED_CELLS, "print(int(doubled.t.sum()))"]
+def test_kernel_reads_the_new_file_only_after_a_rerun_of_the_opening_cell(project):
     project.run(CHUNKED_CELLS)
     with open_kernel(project) as kernel:
-        source = f"{REPLACEMENTS['replace']}\nprint(int(doubled.t.sum()))"
-        results = run_cells(kernel, project, [*CHUNKED_CELLS, source]) + run_cells(kernel, project, cells)
-    assert [results[index].text for index in (3, 7)] == ["6\n", "60\n"]
+        run_cells(kernel, project, [*CHUNKED_CELLS, REPLACEMENTS["shell"]])
+        assert kernel.execute_cell(PRINT_DOUBLED, "new", "error").reply["evalue"] == VERSION_ERROR
+        assert run_cells(kernel, project, [*CHUNKED_CELLS, PRINT_DOUBLED])[-1].text == "60\n"
 
 
 REWRITE = "xr.load_dataset('b.nc').to_netcdf('data/a.nc')"
@@ -254,9 +273,9 @@ print(int(recell.task(create_dataset).submit().result().t.sum()))
     assert project.run_python("-c", TASK_SCRIPT.format(imports="recell, xarray") + source).stdout == "7\n"
 
 
-@pytest.mark.xfail(strict=True, reason="no hook records an open that precedes `import recell`")
-def test_dataset_opened_before_the_import_keeps_its_replaced_file(project):
-    source = f"import os, xarray as xr\n{OPEN}\n{REPLACEMENTS['replace']}\nimport recell\n"
+@pytest.mark.parametrize("replacement", ["replace", "rename directory"])
+def test_dataset_opened_before_the_import_keeps_its_replaced_file(project, replacement):
+    source = f"import os, xarray as xr\n{OPEN}\n{REPLACEMENTS[replacement]}\nimport recell\n"
     source += "print(recell.task(lambda data: int(data.t.sum())).submit(data).result())"
     assert project.run_python("-c", source).stdout == "3\n"
 

@@ -14,10 +14,12 @@ OPEN_FILE_PREFIX = "open file "
 # The same for the files of xarray datasets, whose reads are traced.
 DATASET_FILE_PREFIX = "dataset file "
 # The default size of xarray's file cache. A value's further files are not marked.
-_MAX_MARKED_FILE_COUNT = 128
+MAX_MARKED_FILE_COUNT = 128
 
 # For each of xarray's read-only file managers, whether the file that it last opened has been replaced.
 replacement_checks: weakref.WeakKeyDictionary[Any, Callable[[], bool]] = weakref.WeakKeyDictionary()
+# The same by cache key, for the files that were opened before the hook that fills `replacement_checks`.
+early_replacement_checks: dict[Any, Callable[[], bool]] = {}
 # The file managers that the notebook has closed and not read since. Eviction from the cache does not count.
 closed_managers: weakref.WeakSet[Any] = weakref.WeakSet()
 # The read-only file managers that a kernel has restored, and whose files may not be open.
@@ -40,13 +42,13 @@ def reduce_held_file(path: str, encoder: Encoder) -> Reduction:
 
 
 def mark_dataset_file(path: str, encoder: Encoder) -> None:
-    if encoder.context.namespace is not None and len(encoder.findings.global_names) < _MAX_MARKED_FILE_COUNT:
+    if encoder.context.namespace is not None and len(encoder.findings.global_names) < MAX_MARKED_FILE_COUNT:
         encoder.findings.global_names.add(DATASET_FILE_PREFIX + get_logical_path(path))
 
 
 def holds_replaced_file(manager: Any) -> bool:
     """Return whether `manager` has a file open to which its path no longer leads."""
-    is_replaced = replacement_checks.get(manager)
+    is_replaced = replacement_checks.get(manager) or early_replacement_checks.get(manager._key)
     return is_replaced is not None and manager._key in manager._cache and is_replaced()
 
 

@@ -4,6 +4,7 @@ import contextlib
 import os
 import sys
 import time
+import weakref
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 
@@ -33,6 +34,7 @@ from recell.libraries.configuration_files import MATPLOTLIB_FILE_NAME
 from recell.notebook.cell_execution import CellCapture, CellExecution
 from recell.notebook.cell_index import Miss, SavedCell, build_reads_tree, create_unindexed_cell
 from recell.notebook.cell_source import CellSource
+from recell.notebook.dataset_versions import find_version_error
 from recell.notebook.dependencies import join_phrases
 from recell.notebook.engine import Engine, Step
 from recell.notebook.invalid_files import CellFileChanges
@@ -48,7 +50,7 @@ from recell.notebook.process.settings import list_unsaved_variables
 from recell.notebook.read_handles import observe_handles
 from recell.notebook.records import EXCEPTION_REASON, compute_cell_fingerprint
 from recell.notebook.replay.decision import is_reproduction
-from recell.notebook.replay.errors import RepeatedImportError, ReplayError
+from recell.notebook.replay.errors import DatasetVersionError, RepeatedImportError, ReplayError
 from recell.notebook.replay.file_changes import collect_accesses, list_unrepeatable_changes
 from recell.notebook.replay.files import isolate_files, isolate_imports
 from recell.notebook.replay.input_guard import InputGuard
@@ -56,9 +58,10 @@ from recell.notebook.replay.lineage import extend_lineages
 from recell.notebook.replay.unused_settings import find_unused_settings
 from recell.notebook.report import CellReport, TaskGroupReport, TaskReport
 from recell.notebook.reporting.task_explanations import explain_task_groups
+from recell.notebook.restored_datasets import opened_versions
 from recell.notebook.runtime import Runtime
 from recell.notebook.saving.forced_execution import ForcedExecution, select_invalidation_markers
-from recell.notebook.state import Origin, State
+from recell.notebook.state import Binding, Origin, State
 from recell.notebook.temporary_directories import record_exclusive_directories
 from recell.notebook.updated_inputs import record_existing_files
 from recell.notebook.variables.capture import retry_serialization
@@ -120,6 +123,7 @@ class Executor:
         self._shell = shell
         export_force_id_path()  # A replay can start a process before any cell executes.
         self._running_tasks: list[TaskLog] = []
+        self._live_bindings = weakref.WeakSet[Binding]()
         shell.is_bound = lambda name: name in engine.state.bindings
         integration.install()
         install_hooks()  # The runtime's source loader must be outermost: a staging tracer skips inner ones.
@@ -171,6 +175,7 @@ class Executor:
             assumptions, self._engine.state, observations
         )
         self.prepare_process()
+        opened_versions.clear()
         history_names = provide_output_history(self.runtime, self._engine.steps, source)
         earlier_jobs = self.runtime.background_work.list_writers()
         execution = CellExecution(self.runtime, self._engine.state, source)
@@ -215,7 +220,17 @@ class Executor:
         with cell.file_changes or contextlib.nullcontext():
             is_finished = self._stop_and_wait(cell, timeout)
         self._check_assumed_inputs(cell)
+        self._check_dataset_versions(cell)
         return is_finished
+
+    def _check_dataset_versions(self, cell: RunningCell) -> None:
+        """Fail the stopped `cell` if a restored dataset gave it the data of a replacing file."""
+        if self.runtime.replayer.failure or isinstance(self._shell.cell_error, KeyboardInterrupt):
+            return
+        names = cell.execution.tracker.reads
+        if error := find_version_error(self._engine, names, opened_versions, cell.tasks, self._live_bindings):
+            self.runtime.replayer.failure = self._shell.cell_error = error
+            self._shell.showtraceback((type(error), error, None), exception_only=True)
 
     def _stop_and_wait(self, cell: RunningCell, timeout: float | None) -> bool:
         with cell.scopes:
@@ -466,7 +481,7 @@ class Executor:
             self.runtime.replayer.substitute_execution(capture.record, saved.record)
         if capture.record.has_volatile_kind(VolatileKind.MODIFIED_FILE):
             self._engine.completed_work.updating_indexes.add(index)
-        self._keep_live_values(step, capture)
+        self._live_bindings.update(self._keep_live_values(step, capture))
         return step
 
     def discard_cell(self, cell: RunningCell) -> None:
@@ -480,8 +495,8 @@ class Executor:
         failure, self.runtime.replayer.failure = self.runtime.replayer.failure, None
         if failure is not None:
             self._engine.require_execution(failure)
-        if isinstance(failure, RepeatedImportError):
-            # The new execution must not lose a race to the saved one, whose modules cannot be rebuilt.
+        if isinstance(failure, RepeatedImportError | DatasetVersionError):
+            # The new execution must not lose a race to the saved one, whose objects cannot be rebuilt.
             self._discard_saved_cells(step for step in self._engine.steps if step.origin in failure.origins)
         return failure
 
@@ -527,7 +542,7 @@ class Executor:
             return set()
         return state.find_global_closure(filter(str.isidentifier, state.callback_names))
 
-    def _keep_live_values(self, step: Step, capture: CellCapture) -> None:
+    def _keep_live_values(self, step: Step, capture: CellCapture) -> list[Binding]:
         changes, record = capture.variables, step.cell.record
         is_same_execution = record is capture.record or is_reproduction(record, capture.record)
         own_groups = {(group.content, *group.variables) for group in changes.groups}
@@ -542,6 +557,7 @@ class Executor:
                 self.runtime.variables.indexes.add_variable(binding, name, changes.indexes[name])
         self.runtime.variables.discard_values(changes.mutated_bindings)
         self.runtime.adopt_values(step.origin, step.state, values)
+        return list(values)
 
     def _isolate_imports(self, origin: Origin) -> contextlib.AbstractContextManager[None]:
         return isolate_imports(self._engine, self._tracer, self.runtime.background_work, origin)

@@ -2,7 +2,8 @@
 
 An open file stays readable after its path is removed or replaced. A restored file manager opens its path at
 the first read, so it is opened before an operation that may unlink that path. Tasks and native code give no
-such notice, so a dataset of few files is opened as soon as it is loaded.
+such notice, so a dataset of few files is opened as soon as it is loaded. A cell that opens another version
+all the same fails (dataset_versions.py).
 """
 
 import contextlib
@@ -14,7 +15,7 @@ import weakref
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from recell.fingerprint.files import get_logical_path
+from recell.fingerprint.files import get_file_states, get_logical_path
 from recell.fingerprint.open_handles import (
     DATASET_FILE_PREFIX,
     closed_managers,
@@ -36,6 +37,9 @@ _MAX_EAGER_OPEN_COUNT = 16
 unlink_listeners: list[Callable[[set[str] | None], None]] = []
 # Each is called before xarray or another program may open a file for writing.
 write_listeners: list[Callable[[], None]] = []
+# The logical path and the state of each file that a deserialized manager opened. The executor clears it.
+opened_versions: set[tuple[str, bytes]] = set()
+_deserialized_managers: weakref.WeakSet[Any] = weakref.WeakSet()
 _loaded_managers = contextvars.ContextVar[list[Any]]("loaded_managers")
 _real_paths: weakref.WeakKeyDictionary[Any, str] = weakref.WeakKeyDictionary()
 
@@ -43,6 +47,7 @@ _real_paths: weakref.WeakKeyDictionary[Any, str] = weakref.WeakKeyDictionary()
 @functools.cache
 def install_dataset_hooks() -> None:
     wrap_permanently(_MANAGER_MODULE, "CachingFileManager.__setstate__", _restore_manager)
+    wrap_permanently(_MANAGER_MODULE, "CachingFileManager._acquire_with_cache_info", _acquire_file)
     wrap_function(_MANAGER_MODULE, "CachingFileManager.close", _close_manager)
     wrap_function(_MANAGER_MODULE, "CachingFileManager.__init__", _create_manager)
     set_audit_handler("os.remove", lambda path, dir_fd: _open_before_unlink((path, dir_fd)))
@@ -102,11 +107,19 @@ def _restore_manager(original: Function, manager: Any, state: tuple[Any, ...]) -
     is_local = isinstance(path, str) and os.path.isabs(path)
     if not is_local or manager._mode != "r":
         return
+    _deserialized_managers.add(manager)
     if state[_MANAGER_ID_INDEX] is None and (managers := _loaded_managers.get(None)) is not None:
         unopened_managers.add(manager)
         managers.append(manager)
     elif sys.modules[_MANAGER_MODULE].REF_COUNTS.get(manager._key) == 1:
         closed_managers.add(manager)
+
+
+def _acquire_file(original: Function, manager: Any, *args: Any, **kwargs: Any) -> Any:
+    if manager in _deserialized_managers and manager._key not in manager._cache:
+        with suspend_tracing():
+            opened_versions.add((get_logical_path(manager._args[0]), get_file_states(manager._args[:1])[0]))
+    return original(manager, *args, **kwargs)
 
 
 def _create_manager(original: Function, manager: Any, *args: Any, **kwargs: Any) -> None:

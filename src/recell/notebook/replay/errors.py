@@ -31,6 +31,10 @@ class UnavailableInputError(ReplayError):
     """This site lacks an input of the cell, so executing it would not help either."""
 
 
+class DatasetVersionError(ReplayError):
+    """The saved values of `origins` would read another version of a file than their originals."""
+
+
 class RepeatedImportError(ReplayError):
     """The local modules of `origin` are not as it left them. `module_names` are those that were imported."""
 

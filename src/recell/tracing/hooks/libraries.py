@@ -6,11 +6,12 @@ import inspect
 import os
 import posix
 import shutil
+import sys
 import threading
 from typing import Any
 
 from recell.fingerprint.files import PortablePath
-from recell.fingerprint.open_handles import closed_managers, replacement_checks
+from recell.fingerprint.open_handles import closed_managers, early_replacement_checks, replacement_checks
 from recell.formats.untraced_files import UNTRACED_DESCRIPTOR
 from recell.formats.volatility import VolatileKind
 from recell.libraries.import_hooks import call_after_import
@@ -97,6 +98,25 @@ def install_file_manager_hook() -> None:
     wrap_permanently(
         "xarray.backends.file_manager", "CachingFileManager._acquire_with_cache_info", _acquire_file
     )
+    with suspend_tracing():
+        _add_early_replacement_checks()
+
+
+def _add_early_replacement_checks() -> None:
+    """Identify the files that xarray already has open by the targets of this process's descriptors."""
+    keys = list(getattr(sys.modules.get("xarray.backends.file_manager"), "FILE_CACHE", ()))
+    statuses = {}
+    for name in os.listdir("/proc/self/fd") if keys and os.path.isdir("/proc/self/fd") else ():
+        with contextlib.suppress(OSError):
+            statuses[os.readlink(f"/proc/self/fd/{name}")] = os.fstat(int(name))
+    for key in keys if statuses else ():
+        _, arguments, mode, *_ = key
+        if mode == "r" and arguments and isinstance(path := arguments[0], str) and os.path.isabs(path):
+            location = os.path.realpath(path)
+            status = statuses.get(f"{location} (deleted)") or statuses.get(location)
+            early_replacement_checks[key] = (
+                functools.partial(is_file_replaced, path, status, is_task=False) if status else lambda: True
+            )
 
 
 def _adapt_zarr_2(storage: Any) -> None:

@@ -1,0 +1,96 @@
+"""Fails a cell that read another version of a restored dataset's file than the one that was opened.
+
+The saved original of the dataset had its file open, and so kept reading it after its path was replaced or
+removed. A restored dataset, or a task that gets it, opens the path.
+"""
+
+from collections.abc import Container, Iterable, Iterator
+
+from recell.client.task_log import TaskLog
+from recell.fingerprint.files import get_file_states
+from recell.fingerprint.open_handles import DATASET_FILE_PREFIX, MAX_MARKED_FILE_COUNT
+from recell.formats.content import get_digest
+from recell.formats.module_names import get_package
+from recell.formats.records import load_record
+from recell.formats.trace import EffectKind, Effects, ObservationKind
+from recell.notebook.engine import Engine
+from recell.notebook.replay.errors import DatasetVersionError
+from recell.notebook.state import Binding
+from recell.tracing.locations.paths import PathMapper, format_subject
+
+
+def find_version_error(
+    engine: Engine,
+    read_names: Iterable[str],
+    opened_versions: set[tuple[str, bytes]],
+    tasks: TaskLog,
+    live_bindings: Container[Binding],
+) -> DatasetVersionError | None:
+    """Check the stopped cell that read `read_names`. Its process opened `opened_versions` by subject.
+
+    The objects of `live_bindings` were made in this process, and have their files open.
+    """
+    if not (opened_versions or tasks.batches):
+        return None
+    for binding in dict.fromkeys(filter(None, map(engine.state.bindings.get, read_names))):
+        lineage = _list_lazy_lineage(binding)
+        origins = list(dict.fromkeys(item.origin for item in lineage if item not in live_bindings))
+        if origins and (digests := _load_opened_digests(engine, lineage)):
+            for subject, state in _iterate_read_versions(engine, digests, opened_versions, tasks):
+                if state != digests.get(subject, state):
+                    return DatasetVersionError(
+                        f"{format_subject(subject)} has changed since its dataset was opened", origins
+                    )
+    return None
+
+
+def _list_lazy_lineage(binding: Binding) -> list[Binding]:
+    """Return `binding` and the groups from which it may derive without having read their data, in order."""
+    lineage, pending = set[Binding](), [binding]
+    while pending:
+        item = pending.pop()
+        modules = (name for variable in item.group.variables.values() for name in variable.modules)
+        if item not in lineage and (_list_marked_files(item) or "dask" in map(get_package, modules)):
+            lineage.add(item)
+            pending += item.origin.list_inputs()
+    return sorted(lineage, key=lambda item: item.origin.position)
+
+
+def _list_marked_files(binding: Binding) -> list[str]:
+    keys = (key for variable in binding.group.variables.values() for key in variable.global_names)
+    return [key.removeprefix(DATASET_FILE_PREFIX) for key in keys if key.startswith(DATASET_FILE_PREFIX)]
+
+
+def _load_opened_digests(engine: Engine, lineage: list[Binding]) -> dict[str, bytes]:
+    """Return, by subject, the digest of each file of the unclosed datasets in `lineage`."""
+    opened: dict[str, bytes] = {}
+    for binding in lineage:
+        step = engine.steps[binding.origin.position]
+        if step.is_unchecked or not (subjects := _list_marked_files(binding)):
+            continue
+        observations = engine.index.load_observations(step.cell.entry)
+        digests = {item.subject: item.state for item in observations if item.kind is ObservationKind.FILE}
+        for effect in load_record(engine.session.store, step.cell.entry.effects, Effects).files:
+            if effect.kind is EffectKind.WRITE:
+                digests[effect.path] = get_digest(effect.content)
+        variables = binding.group.variables.values()
+        has_unmarked_files = any(len(item.global_names) >= MAX_MARKED_FILE_COUNT for item in variables)
+        opened |= (
+            digests if has_unmarked_files else {item: digests[item] for item in subjects if item in digests}
+        )
+    return opened
+
+
+def _iterate_read_versions(
+    engine: Engine, subjects: Iterable[str], opened_versions: set[tuple[str, bytes]], tasks: TaskLog
+) -> Iterator[tuple[str, bytes]]:
+    """Yield the subject and state of each file that the cell or its tasks read, at least of `subjects`."""
+    yield from opened_versions.copy()  # Other threads may add to these sets.
+    for batch in tasks.batches:
+        observations = batch.observations.copy()
+        yield from ((item.subject, item.state) for item in observations if item.kind is ObservationKind.FILE)
+    # A failed task reports no observations. An import has its own check of absent files.
+    if any(batch.errors for batch in tasks.batches) and not engine.session.assumptions:
+        mapper = PathMapper(engine.session.get_view())
+        paths = {subject: path for subject in subjects if (path := mapper.to_path(subject))}
+        yield from zip(paths, get_file_states(list(paths.values())), strict=True)

@@ -103,10 +103,12 @@ def test_restored_chunked_dataset_closes_only_its_own_files(project, order):
     assert project.run([*cells, "\n".join([OPEN, *statements, PRINT])]).texts[-1] == "3\n"
 
 
-def test_dataset_that_loading_opened_keeps_its_replaced_file(project):
+@pytest.mark.parametrize("chunks", [None, {"x": 1}])
+def test_dataset_that_loading_opened_keeps_its_replaced_file(project, chunks):
+    cells = [IMPORTS, f"data = xr.open_dataset('data/a.nc', chunks={chunks})"]
     replacement = "(data * 2).to_netcdf('new.nc')\nos.replace('new.nc', 'data/a.nc')"
-    project.run([IMPORTS, OPEN])
-    assert project.run([IMPORTS, OPEN, replacement, PRINT]).texts[-1] == "3\n"
+    project.run(cells)
+    assert project.run([*cells, replacement, PRINT]).texts[-1] == "3\n"
 
 
 CHUNKED_CELLS = [IMPORTS, "data = xr.open_mfdataset(['data/a.nc'])", "doubled = data * 2"]
@@ -114,7 +116,40 @@ PRINT_DOUBLED = "print(int(doubled.t.sum()))"
 VERSION_ERROR = "Cell 2 cannot be replayed, because data/a.nc has changed since its dataset was opened"
 
 
-@pytest.mark.parametrize("name", REPLACEMENTS)
+@pytest.mark.parametrize(
+    ("source", "expected"),
+    [
+        *((REPLACEMENTS[name], "6") for name in ("remove", "replace", "rename directory", "remove tree")),
+        (f"data.close()\n{REPLACEMENTS['replace']}", "60"),
+        (f"{REPLACEMENTS['replace']}\ndata.close()", "60"),
+        (f"doubled.to_netcdf('c.nc')\n{REPLACEMENTS['replace']}\ndata.close()", "60"),
+        (f"{REPLACEMENTS['replace']}\n{CHUNKED_CELLS[1]}\n{CHUNKED_CELLS[2]}", "60"),
+    ],
+)
+def test_array_derived_from_restored_chunked_dataset_reads_the_file_of_a_plain_run(project, source, expected):
+    project.run(CHUNKED_CELLS)
+    result = project.run([*CHUNKED_CELLS, source, "print(int(doubled.t.sum()))"])
+    assert not {2, 3} & set(result.executed)
+    assert result.texts[-1] == f"{expected}\n"
+
+
+def test_closing_a_restored_chunked_dataset_keeps_the_replaced_file_of_another(project):
+    cells = [*CHUNKED_CELLS, "other = xr.open_dataset('data/a.nc', chunks={'x': 1})"]
+    project.run(cells)
+    source = f"{REPLACEMENTS['replace']}\ndata.close()"
+    assert project.run([*cells, source, "print(int(data.t.sum()), int(other.t.sum()))"]).texts[-1] == "30 3\n"
+
+
+def test_kernel_reads_the_new_file_after_a_rerun_of_the_opening_cell(project):
+    cells = [*CHUNKED_CELLS, "print(int(doubled.t.sum()))"]
+    project.run(CHUNKED_CELLS)
+    with open_kernel(project) as kernel:
+        source = f"{REPLACEMENTS['replace']}\nprint(int(doubled.t.sum()))"
+        results = run_cells(kernel, project, [*CHUNKED_CELLS, source]) + run_cells(kernel, project, cells)
+    assert [results[index].text for index in (3, 7)] == ["6\n", "60\n"]
+
+
+@pytest.mark.parametrize("name", ["subprocess", "native", "task", "shell"])
 def test_restored_chunked_dataset_does_not_read_a_replacing_file(project, name):
     project.run(CHUNKED_CELLS)
     result = project.run([*CHUNKED_CELLS, REPLACEMENTS[name], PRINT_DOUBLED], exit_code=1)
@@ -129,7 +164,7 @@ def test_run_goes_back_to_the_cell_that_opened_a_replaced_output(project, schedu
         "data = xr.open_mfdataset(['c.nc'])",
         CHUNKED_CELLS[2],
     ]
-    replacement = "shutil.copy('b.nc', 'new.nc')\nos.replace('new.nc', 'c.nc')"
+    replacement = "shutil.copy('b.nc', 'new.nc')\n!mv new.nc c.nc"
     project.run([*cells, replacement] if is_replacement_restored else cells)
     source = f"print(int(doubled.t.sum().compute(scheduler={scheduler})))"
     result = project.run([*cells, replacement, source])

@@ -10,12 +10,15 @@ import threading
 
 from recell.fingerprint.open_handles import DATASET_FILE_PREFIX, OPEN_FILE_PREFIX
 from recell.formats.content import get_size
-from recell.formats.errors import ContentMissingError
+from recell.formats.errors import ContentMissingError, SerializationError
+from recell.formats.module_names import get_package
 from recell.notebook.released_datasets import ReleasedDatasets
 from recell.notebook.replay.replayer import Replayer
+from recell.notebook.restored_datasets import mark_variable_loading
 from recell.notebook.state import Binding
 from recell.notebook.variables.access_tracker import AccessTracker
 from recell.notebook.variables.live_variables import LiveVariables
+from recell.notebook.variables.value_description import search_references
 from recell.tracing.hooks.callers import is_library_import
 from recell.tracing.locations.paths import PathMapper, iterate_ancestors
 from recell.tracing.view import capture_view
@@ -61,6 +64,19 @@ class FileHolders:
             # A failure matters only if the variable is read.
             with contextlib.suppress(ContentMissingError), replayer.suppress_failure():
                 variables.load_stored_group(binding, self.written_names)
+        for path in paths or ():
+            for binding in filter(variables.is_loaded, holders.get(path, ())):
+                self._load_layers(binding, path)
+
+    def _load_layers(self, binding: Binding, tree: str) -> None:
+        """A chunked dataset's file managers exist only in its loaded layers."""
+        variables, members = self._variables, binding.group.variables.values()
+        if {"dask", "xarray"} <= {get_package(name) for item in members for name in item.modules}:
+            from recell.client.dask.layers.open_layers import load_reading_layers
+
+            objects = search_references(list(variables.get_groups()[binding].values()))[0].values()
+            with contextlib.suppress(ContentMissingError, SerializationError), mark_variable_loading():
+                load_reading_layers(objects, {tree}, lambda: binding in variables.state.bindings.values())
 
     @functools.cached_property
     def _holders_by_tree(self) -> dict[str, dict[Binding, None]]:

@@ -4,6 +4,7 @@ import enum
 import functools
 import os
 import types
+import weakref
 from typing import Any
 
 import numpy
@@ -41,6 +42,8 @@ from recell.formats.module_names import get_package
 
 _STATELESS_ACCESSOR_PACKAGES = frozenset({"cf_xarray", "hvplot", "metpy", "pint_xarray", "xarray"})
 _GLOBAL_LOCK_NAMES = ("HDF5_LOCK", "NETCDFC_LOCK")
+# For each file manager of a layer that stays loaded, the closers of the datasets that share it.
+manager_closers: "weakref.WeakKeyDictionary[Any, weakref.WeakSet[FileCloser]]" = weakref.WeakKeyDictionary()
 
 register_reducer("xarray.core.indexes.PandasIndex", "xarray.core.utils.ReprObject")(reduce_immutable)
 register_reducer("xarray.core.indexing.PandasIndexingAdapter", subclasses=True)(reduce_immutable)
@@ -193,6 +196,9 @@ class FileCloser:
     def __call__(self) -> None:
         self.is_closed, paths = True, set(self.paths)
         closed_managers.update(item for item in list(unopened_managers) if item._args[0] in paths)
+        for manager, closers in list(manager_closers.items()):
+            if self in closers and all(item.is_closed for item in closers):
+                manager.close()
         close_read_only_files(paths)
 
 

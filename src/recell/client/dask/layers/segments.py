@@ -24,6 +24,7 @@ from recell.client.dask.layers.packed_layer import PackedLayer, unpack_layer
 from recell.client.dask.layers.renaming import rename_keys, rename_records
 from recell.cluster.process_store import get_process_store
 from recell.fingerprint.input_binding import bind_inputs, get_binding
+from recell.fingerprint.open_handles import has_replaced_files
 from recell.formats.content import NO_CONTENT, Content, is_stored
 from recell.formats.digest import Digest, hash_parts
 from recell.formats.merkle import ContentTree
@@ -170,6 +171,16 @@ def fetch_packs(packs: Iterable[tuple[SegmentIndex, int]]) -> None:
         index.loaded_packs[position] = decode_record(frames, list[PackedLayer])
 
 
+# By index digest and name, a layer that has its file open, and whether its variable is still current.
+open_layers: dict[tuple[Digest, str], tuple[Any, Callable[[], bool]]] = {}
+
+
+def prune_open_layers() -> None:
+    for key, (_, is_current) in list(open_layers.items()):
+        if not is_current():
+            open_layers.pop(key, None)
+
+
 class DeferredLayer(Layer):
     """Behaves as the layer that `load_layer` returns, which only other schedulers and inspection need."""
 
@@ -232,6 +243,9 @@ class SavedLayer(DeferredLayer):
     def load_layer(self, loads_arrays: bool = True) -> Any:
         segment = self.segment
         with suspend_tracing(), bind_inputs(segment.binding):
+            prune_open_layers()
+            if (entry := open_layers.get((segment.index.digest, self.record.name))) and has_replaced_files():
+                return entry[0]
             packed = segment.load_packed_layer(self.record)
             layer = unpack_layer(packed, segment.get_exposed_values(self.record.name), loads_arrays)
             suffix = segment.index.name_suffix

@@ -235,7 +235,9 @@ def test_user_of_a_library_whose_replay_failed_is_not_saved(project, change):
         run_cells(kernel, project, cells)
         project.write_file("level.txt", "22")
         kernel.execute_cell("sensors.measure(1)", expected_status="error")
-        kernel.execute_cell("level = sensors.measure(1)")
+        kernel.execute_cell(
+            "level = sensors.measure(1)", expected_status="ok" if "getpid" in change else "error"
+        )
     project.write_file("level.txt", "1")
     project.take_counts()
     with open_kernel(project) as kernel:

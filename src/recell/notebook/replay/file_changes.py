@@ -13,6 +13,7 @@ from recell.formats.records import load_record
 from recell.formats.trace import EffectKind, Effects, Observation, ObservationKind, View
 from recell.formats.volatility import IN_PLACE_KINDS, VolatileKind, VolatileReason
 from recell.notebook.engine import Engine
+from recell.notebook.temporary_directories import list_directory_paths
 from recell.tracing.locations.paths import PathMapper, format_subject, is_covered, strip_selector
 from recell.tracing.observations.assumptions import PATH_KINDS
 from recell.tracing.observations.resolution import resolve_trace
@@ -44,7 +45,8 @@ def collect_accesses(engine: Engine, log: AccessLog, tasks: TaskLog, view: View)
 def list_unrepeatable_changes(engine: Engine, first_index: int, failed: FileAccesses | None) -> list[str]:
     """Describe what keeps the steps from `first_index` on, and the `failed` cell, from executing again."""
     engine.session.files.invalidate_all()
-    mapper, descriptions = PathMapper(engine.session.get_view()), list[str]()
+    view, descriptions = engine.session.get_view(), list[str]()
+    mapper = PathMapper(view)
     has_writes = bool(failed and failed.has_writes) or any(
         step.cell.entry.effects for step in engine.steps[first_index - 1 :]
     )
@@ -53,6 +55,8 @@ def list_unrepeatable_changes(engine: Engine, first_index: int, failed: FileAcce
     for step in engine.steps:
         record, entry = step.cell.record, step.cell.entry
         if step.origin.index >= first_index:
+            directories = list_directory_paths(record, view)  # The next execution creates new ones.
+            outputs.update(_format_path(path, mapper) for path in directories)
             changes = engine.index.find_changed_inputs(entry) if has_writes else []
             accesses = FileAccesses(record.volatile_reasons, changes, record.logged_texts, has_writes)
             descriptions += _describe_changes(step.origin.index, accesses, outputs, mapper)

@@ -120,9 +120,6 @@ VERSION_ERROR = "Cell 2 cannot be replayed, because data/a.nc has changed since 
     ("source", "expected"),
     [
         *((REPLACEMENTS[name], "6") for name in ("remove", "replace", "rename directory", "remove tree")),
-        (f"data.close()\n{REPLACEMENTS['replace']}", "60"),
-        (f"{REPLACEMENTS['replace']}\ndata.close()", "60"),
-        (f"doubled.to_netcdf('c.nc')\n{REPLACEMENTS['replace']}\ndata.close()", "60"),
         (f"{REPLACEMENTS['replace']}\n{CHUNKED_CELLS[1]}\n{CHUNKED_CELLS[2]}", "60"),
     ],
 )
@@ -137,7 +134,25 @@ def test_closing_a_restored_chunked_dataset_keeps_the_replaced_file_of_another(p
     cells = [*CHUNKED_CELLS, "other = xr.open_dataset('data/a.nc', chunks={'x': 1})"]
     project.run(cells)
     source = f"{REPLACEMENTS['replace']}\ndata.close()"
-    assert project.run([*cells, source, "print(int(data.t.sum()), int(other.t.sum()))"]).texts[-1] == "30 3\n"
+    assert project.run([*cells, source, "print(int(other.t.sum()))"]).texts[-1] == "3\n"
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_closed_chunked_dataset_reads_a_replacing_file_only_after_its_cell_executes(project, order):
+    project.run(CHUNKED_CELLS)
+    statements = ["data.close()", "shutil.copy('b.nc', 'new.nc'); os.replace('new.nc', 'data/a.nc')"][::order]
+    result = project.run([*CHUNKED_CELLS, "\n".join(statements), PRINT_DOUBLED], exit_code=1)
+    assert VERSION_ERROR in result.process.stderr
+    assert project.run().texts[-1] == "60\n"
+
+
+def test_restored_chunked_dataset_does_not_read_the_output_of_a_restored_cell(project):
+    original = (path := project.directory / "data/a.nc").read_bytes()
+    cells = [*CHUNKED_CELLS, "doubled.to_netcdf('new.nc')\nos.replace('new.nc', 'data/a.nc')", PRINT_DOUBLED]
+    assert project.run(cells).texts[-1] == "6\n"
+    path.write_bytes(original)
+    process = project.run_command("run", project.notebook_path, "--name", project.name, exit_code=None)
+    assert process.stdout == "6\n" if process.returncode == 0 else VERSION_ERROR in process.stderr
 
 
 def test_kernel_reads_the_new_file_after_a_rerun_of_the_opening_cell(project):

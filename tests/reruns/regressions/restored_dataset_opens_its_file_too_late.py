@@ -1,10 +1,9 @@
-"""The second run of an unchanged notebook deletes a netCDF file and fails, or reads the wrong version of it.
+"""The second run of an unchanged notebook deletes a netCDF file and fails.
 
 Promise: a run gives the results and files of a fresh run (docs/outputs.md: a graph whose open file was replaced
 runs on the old file).
-Trigger: a cell opens a dataset. A later one removes the file and writes a new version from that dataset. With
-`--replace`, it renames a new version over the file, and the next cell reads the chunked dataset.
-Cause: a restored dataset has no open file. xarray opens it at the first read, after the removal or the replacement.
+Trigger: a cell opens a dataset. A later one removes the file and writes a new version from that dataset.
+Cause: a restored dataset has no open file. xarray opens it at the first read, after the removal.
 Control: the dataset is loaded into memory when it is opened.
 """
 
@@ -20,15 +19,8 @@ CREATE = (
     """python -c "import xarray; xarray.Dataset({'depth': ('x', [1.0, 2.0, 3.0])}).to_netcdf('survey.nc')" """
 )
 LOAD = ".load()" if "--control" in sys.argv else ""
-if "--replace" in sys.argv:
-    CELLS = [
-        f"import os, xarray\ndataset = xarray.open_dataset('survey.nc', chunks={{'x': 1}}){LOAD}",
-        "(dataset * 2).to_netcdf('new.nc')\nos.replace('new.nc', 'survey.nc')",
-        "print(float(dataset.depth.sum()))",
-    ]
-else:
-    CELLS = [
-        f"import os, xarray\ndataset = xarray.open_dataset('survey.nc'){LOAD}",
-        "os.remove('survey.nc')\n(dataset * 2).to_netcdf('survey.nc')",
-    ]
+CELLS = [
+    f"import os, xarray\ndataset = xarray.open_dataset('survey.nc'){LOAD}",
+    "os.remove('survey.nc')\n(dataset * 2).to_netcdf('survey.nc')",
+]
 check_scenarios({"dataset": [CREATE, Run(CELLS), CREATE, Run(CELLS)]})

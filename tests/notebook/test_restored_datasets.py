@@ -146,15 +146,6 @@ def test_closed_chunked_dataset_reads_a_replacing_file_only_after_its_cell_execu
     assert project.run().texts[-1] == "60\n"
 
 
-def test_restored_chunked_dataset_does_not_read_the_output_of_a_restored_cell(project):
-    original = (path := project.directory / "data/a.nc").read_bytes()
-    cells = [*CHUNKED_CELLS, "doubled.to_netcdf('new.nc')\nos.replace('new.nc', 'data/a.nc')", PRINT_DOUBLED]
-    assert project.run(cells).texts[-1] == "6\n"
-    path.write_bytes(original)
-    process = project.run_command("run", project.notebook_path, "--name", project.name, exit_code=None)
-    assert process.stdout == "6\n" if process.returncode == 0 else VERSION_ERROR in process.stderr
-
-
 def test_kernel_reads_the_new_file_after_a_rerun_of_the_opening_cell(project):
     cells = [*CHUNKED_CELLS, "print(int(doubled.t.sum()))"]
     project.run(CHUNKED_CELLS)

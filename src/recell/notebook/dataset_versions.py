@@ -13,10 +13,12 @@ from recell.formats.content import get_digest
 from recell.formats.module_names import get_package
 from recell.formats.records import load_record
 from recell.formats.trace import EffectKind, Effects, ObservationKind
+from recell.formats.volatility import VolatileKind
 from recell.notebook.engine import Engine
 from recell.notebook.replay.errors import DatasetVersionError
 from recell.notebook.state import Binding
 from recell.tracing.locations.paths import PathMapper, format_subject
+from recell.tracing.recording.access_log import AccessLog
 
 
 def find_version_error(
@@ -42,6 +44,23 @@ def find_version_error(
                         f"{format_subject(subject)} has changed since its dataset was opened", origins
                     )
     return None
+
+
+def mark_replaced_inputs(engine: Engine, read_names: Iterable[str], log: AccessLog) -> None:
+    """Make the cell of `log` volatile if it replaced an input that a dataset among `read_names` has open.
+
+    Restoring it would replace that file before the dataset has opened it, and no cell could put it back.
+    """
+    bindings = filter(None, map(engine.state.bindings.get, read_names if log.writes else ()))
+    lineage = {item for binding in set(bindings) for item in _list_lazy_lineage(binding)}
+    if not (subjects := {subject for item in lineage for subject in _list_marked_files(item)}):
+        return
+    mapper, written_paths = PathMapper(engine.session.get_view()), {item.path for item in log.writes}
+    if paths := {path: item for item in subjects if (path := mapper.to_path(item) or "") in written_paths}:
+        for path in sorted(
+            paths.keys() - engine.files.get_outputs(step.cell for step in engine.steps).keys()
+        ):
+            log.mark_volatile(format_subject(paths[path]), VolatileKind.CHANGED_INPUT)
 
 
 def _list_lazy_lineage(binding: Binding) -> list[Binding]:

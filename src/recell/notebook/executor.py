@@ -34,7 +34,7 @@ from recell.libraries.configuration_files import MATPLOTLIB_FILE_NAME
 from recell.notebook.cell_execution import CellCapture, CellExecution
 from recell.notebook.cell_index import Miss, SavedCell, build_reads_tree, create_unindexed_cell
 from recell.notebook.cell_source import CellSource
-from recell.notebook.dataset_versions import find_version_error
+from recell.notebook.dataset_versions import find_version_error, mark_replaced_inputs
 from recell.notebook.dependencies import join_phrases
 from recell.notebook.engine import Engine, Step
 from recell.notebook.invalid_files import CellFileChanges
@@ -228,6 +228,7 @@ class Executor:
         if self.runtime.replayer.failure or isinstance(self._shell.cell_error, KeyboardInterrupt):
             return
         names = cell.execution.tracker.reads
+        mark_replaced_inputs(self._engine, names, self._tracer.log or AccessLog())
         if error := find_version_error(self._engine, names, opened_versions, cell.tasks, self._live_bindings):
             self.runtime.replayer.failure = self._shell.cell_error = error
             self._shell.showtraceback((type(error), error, None), exception_only=True)

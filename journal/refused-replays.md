@@ -72,3 +72,27 @@ that change is a saved one, so the error does not recur.
 
 A replay is still refused if the cell keeps a temporary path and `TMPDIR` differs, or if an unsaved object holds one of the cell's Dask
 graphs and the keys differ. A lookup in `sys.modules` is missed if an installed library makes it, or if `sys` is only passed as an argument.
+
+## After an omitted replay
+
+A kernel that refused or replaced a replay lacks that cell's changes to a library. Cells that used the library were not saved, but
+two wrong answers remained. A second attempt of the failed cell succeeded, without those changes. And a later replay rebuilt a generator
+without them, which passed for the saved one, so its reader's result was saved for everyone.
+
+| Option | Verdict |
+| --- | --- |
+| Save nothing until the process restarts | Rejected without a measurement. A second Run All after a changed input replaces a replay, so it would end saving in ordinary kernels. |
+| Retry a replay that was refused before it started | Rejected on reading the code. A refused setup cell would fail every later cell, and the kernel's idle period too. |
+| **Refuse a replay whose lineage has an omitted one, and repeat a refusal at each use of its library** | Chosen |
+
+An executed cell needs no such rule. Its values are identified by their content, or by a random digest, so only a replay can pass wrong objects for saved ones.
+
+A replaced execution is another case. The kernel then has the changes of the new execution alone, as a run from top to bottom does. ipykernel
+would have those of both. The test had expected ipykernel's state, which needs an input that no longer exists, and now expects that of the fresh run.
+
+**Failed tasks.** A replay executes a failed task again, and may get a result. Refusing every such replay would also refuse those whose failure
+repeats. The replay instead compares the results of the tasks that failed or were volatile, in either execution, with the saved table.
+
+**No fix: an absent input.** A cheap cell under an import or `--from-cell` is left out of a replay if its input is absent and no library change was seen.
+Only executing it could show an unseen change, and that needs the input. Refusing, or not saving, would stop the edits of every partner whose
+notebook opens its data with a library outside the core. The run names the cell, and the manual states the limit.

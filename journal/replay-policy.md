@@ -72,6 +72,8 @@ indexes, xarray's caches and the data of local modules stayed, because without t
 
 ## Side effects when a run goes back
 
+[going-back.md](going-back.md) later replaced the second rule below.
+
 A new process executed the cells that run every time again, which doubled their appends. `replay/completed_work.py` has two rules.
 
 - The new process restores every cell that the old one completed. Passing on only the volatile ones is not enough: a cell that

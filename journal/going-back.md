@@ -1,0 +1,58 @@
+# Going back without undoing files
+
+## The problem
+
+`recell run` goes back to an earlier cell if that cell's values are lost or cannot be replayed. The cells in between then
+execute twice. Release 0.3.0 first undid their file changes, from contents kept in memory, truncated logs and moved appends.
+
+A dozen pages of [bugs](bugs) repaired that mechanism, each by capturing one more kind of change. Four strict expected failures
+remained: a task's `r+` update, a failed task's append, an input of over 16 MB, and a task without staging. 
+The undoing had itself corrupted a SQLite database and deleted a user's backup.
+It also made every run read up to 64 MB of the files that each cell replaced, although nearly no run goes back.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Capture more | Not tried again. A failed task's process is gone, and a shared file has other writers, so some update is always missed. |
+| Stop at any volatile cell | Reasoned only. It misses a saved cell that replaced an earlier cell's input, and `os.mkdir`. It stops for a mere network read. |
+| Stop at any change of an existing file | Reasoned only. Every edit overwrites its figure, so nearly every notebook would stop. It misses a created file that a listing sees. |
+| **Stop if a second execution could notice the first** | Chosen |
+
+Going back without undoing equals starting a second run. That gives the files of a fresh run if the repeated cells updated no
+file in place, and if every observation that they made of files still holds. recell records both already, so
+`replay/file_changes.py` captures nothing, and costs nothing until a run has to go back. The outputs of earlier cells are exempt,
+because they are installed or written again first.
+
+A stopped run discards the saved executions that cannot be replayed, so the next run does not need to go back.
+
+## Figures
+
+- The change removed 578 lines of source and added 253. `caa67a1f` has it, and its parent has the undoing.
+- The fuzzer (seeds 900 to 908, `--edits 10 --opaque --indirect`) made 88 runs of `recell run` before the change and 88 after it. One
+  went back in each campaign, none stopped, and both executed 537 cells in their edits. Seed 904 needs a kernel that was not
+  installed, and did not run. The fuzzer overwrites files but never appends, so this shows only that overwriting causes no stop.
+- Twelve cases of regression scripts expected a successful undoing. They were replaced by
+  `tests/notebook/test_going_back.py`, which asserts that each change is made once.
+
+## What users lose
+
+- A run with an append, a file log or a rewritten input between the two cells fails once, where it used to continue. The next run
+  repeats the change, as a second run under ipykernel does.
+- A cell that drew unseeded numbers into a generator can never be replayed, so such a notebook fails once for each edit of a
+  reader. Predicting the replay before the cell is restored would avoid that, and was not built.
+- A new process may execute a volatile cell above the target again. The check then starts at that cell, also if it would have been restored.
+
+## Wrong guesses
+
+- A flag of the task's outcome seemed to cover unstaged tasks. It covers only updates in place. The reasons that end staging now have a
+  kind of their own, which also passes through nested tasks.
+- A cell that lists its own temporary directory stopped the run. Its next execution creates a new one, so those are exempt.
+- Replacing a file by a link was expected to stop the run. It is repeatable, and the rule saw that.
+
+## The remaining undoing
+
+A partner's cell that fails for an absent input leaves invalid files, which a later run would use. `invalid_files.py` still puts back
+what that one cell replaced. Contents beyond the memory limits used to be lost, and are now copied to the backup directory first.
+Copying 512 MB took 0.24 to 0.28 s in three runs, from the page cache, on a shared machine. Only a cell under an import with assumed
+inputs pays that. A hard link would be free, but does not survive a truncation. If the copy fails, the file does not return.

@@ -39,6 +39,7 @@ value that was restored as a stamp, the kernel says so. Its state is then that o
 **Tasks follow the same rule.** The alternative was that tasks never depend on the date, which keeps a stamped map from repeating but leaves a task's own
 cutoff wrong. The analysis already exempts stamps, so nothing is gained by that. A task that returns a date counts as computing, since its
 consumers are unknown. If `TZ` is unset, it records its worker's UTC offset: a client in another zone would otherwise reject each fresh result for hours.
+The first version also rejected the fresh result of a task that had run past midnight, and executed it again. The call that started it now accepts it.
 
 **An import keeps the author's date only while the site lacks an input.** Executing would fail there. With the inputs, the partner gets today's answer.
 

@@ -1,6 +1,7 @@
 """The date is an input of the work that computes with it, and of no other."""
 
 import os
+import shutil
 
 import pytest
 
@@ -126,6 +127,22 @@ def test_only_a_task_that_computes_with_the_date_executes_again(tmp_path, create
     expected = set_local_date(project, is_next_day=True)
     result = project.run()
     assert (result.counts, result.texts[-1].split()[-4:]) == ({"select": 2, "load": 2}, [str(expected)] * 4)
+
+
+def test_task_that_read_the_date_before_midnight_executes_once(project):
+    zone_path = shutil.copy(project.environment["TZ"][1:], project.log_directory / "yesterday")
+    yesterday = set_local_date(project, is_next_day=False)
+    set_local_date(project, is_next_day=True)
+    task = (
+        "@recell.task\ndef select():\n    COUNT('select')\n"
+        f"    with unittest.mock.patch.dict(os.environ, TZ=':{zone_path}'):\n"
+        "        time.tzset()\n        today = datetime.date.today()\n"
+        "    time.tzset()\n    return today"
+    )
+    result = project.run(
+        ["import datetime, os, time, unittest.mock, recell", task, "print(select.submit().result())"]
+    )
+    assert (result.counts, result.texts[-1]) == ({"select": 1}, f"{yesterday}\n")
 
 
 def test_import_keeps_the_authors_date_only_while_inputs_are_absent(project, create_cluster, tmp_path):

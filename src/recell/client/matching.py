@@ -100,12 +100,16 @@ def _select_entries(candidates: list[Candidate], view: View, session: "Session")
     contents = filter(None, (item.entries[-1].effects for item in rejected))
     effects = load_available_records(session.store, contents, Effects) if rejected else {}
     for item in rejected:
-        if record := effects.get(item.entries[-1].effects):
-            if conflicts := _select_preconditions(item.changes, record):
-                item.conflicting_path = strip_selector(conflicts[0].subject)
-            elif item.submission_time and _are_changes_of_siblings(item.changes, record):
-                item.match = item.entries[-1]
-                item.observations = records[item.match.observations]
+        record = effects.get(item.entries[-1].effects)
+        # The date changes while a task runs, and a local call would keep the one that it had read too.
+        changes = [change for change in item.changes if change.kind is not ObservationKind.DATE]
+        if record and (conflicts := _select_preconditions(changes, record)):
+            item.conflicting_path = strip_selector(conflicts[0].subject)
+        elif item.submission_time and (
+            _are_changes_of_siblings(changes, record) if record else item.changes and not changes
+        ):
+            item.match = item.entries[-1]
+            item.observations = records[item.match.observations]
 
 
 def _fill_selections(

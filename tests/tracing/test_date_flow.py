@@ -35,6 +35,8 @@ def is_stamp(source, form=Form.READING):
         "start = now()\nprint(now() - start)\nstart, end = '2020', '2021'\nselect(start)",
         "start = '2020'\nselect(start)\nstart = now()\nprint(now() - start)",
         "start = now()\ndef select(start): return data[start:]",
+        "end = now()\nranges.sort(key=lambda end: -end)",
+        "today = now()\n__recell_magic__('%time select(date.today())')",
         "def work():\n    start = now()\n    return compute(), now() - start",
     ],
 )
@@ -78,6 +80,8 @@ def test_stamp_is_no_computation(source):
         "for index in range(2):\n    select(previous)\n    previous = now()",
         "def select(end=now()): pass",
         "def start():\n    global today\n    today = now()\nselect(today)",
+        "end = now()\ndef outer(start):\n    def inner(): print(end - start)\nstart = now()",
+        "def outer():\n    today = now()\n    def inner(): return data[:today]",
         "class Settings:\n    end = now()",
     ],
 )

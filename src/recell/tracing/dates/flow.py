@@ -177,7 +177,7 @@ class _Flow:
         if (code := self._select_code(target, is_forward=True)) is None:
             return None
         uses = []
-        for node in _walk_nodes(code):
+        for node in _walk_nodes(code, target.id):
             match node:
                 case ast.Name(target.id, ast.Load()):
                     uses.append(node)
@@ -193,7 +193,7 @@ class _Flow:
             return ast.dump(node) == ast.dump(self._call)
         bindings = [
             item
-            for item in _walk_nodes(self._select_code(node, is_forward=False) or ())
+            for item in _walk_nodes(self._select_code(node, is_forward=False) or (), node.id)
             if node.id in _list_bound_names(item)
         ]
         return bool(bindings) and all(
@@ -206,33 +206,39 @@ class _Flow:
     def _select_code(self, name: ast.Name, *, is_forward: bool) -> list[ast.AST] | None:
         """Return the code that may use the value after `name`, or bind the one before it, if it is known."""
         scope = self._index.find_scope(name)
-        if isinstance(scope, _FUNCTIONS) and _is_local_name(name.id, scope):
-            return [scope]
-        if not self._has_all_globals or isinstance(scope, ast.ClassDef):
+        if isinstance(scope, ast.ClassDef):
+            return None
+        for ancestor in self._index.iterate_ancestors(name):
+            if _is_local_name(name.id, ancestor):
+                return list(ast.iter_child_nodes(ancestor))
+        if not self._has_all_globals:
             return None
         module = self._index.module
         if scope is not module:
             return [module]
         # A function may be called at any time. Top-level statements count up to one that rebinds the name.
         code: list[ast.AST] = [
-            node
-            for node in self._index.parents
-            if isinstance(node, _FUNCTIONS) and not _is_local_name(name.id, node)
+            node for node in _walk_nodes([module], name.id) if isinstance(node, _FUNCTIONS)
         ]
         *_, own_statement, _ = self._index.iterate_ancestors(name)
         position = module.body.index(own_statement)  # type: ignore[arg-type]
         if not _is_rebinding(own_statement, name.id):
             code.append(own_statement)
         for statement in module.body[position + 1 :] if is_forward else reversed(module.body[:position]):
-            if not isinstance(statement, _FUNCTIONS) or not _is_local_name(name.id, statement):
-                code.append(statement)
+            code.append(statement)
             if _is_rebinding(statement, name.id):
                 break
         return code
 
 
-def _walk_nodes(roots: Iterable[ast.AST]) -> Iterator[ast.AST]:
-    return (node for root in roots for node in ast.walk(root))
+def _walk_nodes(roots: Iterable[ast.AST], name: str = "") -> Iterator[ast.AST]:
+    """Yield `roots` and their descendants, apart from the functions that have their own variable `name`."""
+    pending = list(roots)
+    while pending:
+        node = pending.pop()
+        if not (name and _is_local_name(name, node)):
+            yield node
+            pending += ast.iter_child_nodes(node)
 
 
 def _get_callee_name(call: ast.Call) -> str:
@@ -251,8 +257,10 @@ def _list_bound_names(node: ast.AST) -> list[str]:
     return []
 
 
-def _is_local_name(name: str, function: ast.FunctionDef | ast.AsyncFunctionDef | ast.Lambda) -> bool:
-    """Return whether every `name` in `function`, including its defaults, is a variable of its own."""
+def _is_local_name(name: str, function: ast.AST) -> bool:
+    """Return whether `function` is one in which every `name`, its defaults included, is its own variable."""
+    if not isinstance(function, _FUNCTIONS):
+        return False
     body = function.body if isinstance(function.body, list) else [function.body]
     declarations = (node for node in _walk_nodes(body) if isinstance(node, ast.Global | ast.Nonlocal))
     header = _walk_nodes([function.args, *getattr(function, "decorator_list", ())])
@@ -282,7 +290,7 @@ def _may_look_up_name(call: ast.Call, name: str) -> bool:
         return not call.args
     texts = (node.value for node in ast.walk(call) if isinstance(node, ast.Constant))
     return callee_name in _EVALUATORS and any(
-        isinstance(text, str) and re.search(rf"\b{re.escape(name)}\b", text) for text in texts
+        isinstance(text, str) and re.search(rf"(?<![\w.]){re.escape(name)}\b", text) for text in texts
     )
 
 

@@ -56,7 +56,7 @@ def test_task_depends_on_the_named_changes_of_a_notebook_but_not_on_caches(proje
         cells = [
             "import functools, recell, string, units",
             "\n".join(CHANGES).replace("VALUE", str(value)),
-            f"functools.cache, units.connect(), units.convert({cached_value})",
+            f"functools.cache, units.cache.clear(), units.connect(), units.convert({cached_value})",
             build_call(CHANGES.values()),
         ]
         result = project.run(cells)
@@ -93,3 +93,21 @@ def test_named_change_that_cannot_be_sent_fails_unless_the_task_repeats_it(proje
     assert f"changed {name} in units" in result.process.stderr and not result.counts
     task = f"def get_size():\n  {statement}\n  return units.size\nrecell.task(get_size).submit().result()"
     assert project.run([*cells, task]).texts[-1] == "1\n"
+
+
+def test_dask_function_runs_in_the_kernel_if_a_named_change_cannot_be_sent(project):
+    cells = [
+        "import dask, units\nunits.unit = (item for item in ())",
+        "print(dask.delayed(lambda: type(units.unit).__name__)().compute())",
+    ]
+    assert project.run(cells).texts[-1] == "generator\n"
+
+
+def test_function_of_a_dask_client_gets_the_named_changes(project):
+    cells = [
+        "import dask, distributed, units\nclient = distributed.Client()",
+        "units.register_offset('kelvin', VALUE)",
+        "print(dask.delayed(lambda: units.get_offset('kelvin'))().compute())",
+    ]
+    for value in ("2", "3"):
+        assert project.run([source.replace("VALUE", value) for source in cells]).texts[-1] == f"{value}\n"

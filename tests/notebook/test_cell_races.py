@@ -79,7 +79,9 @@ def test_lookup_before_the_verdict_restores_the_winner(cluster, monkeypatch):
     """The lookup sees only the later entry, and the rival arrives before that entry's owner looks for it."""
     code, state, cells = os.urandom(32), State(), []
     prepare_save(code, "left", State(settings={"left": b"other"}))[1].save_cell()
-    (index, delayed), (_, rival) = (prepare_save(code, name, state) for name in ("right", "left"))
+    (index, delayed), (rival_index, rival) = (prepare_save(code, name, state) for name in ("right", "left"))
+    # The rival's check before its own publication precedes the later entry.
+    rival_index.list_candidates = lambda *_: vars(rival_index).pop("list_candidates") and []
     publish_entries, list_candidates = index.publish_entries, index.list_candidates
 
     def publish_before_lookup(*arguments):

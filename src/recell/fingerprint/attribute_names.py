@@ -11,16 +11,15 @@ from recell.fingerprint.code_analysis import analyze_code, iterate_code
 _REFLECTIVE_NAMES = frozenset(
     {"__dict__", "__getattribute__", "attrgetter", "getattr", "getmembers", "setattr", "vars"}
 )
-_MUTATING_METHODS = frozenset(
-    {"add", "append", "clear", "discard", "extend", "insert", "pop", "remove", "setdefault", "update"}
-)
+# Code that only removes items, as in `library.cache.clear()`, says nothing about those that are added later.
+_MUTATING_METHODS = frozenset({"add", "append", "extend", "insert", "setdefault", "update"})
 
 
 @dataclass
 class AttributeNames:
     """`accessed` includes `stored`, which are assigned or deleted on another object than `self`.
 
-    `mutated` are the attributes and globals that hold a container whose items the code changes.
+    `mutated` are the attributes and globals that hold a container in which the code stores items.
     """
 
     accessed: set[str] = field(default_factory=set)
@@ -50,7 +49,7 @@ def find_attribute_names(code: CodeType) -> AttributeNames:
             operation, argument = instruction.opname, instruction.argval
             start = instruction.positions and (instruction.positions.lineno, instruction.positions.col_offset)
             is_load = operation.startswith("LOAD_") and instruction.opcode in dis.hasname
-            if operation in ("STORE_SUBSCR", "DELETE_SUBSCR") or (is_load and argument in _MUTATING_METHODS):
+            if operation == "STORE_SUBSCR" or (is_load and argument in _MUTATING_METHODS):
                 names.mutated.update([last_names[start]] if start in last_names else ())
             elif is_load:
                 last_names[start] = argument

@@ -167,11 +167,14 @@ def test_run_that_goes_back_keeps_the_updates_of_earlier_cells(project, sources)
     ],
 )
 @pytest.mark.parametrize("separator", ["cell", "line"])
-def test_run_that_goes_back_restores_an_input_that_it_has_replaced(project, change, separator):
+def test_replay_never_reads_an_input_that_the_run_has_replaced(project, change, separator):
     path = project.write_file("depths", "3")
     cells = [IMPORTS, "values = (item for item in Path('depths').read_text().split())"]
     project.run(cells)
     cells += [change, "print(*values)"] if separator == "cell" else [f"{change}\nprint(*values)"]
+    if separator == "cell":
+        assert "depths has changed since cell 2 used it" in project.run(cells, exit_code=1).process.stderr
+        path.write_text("3")
     result = project.run(cells)
     assert result.texts[-1] == "3\n"
     assert not path.exists() or path.read_text() == "30"

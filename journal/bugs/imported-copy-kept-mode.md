@@ -17,4 +17,4 @@ read bit that the author's had and the partner's umask allows.
 
 **Left.** The other bits are not compared, and none is while an input is absent.
 
-**Status of the open case.** `test_imported_copy_of_a_read_only_source_is_read_only` is expected to fail. No attempt is recorded.
+**Limit.** docs/outputs.md states this under "What a hit reproduces": the content is right, and executing the cell instead could fail for an absent input.

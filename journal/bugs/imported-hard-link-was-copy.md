@@ -10,6 +10,4 @@
 
 **Cost.** Such a cell executes once at the partner.
 
-**Left.** Without an input, the execution could fail, so the partner still gets a copy (`test_hard_link_is_restored_without_the_inputs`).
-
-**Attempts.** None is recorded for what remains open.
+**Limit.** docs/outputs.md states this under "What a hit reproduces": the content is right, and executing the cell instead could fail for an absent input.

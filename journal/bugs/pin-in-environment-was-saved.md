@@ -20,6 +20,7 @@ decodes from a visible file is saved in the store.
 **The bundle.** `export` refuses a run with such a value, or with the digest of a variable that is not known to be public, unless `--allow-env` names it
 (`bundle/variable_disclosure.py`, `test_export_that_would_reveal_a_pin_is_refused`). My first plan was to replace the digests, as for URLs. That protects nothing: a task keeps its variant, which is a hash of
 observations that are otherwise all in the bundle, and the digest of a cell's setting is part of the fingerprints of later cells. A notebook that loads `.env` now needs one option per variable, or a pattern.
+A public variable is refused too if a loaded library names it: in one probe with the geospatial libraries, `PROJECT` was, and `GROUP` and `MODULEPATH` were not.
 An observation of libraries also has one digest of all variables together, as a hint. Guessing from it needs every other variable of the author's shell.
 
 **No fix is possible in the store.** Reuse between colleagues means that the store's content lets a client decide whether its value equals the author's. That is an oracle for guesses. I checked the ways around it:

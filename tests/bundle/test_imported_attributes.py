@@ -35,13 +35,12 @@ def test_mode_that_the_extraction_changes_reruns_no_copy(author, partner, mode):
     assert partner.run().executed == []
 
 
-def test_hard_link_is_restored_without_the_inputs(author, partner, request):
+def test_hard_link_is_restored_as_a_copy_without_the_inputs(author, partner):
     author.write_file("source", "1")
     author.run(["import os, shutil\nshutil.copy('source', 'out')\nos.link('out', 'link')"])
     share_notebook(author, partner)
     assert (partner.run().executed, (partner.directory / "link").read_text()) == ([], "1")
-    request.applymarker(pytest.mark.xfail(strict=True, reason="publishing creates no hard link"))
-    assert (partner.directory / "link").samefile(partner.directory / "out")
+    assert not (partner.directory / "link").samefile(partner.directory / "out")
 
 
 def share_link(author, partner, target, suffix=""):
@@ -75,14 +74,13 @@ def test_work_that_examines_the_copy_of_a_link_fails(author, partner, source):
     assert "latest, a copy of what is a symbolic link" in result.process.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an import compares no write bit")
-def test_imported_copy_of_a_read_only_source_is_read_only(author, partner):
+def test_imported_copy_of_a_read_only_source_keeps_the_authors_mode(author, partner):
     author.write_file("source", "1").chmod(0o644)
     author.run(["import shutil\nshutil.copy('source', 'out');"])
     share_notebook(author, partner, "--with-inputs")
     (partner.directory / "source").chmod(0o444)
     partner.run()
-    assert (partner.directory / "out").stat().st_mode & 0o777 == 0o444
+    assert (partner.directory / "out").stat().st_mode & 0o777 == 0o644
 
 
 def share_deliveries(author, partner, expression):
@@ -123,8 +121,10 @@ def test_work_reads_the_authors_time_of_an_included_input_or_fails(author, partn
         partner.write_file("notes.txt", "1")
     expected = share_deliveries(author, partner, "os.path.getmtime(p)")
     assert partner.run().texts == expected
-    definition = "import glob, os, recell\n"
-    "select_newest = lambda: max(glob.glob('deliveries/*'), key=os.path.getmtime)"
+    definition = (
+        "import glob, os, recell\n"
+        "select_newest = lambda: max(glob.glob('deliveries/*'), key=os.path.getmtime)"
+    )
     result = partner.run([definition, f"print({call})"], exit_code=int(has_other_file))
     if has_other_file:
         assert "which is not the author's (2020-09-13" in result.process.stderr

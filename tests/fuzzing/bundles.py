@@ -29,7 +29,7 @@ def choose_options(generator):
 def transfer_project(author, directory_name, cluster_file, export_options, import_options):
     """Return the project that a partner gets by importing the last run of `author` into `cluster_file`."""
     bundle_path = author.root / f"{directory_name}-bundle"
-    author.run_command("export", author.name, bundle_path, *export_options)
+    author.run_command("export", author.name, bundle_path, "--allow-env=*", *export_options)
     partner = Project(author.root, directory_name)
     partner.environment = author.environment | {
         "RECELL_CLUSTER": str(cluster_file),

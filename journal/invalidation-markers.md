@@ -20,7 +20,7 @@ discarded at once, so that scripts and other cells stop using them.
 A plain forced execution would repeat work in two ordinary cases, so the marker differs from it:
 
 - It carries the force id. An execution that is killed and started again keeps the results of the first attempt.
-- A call whose listed result `invalidate` removed can only have a newer one, as after a colleague's run, and that is kept.
+- For each listed call, `invalidate` indexes the entries that it left. Any other entry of that call is newer, as after a colleague's run, and is kept.
 
 A successful execution removes the marker. Another notebook obeys it only with the same variables and inputs.
 
@@ -31,6 +31,8 @@ that an earlier cell started, and would keep forcing one that outlives the cell.
 
 - That the marker matters only after a miss. The notebook that had forced the task had also saved a second entry of the cell, and the next run restored it.
   A lookup now discards every match while a marker holds.
+- That the client alone could keep newer results, from the cell's task tree. Parent tasks then discarded nested results that a script had recomputed. The promise check
+  reported that in both of its runs with `invalidate`. The lists are therefore in the index, where workers and subprocesses find them.
 - That the cell's own notebook should have to match its variables too. A variable that cannot be saved, such as a `Popen`, differs in every run.
 
 ## What it costs

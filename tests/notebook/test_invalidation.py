@@ -189,3 +189,13 @@ if not os.path.exists("output.txt"):
     project.run([source])
     assert project.run().executed == [1]
     assert " 3 task results" in project.run_command("invalidate", project.name, "--cell", "1").stdout
+
+
+def test_execution_after_invalidate_keeps_a_nested_result_that_was_recomputed_since(project):
+    definitions = "import recell\ncount_call = recell.task(lambda: COUNT('task'))"
+    call = "count_call.submit().result()"
+    project.run([definitions, f"recell.task(lambda: {call}).submit().result()"])
+    project.run_command("invalidate", project.name, "--cell", "2")
+    assert project.copy_for_colleague().run([definitions, call]).counts == {"task": 1}
+    result = project.run()
+    assert (result.executed, result.counts) == ([2], {})

@@ -92,3 +92,7 @@ def invalidate_only_cells() -> None:
         "recell.notebook.saving.invalidation",
         lambda module: vars(module).update(load_task_tables=find_no_tasks),
     )
+    call_after_import(
+        "recell.notebook.saving.forced_execution",
+        lambda module: vars(module).update(publish_invalidation_marker=lambda *arguments: None),
+    )

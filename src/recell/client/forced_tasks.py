@@ -3,14 +3,18 @@
 import asyncio
 import contextlib
 import itertools
-from collections.abc import Collection
 from typing import TYPE_CHECKING
 
 from recell.client.failures import TaskError
 from recell.client.lost_results import discard_tasks, load_task_results
 from recell.client.matching import find_matches
 from recell.cluster.imports import wait_for_task_entries
-from recell.execution.force_markers import make_execution_marker, make_force_marker
+from recell.execution.force_markers import (
+    make_execution_marker,
+    make_force_marker,
+    make_survivor_entry,
+    make_survivor_key,
+)
 from recell.execution.task_context import get_task_context
 from recell.formats.digest import Digest
 from recell.formats.entry import SHARED_NAMESPACE, EntryKind, make_key
@@ -22,15 +26,10 @@ if TYPE_CHECKING:
 
 
 class ForcedTasks:
-    """Keeps the results of the execution `force_id`, which its equal calls share.
+    """Keeps the results of the execution `force_id`, and those that are newer than its `invalidate`."""
 
-    It also keeps `discarded_tasks`, by fingerprint and variant: one that has a result has been recomputed.
-    """
-
-    def __init__(
-        self, session: "Session", force_id: bytes, discarded_tasks: Collection[tuple[Digest, bytes]] = ()
-    ) -> None:
-        self._session, self._force_id, self._discarded_tasks = session, force_id, discarded_tasks
+    def __init__(self, session: "Session", force_id: bytes) -> None:
+        self._session, self._force_id = session, force_id
         self._lock = asyncio.Lock()
         self._marker = make_execution_marker(self._force_id)
         self._is_nested = get_task_context() is not None
@@ -62,9 +61,7 @@ class ForcedTasks:
             entries = {
                 (fingerprint, match[0].variant): match[0]
                 for fingerprint, match in zip(fingerprints, matches, strict=True)
-                if match
-                and (fingerprint, match[0].variant) not in visited
-                and (fingerprint, match[0].variant) not in self._discarded_tasks
+                if match and (fingerprint, match[0].variant) not in visited
             }
             markers = [
                 make_force_marker(self._force_id, make_key(EntryKind.TASK, fingerprint), entry)[0]
@@ -72,6 +69,10 @@ class ForcedTasks:
             ]
             for name in list(itertools.compress(entries, await store.client.lookup(markers))):
                 del entries[name]
+            survivor_keys = [make_survivor_key(self._force_id, fingerprint) for fingerprint, _ in entries]
+            for name, survivors in zip(list(entries), await store.client.lookup(survivor_keys), strict=True):
+                if survivors and make_survivor_entry(entries[name]) not in survivors:
+                    del entries[name]
             if entries and self._is_nested and not (await store.client.lookup([self._marker[0]]))[0]:
                 raise TaskError("The execution of the forced cell that submitted this task has ended")
             with contextlib.suppress(ContentMissingError):

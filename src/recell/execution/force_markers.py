@@ -1,7 +1,7 @@
-"""Index entries that tell the results of one execution of a `%%recell force` cell from all others."""
+"""Index entries that tell the results of one execution of a forced cell from all others."""
 
 from recell.formats.content import INLINE_TAG
-from recell.formats.digest import hash_parts
+from recell.formats.digest import Digest, hash_parts
 from recell.formats.entry import Entry, EntryKind, Key, make_key
 
 
@@ -14,3 +14,15 @@ def make_force_marker(force_id: bytes, key: Key, entry: Entry) -> tuple[Key, Ent
 def make_execution_marker(force_id: bytes) -> tuple[Key, Entry]:
     """Return what the index has from the first call of the forced cell until its tasks have finished."""
     return make_key(EntryKind.TASK, hash_parts(b"forced execution", force_id)), Entry(b"", INLINE_TAG)
+
+
+def make_survivor_key(force_id: bytes, fingerprint: Digest) -> Key:
+    """Return the key under which `invalidate` lists the entries that it left of a call that it discarded.
+
+    The execution `force_id` keeps any other entry of that call, because it is newer.
+    """
+    return make_key(EntryKind.TASK, hash_parts(b"surviving entries", force_id, fingerprint))
+
+
+def make_survivor_entry(entry: Entry) -> Entry:
+    return Entry(hash_parts(entry.variant), INLINE_TAG)

@@ -25,5 +25,5 @@ def command(name: str, index: int) -> None:
     session.use_namespace(checkpoint.run.namespace)
     tasks = invalidate_cell(session, cell)
     task_count = len(tasks | invalidate_file_writers(session, checkpoint, index))
-    publish_invalidation_marker(session, checkpoint.run.name, cell)
+    publish_invalidation_marker(session, checkpoint.run.name, cell, {fingerprint for fingerprint, _ in tasks})
     click.echo(f"Discarded cell {index} of {checkpoint.run.name} and {task_count:,} task results")

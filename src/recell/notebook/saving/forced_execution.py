@@ -5,17 +5,17 @@ from a subprocess, or not be saved yet. It leaves a marker instead, which forces
 the cell (journal/invalidation-markers.md).
 """
 
-import contextlib
 import os
 from collections.abc import Collection
 from typing import TYPE_CHECKING
 
-from recell.client.lost_results import load_task_results
 from recell.client.session import Session
+from recell.execution.force_ids import FORCE_ID_SIZE
+from recell.execution.force_markers import make_survivor_entry, make_survivor_key
 from recell.formats.checkpoint import IndexedEntry
+from recell.formats.content import INLINE_TAG
 from recell.formats.digest import DIGEST_SIZE, Digest, hash_parts
-from recell.formats.entry import Entry, EntryKind, make_key
-from recell.formats.errors import ContentMissingError
+from recell.formats.entry import SELECTOR, SHARED_NAMESPACE, Entry, EntryKind, make_key
 from recell.notebook.cell_index import CellIndex, SavedCell, compute_marker_fingerprint
 from recell.notebook.cell_source import CellSource
 
@@ -23,12 +23,32 @@ if TYPE_CHECKING:
     from recell.client.task_log import TaskLog
 
 
-def publish_invalidation_marker(session: Session, notebook_name: str, cell: SavedCell) -> None:
-    """The marker is the entry of `cell` under another key. Its variant has the notebook and a random id."""
+def publish_invalidation_marker(
+    session: Session, notebook_name: str, cell: SavedCell, discarded_fingerprints: Collection[Digest]
+) -> None:
+    """The marker is the entry of `cell` under another key. Its variant has the notebook and the force id."""
     variant = hash_parts(notebook_name.encode()) + os.urandom(DIGEST_SIZE)
-    marker = Entry(variant, cell.entry.result, cell.entry.observations, tasks=cell.entry.tasks)
+    _publish_survivors(session, variant[-FORCE_ID_SIZE:], list(discarded_fingerprints))
+    marker = Entry(variant, cell.entry.result, cell.entry.observations)
     key = make_key(EntryKind.CELL, compute_marker_fingerprint(cell.record.code), session.namespace)
     session.store.publish([(key, marker)])
+
+
+def _publish_survivors(session: Session, force_id: bytes, fingerprints: list[Digest]) -> None:
+    """A call with archived entries gets no list, so the forced execution keeps none of its results."""
+    survivors: dict[Digest, list[Entry]] = {fingerprint: [] for fingerprint in fingerprints}
+    for namespace in {session.namespace, SHARED_NAMESPACE}:
+        keys = [make_key(EntryKind.TASK, fingerprint, namespace) for fingerprint in fingerprints]
+        for fingerprint, entries in zip(fingerprints, session.store.lookup(keys), strict=True):
+            survivors[fingerprint] += entries
+    session.store.publish(
+        [
+            (make_survivor_key(force_id, fingerprint), item)
+            for fingerprint, entries in survivors.items()
+            if not any(entry.flags & SELECTOR for entry in entries)
+            for item in (Entry(b"", INLINE_TAG), *map(make_survivor_entry, entries))  # No list is empty.
+        ]
+    )
 
 
 def select_invalidation_markers(index: CellIndex, notebook_name: str, source: CellSource) -> list[Entry]:
@@ -49,22 +69,15 @@ class ForcedExecution:
 
     def __init__(self, session: Session, source: CellSource, markers: list[Entry], tasks: "TaskLog") -> None:
         from recell.client.forced_tasks import ForcedTasks
-        from recell.execution.force_ids import FORCE_ID_SIZE
 
         self._session, self._tasks = session, tasks
         fingerprint = compute_marker_fingerprint(source.digest)
         self._markers = [IndexedEntry(EntryKind.CELL, fingerprint, marker) for marker in markers]
-        discarded_tasks: Collection[tuple[Digest, bytes]] = ()
         # With the marker's id, a repetition of an interrupted execution keeps the results of the first.
         tasks.force_id = (
             os.urandom(FORCE_ID_SIZE) if source.is_forced else markers[-1].variant[-FORCE_ID_SIZE:]
         )
-        if not source.is_forced:
-            with contextlib.suppress(ContentMissingError):
-                discarded_tasks = session.store.run(
-                    load_task_results(session.store.contents, [markers[-1].tasks])
-                )
-        self._forced_tasks = ForcedTasks(session, tasks.force_id, discarded_tasks)
+        self._forced_tasks = ForcedTasks(session, tasks.force_id)
         tasks.discard_results = self._forced_tasks.discard_results
 
     def finish_execution(self, has_raised: bool) -> None:

@@ -5,13 +5,14 @@ import random
 import pytest
 
 from recell.execution.messages import Call
-from recell.execution.protocol import Lease
+from recell.execution.protocol import Lease, Stall
 from recell.execution.worker.attempts import (
     RESUBMISSION_TIMEOUT,
     AttemptState,
     AttemptTable,
     Reclaim,
     Release,
+    ReportStall,
     Revoke,
 )
 
@@ -38,6 +39,7 @@ def test_each_attempt_is_released_once_at_its_own_queue(table):
 
 def test_attempt_passes_through_its_states_and_ends_with_its_report(table):
     record = table.records[b"a"]
+    assert not table.start_effect(b"a")
     table.grant_lock(b"a")
     assert (record.state, table.records[b"b"].state) == (AttemptState.EXCLUSIVE, AttemptState.LEASED)
     table.start_report([b"a"])
@@ -78,6 +80,19 @@ def test_following_attempt_keeps_its_claim_although_its_process_is_revoked(table
     add_lease(table, "first", b"a")
     assert table.stop_following(b"a", record) == []
     assert table.records[b"a"].state is AttemptState.LEASED
+
+
+def test_stalled_or_second_attempt_must_win_its_race_before_an_effect_or_a_report(table):
+    stall = Stall(b"a", 1.0, "was blocked")
+    add_lease(table, "first", b"c", is_second_attempt=True)
+    assert table.record_stall(stall) == [ReportStall("first", stall)]
+    assert [table.start_effect(b"a"), table.start_effect(b"a")] == [True, False]
+    assert table.start_report([b"a", b"b", b"c"]) == {b"c"}
+
+
+def test_stall_is_not_reported_after_an_effect(table):
+    table.start_effect(b"a")
+    assert table.record_stall(Stall(b"a", 1.0, "was blocked")) == []
 
 
 @pytest.mark.parametrize("seed", range(20))

@@ -121,15 +121,18 @@ class QueueDriver:
         for lane in self.queue.lanes:
             waiters = [waiter for batch in lane.batches for waiter in batch.waiters]
             assert all(waiter.tasks in task_sets for waiter in waiters)
-            queued = {waiter: holder for holder, item in lane.backlogs.items() for waiter in item.waiters}
+            backlogs = lane.backlogs | lane.repeats
+            queued = {waiter: key for key, item in backlogs.items() for waiter in item.waiters}
             assert queued == {
-                waiter: waiter.tasks.holder for waiter in waiters if waiter.tasks.state is TaskState.QUEUED
+                waiter: waiter.tasks.exclusion or waiter.tasks.holder
+                for waiter in waiters
+                if waiter.tasks.state is TaskState.QUEUED
             }
             assert lane.queued_count == sum(len(waiter.calls) for waiter in queued)
             assert lane.held_size == sum(len(waiter.calls) * waiter.tasks.held_size for waiter in queued)
-            for backlog in lane.backlogs.values():
+            for backlog in backlogs.values():
                 assert backlog.count == sum(len(waiter.calls) for waiter in backlog.waiters) > 0
-                assert backlog.holder or backlog in lane.open_backlogs
+                assert backlog.holder or (backlog in lane.open_backlogs) != (backlog in lane.repeats.values())
             assert set(lane.open_backlogs) <= set(lane.backlogs.values())
             assert lane.open_count == sum(backlog.count for backlog in lane.open_backlogs)
             claimed_count = sum(len(waiter.calls) for waiter in waiters if waiter.tasks.claimant)

@@ -19,10 +19,20 @@ from tests.promises.defects import WORKER_TMPDIR
 from tests.promises.history import History
 from tests.promises.slowness import slow_down_node
 from tests.support.cluster import LocalCluster, wait_until
+from tests.support.sick_workers import throttle_tasks
 
 TARGETS = ("store", "worker", "etcd", "controller", "etcd-leader")
 ACTIONS = ("kill", "pause", "replace-disk", "corrupt-disk", "corrupt-index", "fill-disk", "flap")
-ACTIONS += ("copy-disk", "revert-disk", "slow-disk", "slow-cpu", "slow-link")
+ACTIONS += (
+    "copy-disk",
+    "revert-disk",
+    "slow-disk",
+    "slow-cpu",
+    "slow-link",
+    "freeze-tasks",
+    "throttle-tasks",
+)
+TASK_CPU_SHARES = {"freeze-tasks": 0.0, "throttle-tasks": 0.05}
 SLOW_DELAYS = {"disk": 2.0, "cpu": 0.9, "link": 0.4}
 FLAPPING_DOWNTIME, FLAPPING_UPTIME = 2, 5
 RECOVERY_TIMEOUT = 12
@@ -91,6 +101,9 @@ class FaultInjector:
         elif action.startswith("slow-"):
             resource = action.removeprefix("slow-")
             with slow_down_node(cluster, node_id, resource, SLOW_DELAYS[resource]):
+                time.sleep(duration)
+        elif action in TASK_CPU_SHARES:
+            with throttle_tasks(cluster, node_id, TASK_CPU_SHARES[action]):
                 time.sleep(duration)
         elif action == "flap":
             while time.monotonic() < deadline:

@@ -64,6 +64,8 @@ class DeferredFailure(Exception):
             exception.__cause__ = RemoteTraceback("\n" + failure.traceback.rstrip())
         if failure.traceback or failure.argument_reprs:
             exception.add_note(f"In task {self.task_name}({', '.join(failure.argument_reprs)})")
+        if failure.origin.worker:
+            exception.add_note(f"On worker {failure.origin.worker}")
         if type(exception).__name__ == "UndefinedVariableError":
             exception.add_note(
                 "A task has only the globals that its code names. Use local_dict for this one."

@@ -62,6 +62,7 @@ class Candidate(Selection):
     searches: list[Observation] = []  # Those of a volatile execution, whose entry lacks them.
     conflicting_path: str = ""
     has_type_conflict: bool = False
+    worker: str = ""  # That of the execution, if it is known.
 
     def list_unconfirmed_trees(self, entries: list[Entry]) -> list[Content]:
         if self.submission_time and len(entries) == 1:

@@ -17,9 +17,10 @@ from recell.client.lineage import Lineage
 from recell.client.lost_results import flag_entries
 from recell.client.matching import Candidate, match_candidates
 from recell.client.private_worker import PrivateWorker
+from recell.client.sick_workers import SickWorkers, take_doubtful_outcomes
 from recell.cluster.embedded import restart_embedded_worker
 from recell.cluster.imports import wait_for_task_entries
-from recell.execution.messages import Call, Failure, Outcomes, TaskGroup
+from recell.execution.messages import Call, Failed, Failure, Outcomes, TaskGroup, Volatile
 from recell.execution.queue_client import QueueClient
 from recell.execution.submission import Submission
 from recell.execution.task_context import list_ancestors
@@ -50,6 +51,7 @@ class Resolver:
         self.unlogged_failures: dict[int, list[DeferredFailure]] = {}
         self.private_worker = PrivateWorker(session.config, session.notify)
         self._abandoned = AbandonedTasks(self.private_worker)
+        self._sick_workers = SickWorkers(session.store.client)
         self._batch_workers = BatchWorkers(session.notify)
         self._session = session
         self._store = session.store
@@ -154,6 +156,7 @@ class Resolver:
                     call.affinity = batch.affinities[index]
                 for call in calls if (ancestors := list_ancestors()) else ():
                     call.ancestors = ancestors
+                self._sick_workers.apply_avoidance(batch, indices, calls)
                 batch.first_missed_fingerprint = (
                     batch.first_missed_fingerprint or batch.fingerprints[indices[0]]
                 )
@@ -184,6 +187,9 @@ class Resolver:
         submission_time = time.time()
 
         def receive_outcomes(outcomes: Outcomes) -> None:
+            if doubtful := take_doubtful_outcomes(outcomes):
+                review = self._review_outcomes(batch, indices, calls, doubtful, submission_time)
+                self._background.start_producer(review, [(batch, [indices[item] for item in doubtful])])
             self._apply_outcomes(batch, indices, calls, outcomes, submission_time)
             if not submission.pending_count:
                 submissions.discard(submission)
@@ -193,6 +199,24 @@ class Resolver:
         submissions = self._submissions.setdefault(batch, set())
         submission = self._queue.submit(group, calls, receive_outcomes, fail_tasks, self._session.notify)
         submissions.add(submission)
+
+    async def _review_outcomes(
+        self,
+        batch: Batch,
+        indices: list[int],
+        calls: list[Call],
+        doubtful: dict[int, Failed | Volatile],
+        submission_time: float,
+    ) -> None:
+        """Apply the `doubtful` outcomes that stand, and execute the other tasks on other workers."""
+        outcomes, repeated = await self._sick_workers.review_outcomes(
+            batch, indices, doubtful, submission_time
+        )
+        self._apply_outcomes(batch, indices, calls, outcomes, submission_time)
+        if repeated:
+            await self._enqueue_misses(
+                {batch: {indices[item]: tuple(calls[item].rejected_variants) for item in repeated}}
+            )
 
     def _apply_outcomes(
         self, batch: Batch, indices: list[int], calls: list[Call], outcomes: Outcomes, submission_time: float
@@ -209,7 +233,9 @@ class Resolver:
                 # A flagged entry stays, and may still match, if the new execution has another variant.
                 entries = [item for item in saved.entries if not item.flags & DIGEST_ONLY] or saved.entries
                 self._candidates.append(
-                    Candidate(batch, indices[saved.index], entries, saved.executed, own_time)
+                    Candidate(
+                        batch, indices[saved.index], entries, saved.executed, own_time, worker=saved.worker
+                    )
                 )
             else:
                 batch.executed_count += saved.executed
@@ -292,6 +318,7 @@ class Resolver:
         hits: dict[Batch, dict[int, bytes]] = {}
         lost_entries = []
         shared_samples: dict[Batch, list[int]] = {}
+        mismatches: list[Candidate] = []
         for candidate in candidates:
             batch, index, match = candidate.batch, candidate.index, candidate.match
             if match and (missed := candidate.missed_inputs):
@@ -325,6 +352,7 @@ class Resolver:
                     lost_entries.append((_TASK_PREFIX + batch.fingerprints[index], candidate.lost_entry))
                 elif candidate.is_executed:
                     batch.require_versions(find_required_versions(candidate.changes))
+                    mismatches.append(candidate)
                 if len(batch.changed_observations) < MAX_EXPLAINED_CHANGES:
                     batch.changed_observations += candidate.changes[:1]
                 misses.setdefault(batch, {})[index] = tuple(candidate.rejected_variants)
@@ -334,6 +362,7 @@ class Resolver:
         for part in shared_samples.items():
             self._background.start_producer(self._separate_samples(*part), [part])
         await flag_entries(self._store.client, lost_entries)
+        await self._sick_workers.record_mismatches(mismatches)
         await self._enqueue_misses(misses)
 
     async def _repeat_conflicting(self, candidate: Candidate) -> None:
@@ -398,8 +427,9 @@ class Resolver:
             change
         )
         return InputMismatchError(
-            f"The worker that ran {name} and this client see different inputs ({description}; the worker saw "
-            f"state {change.state.hex()[:12]}). Mount the same data on both, or pass it as recell.File(path)"
+            f"The worker that ran {name} and this client see different inputs ({description}; "
+            f"{candidate.worker or 'the worker'} saw state {change.state.hex()[:12]}). "
+            "Mount the same data on both, or pass it as recell.File(path)"
         )
 
 

@@ -59,7 +59,8 @@ class Call(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
 
     `affinity` is a hash that identifies some input data, and its size in bytes. Calls with one hash prefer
     the same worker, whose page cache then has the data.
-    A call that `is_resubmitted` may have another attempt.
+    A call that `is_resubmitted` may have another attempt. It runs on one of the `avoided_workers`, which are
+    node ids, only if no other worker can run it.
     """
 
     key: Key
@@ -69,19 +70,33 @@ class Call(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     affinity: tuple[int, int] | None = None
     ancestors: Sequence[Ancestor] = ()
     is_resubmitted: bool = False
+    avoided_workers: Sequence[str] = ()
 
 
 class Saved(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     """The committed entry list of call `index`. The receiver validates it against its own view.
 
     `executed` is true for the one call that caused the execution. If it `is_merged`, that call has
-    been withdrawn, and the execution may have begun before this one.
+    been withdrawn, and the execution may have begun before this one. If the result has inputs, `worker` is
+    the node id of that execution.
     """
 
     index: int
     entries: list[Entry]
     executed: bool = False
     is_merged: bool = False
+    worker: str = ""
+
+
+class Origin(msgspec.Struct, array_like=True, frozen=True):
+    """The `worker` of an outcome that is not saved, and the files and listings that it found absent there.
+
+    Their subjects are absolute. If it `is_repeatable`, the attempt changed no real file and used no network.
+    """
+
+    worker: str = ""
+    absent_inputs: tuple[Observation, ...] = ()
+    is_repeatable: bool = False
 
 
 class Volatile(msgspec.Struct, array_like=True, gc=False):
@@ -96,6 +111,7 @@ class Volatile(msgspec.Struct, array_like=True, gc=False):
     has_modified_in_place: bool = False
     updated_files: list[UpdatedFile] = []
     searches: list[Observation] = []
+    origin: Origin = Origin()
 
 
 class Failure(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -105,6 +121,7 @@ class Failure(msgspec.Struct, frozen=True, omit_defaults=True):
     worker) or if it cannot be serialized. `message` is always set, and names the task in the first case.
     `may_have_external_effect` says that the task opened a connection or was volatile.
     Under an import, `searches` has what the task and its failed nested tasks looked for.
+    `system_error` names the kind of failure if the machine may have caused it, and the attempt may repeat.
     The last three fields ask the client to submit the call again: to a worker under the user's own account
     if it `needs_own_account`, with `View.staging_directory` set to `staging_directory`, and without staging
     if it `needs_real_files`.
@@ -120,6 +137,8 @@ class Failure(msgspec.Struct, frozen=True, omit_defaults=True):
     may_have_external_effect: bool = False
     task_tree: Content = NO_CONTENT  # Of the nested tasks that had finished.
     searches: tuple[Observation, ...] = ()
+    origin: Origin = Origin()
+    system_error: str = ""
     needs_own_account: bool = False
     staging_directory: str = ""
     needs_real_files: bool = False

@@ -6,7 +6,7 @@ from typing import TypeAlias
 import msgspec
 
 from recell.cluster.key_access import KeyProof
-from recell.execution.messages import Call, Failure, Outcomes
+from recell.execution.messages import Call, Failure, Origin, Outcomes
 from recell.formats.batches import split_by_size
 from recell.formats.blob import Blob
 from recell.formats.content import Content
@@ -25,6 +25,8 @@ GroupId: TypeAlias = bytes
 FUNCTION_ID_SIZE = 8
 HEARTBEAT_INTERVAL = 1.0
 CLAIM_TIMEOUT = 4.0
+# A task counts as stalled for this many seconds after its worker has last said so.
+STALL_REPORT_TIMEOUT = 1.0
 # The size at which a list of calls or failures continues in another message.
 MESSAGE_SIZE = 16 << 20
 # A lease should occupy a slot for this long: enough to amortize its round trips and fsyncs.
@@ -116,6 +118,7 @@ class BatchUpdate(msgspec.Struct, omit_defaults=True):
     error: bytes = b""
     slot_count: int = 0
     redirected_indexes: list[int] = []
+    notice: str = ""  # For the user.
 
 
 SUBMIT = Method("queue.submit", SubmitRequest, None)
@@ -142,12 +145,40 @@ class WorkerInfo(msgspec.Struct, frozen=True):
     owner: str | None = None
     address: str = ""
     can_read_keys: bool = False
+    host: str = ""
 
 
 class WorkerCondition(msgspec.Struct, frozen=True):
-    """`written_directories` has the `View.directory` of the worker's attempts that change real files."""
+    """`written_directories` has the `View.directory` of the worker's attempts that change real files.
+
+    A worker that `is_quarantined` gets only the tasks that no other can run.
+    """
 
     written_directories: frozenset[str] = frozenset()
+    is_quarantined: bool = False
+
+
+class Stall(msgspec.Struct, array_like=True):
+    """The machine has held up an attempt for `duration` seconds. `cause` is a predicate in the past tense."""
+
+    task_id: TaskId
+    duration: float
+    cause: str
+
+
+class EndRaceRequest(msgspec.Struct, array_like=True):
+    """An attempt that `concedes` has failed, perhaps due to its worker, and leaves the task to any other."""
+
+    task_id: TaskId
+    concedes: bool = False
+
+
+class Fault(msgspec.Struct, array_like=True):
+    """`task_count` tasks went wrong on one worker and not on its peers. One that `is_conclusive` suffices."""
+
+    reason: str
+    task_count: int = 1
+    is_conclusive: bool = False
 
 
 class PullRequest(msgspec.Struct, array_like=True):
@@ -170,6 +201,8 @@ class Lease(msgspec.Struct, array_like=True):
 
     If `is_proxied`, they are reported to the sender instead of the primaries of their keys, and `blobs`
     has some of their inputs. The tasks `last_retry_ids` have used all but this one of their group's retries.
+    If it `is_second_attempt`, the lease has one task, whose first attempt has stalled and may still finish.
+    `task_cost` is the estimate by which the queue sized it, or 0.
     """
 
     group_id: GroupId
@@ -182,6 +215,8 @@ class Lease(msgspec.Struct, array_like=True):
     is_proxied: bool = False
     blobs: Sequence[Blob] = ()
     last_retry_ids: list[TaskId] = []
+    is_second_attempt: bool = False
+    task_cost: float = 0.0
 
     def remove_tasks(self, task_ids: set[TaskId]) -> None:
         self.calls = [
@@ -225,6 +260,7 @@ class VolatileResult(msgspec.Struct, array_like=True):
     updated_files: list[UpdatedFile] = []
     searches: list[Observation] = []
     call_id: int | None = None
+    origin: Origin = Origin()
 
 
 class TaskFailure(msgspec.Struct, array_like=True):
@@ -321,6 +357,11 @@ SELECT_RUNNING_CALLS = Method("queue.select_running_calls", set[int], set[int])
 """Returns those of the given `Call.id`s that still wait for a claimed task."""
 HAS_CALL = Method("queue.has_call", TaskId, bool)
 """Takes the unique task id of a call. Returns whether that call waits, whichever worker claims its task."""
+HAS_WAITER = Method("queue.has_waiter", TaskId, bool)
+"""Returns whether any call waits for the task."""
+REPORT_STALL = Method("queue.report_stall", Stall, None)
+END_RACE = Method("queue.end_race", EndRaceRequest, bool)
+"""Returns whether the sender has the task's claim. If so, the queue has revoked any other attempt."""
 FIND_SOURCES = Method("queue.find_sources", FindSourcesRequest, list[str])
 GET_PEER_BLOBS = Method("worker.get_blobs", list[Digest], list[Blob])
 LIST_OWN_ABANDONED_WRITERS = Method("worker.list_abandoned_writers", str, list[str])
@@ -328,6 +369,7 @@ WAKE = Method("worker.wake", bool, None)
 """True asks the worker to pull from the sender next, because no other queue has tasks of that map."""
 PREEMPT = Method("worker.preempt", None, None)
 """Asks a busy worker to release the unstarted tasks of its long leases, and to pull from the sender next."""
+RECORD_FAULT = Method("worker.record_fault", Fault, None)
 PRELOAD = Method("worker.preload", list[str], None)
 GRANT = Method("worker.grant", Grant, None)
 REVOKE = Method("worker.revoke", list[TaskId], None)

@@ -244,6 +244,8 @@ class QueueClient:
                 batch.indexes.difference_update(update.redirected_indexes)
                 self._route_calls(batch.submission, sorted(update.redirected_indexes))
             self._deliver_outcomes(batch, update)
+            if update.notice:
+                batch.submission.notify_once(update.notice)
             if update.error:
                 self._retry_batches([batch], decode_error(update.error))
             elif update.blocked_reason:

@@ -67,7 +67,7 @@ class QueueService:
 
     def register(self, server: HandlerTable) -> None:
         FileRequestRouter(self._queue.workers, self._queue.counters).register(server)
-        WorkerQueries(self._queue).register(server)
+        WorkerQueries(self._queue, self._edit_queue).register(server)
         server.register(protocol.SUBMIT, self._submit_batches)
         server.register(protocol.CANCEL, self._cancel_batches)
         server.register(protocol.CANCEL_CALLS, lambda ids, _: self._edit_queue().cancel_calls(ids))
@@ -89,6 +89,9 @@ class QueueService:
         )
         server.register(protocol.SELECT_AWAITED, lambda ids, peer: self._queue.select_awaited(peer, ids))
         server.register(protocol.ARE_CLAIMED, lambda ids, _: list(map(self._queue.is_claimed, ids)))
+        server.register(protocol.HAS_WAITER, lambda task_id, _: self._queue.has_waiter(task_id))
+        server.register(protocol.REPORT_STALL, lambda item, peer: self._edit_queue().record_stall(peer, item))
+        server.register(protocol.END_RACE, lambda item, peer: self._edit_queue().end_race(peer, item))
         server.register(protocol.HAS_CALL, lambda unique_id, _: self._queue.has_call(unique_id))
         server.register(protocol.SELECT_RUNNING_CALLS, lambda ids, _: self._queue.select_running_calls(ids))
         server.register(protocol.RESERVE, self._reserve_tasks, PEER_ROLES)
@@ -139,6 +142,7 @@ class QueueService:
             "tasks": len(queue.table.sets),
             "claimed_tasks": sum(worker.count_claims() for worker in queue.workers),
             "worker_slots": queue.workers.slot_count,
+            "quarantined_workers": len(queue.workers.quarantined),
         }
         return {f"queue_{name}": value for name, value in (gauges | queue.counters).items()}
 
@@ -362,6 +366,8 @@ class QueueService:
             parts = itertools.chain.from_iterable(map(protocol.split_update, client_updates))
             for message in split_by_size(parts, _measure_failures, protocol.MESSAGE_SIZE):
                 client.notify(protocol.UPDATE_BATCHES, message)
+        for worker, fault in outbox.faults:
+            cast(Connection, worker).notify(protocol.RECORD_FAULT, fault)
         for worker, task_ids in outbox.revocations.items():
             cast(Connection, worker).notify(protocol.REVOKE, task_ids)
         for worker in outbox.expired_workers:

@@ -2,10 +2,18 @@
 
 import asyncio
 import contextlib
+import random
+from collections import Counter
+from collections.abc import Callable
 from typing import cast
 
 from recell.execution import protocol
-from recell.execution.files.messages import LIST_ABANDONED_WRITERS
+from recell.execution.files.messages import (
+    COMPARE_WORKER_PATHS,
+    LIST_ABANDONED_WRITERS,
+    SELECT_PRESENT_PATHS,
+    PathComparison,
+)
 from recell.execution.queue.records import WorkerRecord
 from recell.execution.queue.task_queue import TaskQueue
 from recell.formats.errors import RecellError
@@ -13,29 +21,62 @@ from recell.rpc.connection import Connection
 from recell.rpc.handlers import HandlerTable
 from recell.rpc.method import Method, Request, Response
 
+MAX_WITNESS_COUNT = 5
+# A worker whose own mount hangs is left out of a comparison after this many seconds.
+WITNESS_TIMEOUT = 2.0
+
 
 class WorkerQueries:
-    def __init__(self, queue: TaskQueue) -> None:
+    """`edit_queue` returns `queue` for a change that has instructions."""
+
+    def __init__(self, queue: TaskQueue, edit_queue: Callable[[], TaskQueue]) -> None:
         self._queue = queue
+        self._edit_queue = edit_queue
 
     def register(self, server: HandlerTable) -> None:
         server.register(LIST_ABANDONED_WRITERS, self._list_abandoned_writers)
+        server.register(COMPARE_WORKER_PATHS, self._compare_paths)
 
     async def _list_abandoned_writers(self, directory: str, peer: Connection) -> list[str]:
         responses = await asyncio.gather(
             *(
-                _call_worker(worker, protocol.LIST_OWN_ABANDONED_WRITERS, directory)
+                _call_worker(worker, protocol.LIST_OWN_ABANDONED_WRITERS, directory, protocol.CLAIM_TIMEOUT)
                 for worker in self._queue.workers
                 if directory in worker.condition.written_directories
             )
         )
         return [description for response in responses for description in response or ()]
 
+    async def _compare_paths(self, request: PathComparison, peer: Connection) -> tuple[list[str], list[str]]:
+        """A path that the worker has by now was created meanwhile, and is not held against it."""
+        workers = [item for item in self._queue.workers if item.info.owner in (None, peer.identity.user)]
+        suspects = [item for item in workers if item.info.node_id == request.node_id][:1]
+        others = [item for item in workers if item not in suspects and not item.condition.is_quarantined]
+        hosts = {item.info.host for item in suspects}
+        others = [item for item in others if item.info.host not in hosts] or others
+        witnesses = random.sample(others, min(len(others), MAX_WITNESS_COUNT))
+        paths = list({path for items in request.path_lists for path in items})
+        responses = await asyncio.gather(
+            *(
+                _call_worker(item, SELECT_PRESENT_PATHS, paths, WITNESS_TIMEOUT)
+                for item in suspects + witnesses
+            )
+        )
+        answers = [item for item in responses[len(suspects) :] if item is not None]
+        counts = Counter(path for answer in answers for path in answer)
+        shared_paths = {path for path, count in counts.items() if 2 * count > len(answers)}
+        lacked_paths = shared_paths.difference(*filter(None, responses[: len(suspects)]))
+        missing_paths = [next(filter(lacked_paths.__contains__, items), "") for items in request.path_lists]
+        if suspects and (examples := list(filter(None, missing_paths))):
+            reason = f"{request.task_name} did not find {examples[0]}, which other workers have"
+            self._edit_queue().health.report_fault(suspects[0], protocol.Fault(reason, len(examples)))
+        return missing_paths, [path for path in paths if answers and not counts[path]]
+
 
 async def _call_worker(
-    worker: WorkerRecord, method: Method[Request, Response], request: Request
+    worker: WorkerRecord, method: Method[Request, Response], request: Request, timeout: float
 ) -> Response | None:
-    """Return None if `worker` is silent for so long that it counts as lost."""
+    """Return None if `worker` does not answer within `timeout`."""
     with contextlib.suppress(RecellError):
-        return await cast(Connection, worker.peer).call(method, request, protocol.CLAIM_TIMEOUT)
+        return await cast(Connection, worker.peer).call(method, request, timeout)
     return None

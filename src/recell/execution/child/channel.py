@@ -76,7 +76,10 @@ class Fork(_Message):
 
 
 class Kill(_Message):
+    """If it `retires_supervisor`, later processes get another supervisor than that of this one."""
+
     process_number: int
+    retires_supervisor: bool = False
 
 
 class Preload(_Message):
@@ -139,6 +142,7 @@ class TaskDetails(msgspec.Struct, omit_defaults=True):
     updated_files: list[UpdatedFile] = []
     task_tree: Content = NO_CONTENT
     has_nested_changes: bool = False
+    absent_inputs: list[Observation] = []  # Those of the Origins of its nested tasks.
 
 
 class TaskRecord(msgspec.Struct, array_like=True, gc=False):

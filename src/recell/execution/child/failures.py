@@ -1,10 +1,12 @@
 """Describes a task's exception for the client."""
 
 import contextlib
+import errno
 import os
 import reprlib
 import traceback
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
+from importlib.machinery import EXTENSION_SUFFIXES
 
 from recell.execution.messages import Failure
 from recell.fingerprint.values import serialize
@@ -12,6 +14,7 @@ from recell.formats.content import NO_CONTENT, ContentStore
 
 MAX_TEXT_LENGTH = 64 * 1024
 
+_ARGUMENT_ERRORS = (errno.EBADF, errno.EEXIST, errno.EINVAL, errno.EISDIR, errno.ENOTDIR, errno.ENOTEMPTY)
 _repr = reprlib.Repr()
 _repr.maxstring = _repr.maxother = 200
 
@@ -34,6 +37,25 @@ def describe_failure(
         *(f"{name}={_format_value(keywords[name])}" for name in keywords),
     ]
     return Failure(message, exception, traceback_text, reprs)
+
+
+def name_system_error(causes: Sequence[BaseException], absent_paths: Collection[str]) -> str:
+    """Return the kind of the first of `causes` that a faulty machine could explain, or "".
+
+    A file of `absent_paths` is none: the client can tell without another attempt whether it should exist.
+    """
+    for cause in causes:
+        if isinstance(cause, FileNotFoundError) and isinstance(cause.filename, str | bytes | os.PathLike):
+            path = os.path.abspath(os.fsdecode(cause.filename))
+            if any(f"{path}/".startswith(f"{item}/") for item in absent_paths):
+                return ""
+        if isinstance(cause, OSError) and cause.errno and cause.errno not in _ARGUMENT_ERRORS:
+            return f"OSError {cause.errno}"
+        if isinstance(cause, MemoryError) or (
+            isinstance(cause, ImportError) and str(cause.path).endswith(tuple(EXTENSION_SUFFIXES))
+        ):
+            return type(cause).__name__
+    return ""
 
 
 def _format_value(value: object) -> str:

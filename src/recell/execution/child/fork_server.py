@@ -11,8 +11,9 @@ import shutil
 import signal
 import socket
 import sys
+import time
 import traceback
-from collections import Counter
+from collections import Counter, deque
 from typing import NamedTuple, NoReturn
 
 import msgspec
@@ -34,6 +35,9 @@ from recell.tracing.hooks.imports import preloaded_packages
 from recell.tracing.seccomp.launcher import Supervisor
 from recell.tracing.tracer import install_hooks
 
+# A retired supervisor's staged files stay for this many seconds, so that the worker can still save them.
+RETIREMENT_DURATION = 600.0
+
 _PR_SET_PDEATHSIG = 1
 _PR_SET_CHILD_SUBREAPER = 36
 _REQUEST_DECODER = msgspec.msgpack.Decoder(channel.ForkServerRequest)
@@ -42,7 +46,7 @@ _prctl = getattr(ctypes.CDLL(None), "prctl", None)
 
 class _Child(NamedTuple):
     process_number: int
-    supervisor_index: int
+    supervisor: Supervisor | None
 
 
 class ForkServer:
@@ -52,6 +56,7 @@ class ForkServer:
         self._connection = connection
         self._supervisor_count = supervisor_count
         self._supervisors: dict[int, Supervisor] = {}
+        self._retired: deque[tuple[float, Supervisor]] = deque()  # Each with the time of its retirement.
         self._children: dict[int, _Child] = {}
         self._signal_reader, self._signal_writer = socket.socketpair()
         self._signal_writer.setblocking(False)
@@ -95,18 +100,26 @@ class ForkServer:
         match _REQUEST_DECODER.decode(body):
             case channel.Fork(process_number):
                 self._fork_child(process_number, channel.Descriptors(*descriptors))
-            case channel.Kill(process_number):
+            case channel.Kill(process_number, retires_supervisor):
                 for process_id, child in self._children.items():
                     if child.process_number == process_number:
                         _kill_process_group(process_id)
+                        if retires_supervisor:
+                            self._retire_supervisor(child.supervisor)
             case channel.Preload(modules):
                 _import_modules(modules)
                 preloaded_packages.update(sys.modules.keys() - self._loaded_modules.split())
                 self._loaded_modules = " ".join(sys.modules)
 
+    def _retire_supervisor(self, supervisor: Supervisor | None) -> None:
+        for index in [index for index, item in self._supervisors.items() if item is supervisor]:
+            self._retired.append((time.monotonic(), self._supervisors.pop(index)))
+
     def _fork_child(self, process_number: int, descriptors: channel.Descriptors) -> None:
-        loads = Counter(child.supervisor_index for child in self._children.values())
-        index = min(range(self._supervisor_count), key=loads.__getitem__)
+        while self._retired and self._retired[0][0] < time.monotonic() - RETIREMENT_DURATION:
+            self._retired.popleft()[1].close()
+        loads = Counter(child.supervisor for child in self._children.values())
+        index = min(range(self._supervisor_count), key=lambda item: loads[self._supervisors.get(item)])
         if _prctl and not (index in self._supervisors and self._supervisors[index].is_running()):
             self._supervisors[index] = Supervisor.start()
         gc.freeze()  # A collection in the child would copy every page that holds a preloaded object.
@@ -118,7 +131,7 @@ class ForkServer:
             self._run_child(descriptors, self._supervisors.get(index))
         with contextlib.suppress(OSError):
             os.setpgid(process_id, process_id)
-        self._children[process_id] = _Child(process_number, index)
+        self._children[process_id] = _Child(process_number, self._supervisors.get(index))
         for descriptor in descriptors:
             os.close(descriptor)
 
@@ -148,7 +161,7 @@ class ForkServer:
                 if child := self._children.pop(result[0], None):
                     _kill_process_group(result[0])
                     kill_descendants(self._children)
-                    supervisor = self._supervisors.get(child.supervisor_index)
+                    supervisor = child.supervisor
                     has_modified = bool(supervisor and supervisor.has_modified_in_place(result[0]))
                     message = channel.Exited(
                         child.process_number, os.waitstatus_to_exitcode(result[1]), has_modified

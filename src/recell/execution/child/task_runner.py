@@ -10,13 +10,16 @@ import traceback
 from collections.abc import Sequence
 from typing import Any, NoReturn
 
+from msgspec.structs import replace
+
 from recell.execution.child.batch_inputs import BatchInputs
 from recell.execution.child.channel import Descriptors, SetBlocked, TaskDetails, TaskRecord
 from recell.execution.child.descendants import SurvivorSearch
-from recell.execution.child.failures import describe_failure
+from recell.execution.child.failures import describe_failure, name_system_error
 from recell.execution.child.file_references import TaskFileResolver, observe_file_references
 from recell.execution.child.file_retention import OpenFiles, release_files
 from recell.execution.child.libraries import switch_library_view
+from recell.execution.child.origins import select_absent_inputs
 from recell.execution.child.output import OutputCapture
 from recell.execution.child.patching_imports import list_foreign_patches
 from recell.execution.child.process_state import ProcessState
@@ -188,6 +191,10 @@ class TaskRunner:
             if not details.missing_digests:
                 details.failure = describe_failure(error, values, keywords, self._store)
                 denied_path = self._find_denied_path(error)
+                if not context.has_lock:  # A parent's error may be one that a nested task has confirmed.
+                    absent_paths = {item.subject for item in select_absent_inputs(tracer.log)}
+                    system_error = name_system_error(_list_causes(error), absent_paths)
+                    details.failure = replace(details.failure, system_error=system_error)
         for clean_up in context.cleanups:
             clean_up()
         details.log, details.task_tree = tracer.log, context.task_tree
@@ -195,6 +202,8 @@ class TaskRunner:
             tables[0].subtrees += filter(None, [context.task_tree])
             [details.task_tree] = self._store.put([encode_task_tree(tables)])
         details.has_nested_changes = context.has_nested_changes
+        if context.absent_inputs:
+            details.absent_inputs = sorted(context.absent_inputs)
         if not self._has_working_directory and details.log and _has_used_location(details.log):
             denied_path = group.view.working_directory
         if denied_path:

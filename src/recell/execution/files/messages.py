@@ -26,8 +26,19 @@ class FileRequest(msgspec.Struct, array_like=True):
         return hash_parts(self.body, b"%d" % self.index)
 
 
+class PathComparison(msgspec.Struct, array_like=True):
+    """`path_lists` has, for each of some tasks, paths that the client has and the worker `node_id` lacked."""
+
+    node_id: str
+    task_name: str
+    path_lists: list[list[str]]
+
+
 ROUTE_FILE_REQUEST: Method[FileRequest, bytes | None] = Method("files.route", FileRequest, bytes | None)
 SERVE_FILE_REQUEST: Method[bytes, bytes | None] = Method("files.serve", bytes, bytes | None)
 PING_FILE_SERVER = Method("files.ping", None, None)
+COMPARE_WORKER_PATHS = Method("files.compare_worker_paths", PathComparison, tuple[list[str], list[str]])
+"""Returns for each task a path that the worker lacks and most others have, or "", and those most lack."""
+SELECT_PRESENT_PATHS = Method("files.select_present_paths", list[str], list[str])
 LIST_ABANDONED_WRITERS = Method("files.list_abandoned_writers", str, list[str])
 """Takes a `View.directory`. Describes its attempts that change real files, and whose run has ended."""

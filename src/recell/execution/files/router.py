@@ -97,8 +97,10 @@ class FileRequestRouter:
         offsets = (attempt * len(ring) // attempt_count for attempt in range(attempt_count))
         min_time = time.monotonic() - STALL_MEMORY_DURATION
         self._stall_times = {node_id: item for node_id, item in self._stall_times.items() if item > min_time}
-        node_ids = [ring[(start + offset) % len(ring)] for offset in offsets]
-        return [workers[node_id] for node_id in sorted(node_ids, key=self._stall_times.__contains__)]
+        chosen = [workers[ring[(start + offset) % len(ring)]] for offset in offsets]
+        return sorted(
+            chosen, key=lambda item: item.condition.is_quarantined or item.info.node_id in self._stall_times
+        )
 
     async def _ask_workers(self, workers: list[WorkerRecord], request: FileRequest) -> bytes | None:
         """Ask each next worker when the previous one has failed, stopped or taken too long."""

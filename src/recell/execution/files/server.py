@@ -1,9 +1,10 @@
 """A worker's part."""
 
 import asyncio
+import os
 from concurrent.futures import ThreadPoolExecutor
 
-from recell.execution.files.messages import PING_FILE_SERVER, SERVE_FILE_REQUEST
+from recell.execution.files.messages import PING_FILE_SERVER, SELECT_PRESENT_PATHS, SERVE_FILE_REQUEST
 from recell.rpc.connection import Connection
 from recell.rpc.handlers import HandlerTable
 from recell.tracing.files.serving import serve_request
@@ -18,5 +19,9 @@ def register_file_server(handlers: HandlerTable) -> None:
     async def serve(body: bytes, store: Connection) -> bytes | None:
         return await asyncio.wrap_future(executor.submit(serve_request, body))
 
+    async def select_present_paths(paths: list[str], store: Connection) -> list[str]:
+        return await asyncio.wrap_future(executor.submit(lambda: list(filter(os.path.exists, paths))))
+
+    handlers.register(SELECT_PRESENT_PATHS, select_present_paths)
     handlers.register(SERVE_FILE_REQUEST, serve)
     handlers.register(PING_FILE_SERVER, lambda *_: None)

@@ -18,16 +18,21 @@ class Delivery:
     ) -> None:
         """Unless the reporting worker `is_claimant`, its attempt may have begun before any waiting call."""
         owner = tasks.owner if is_claimant else None
+        node_id = tasks.claimant.info.node_id if owner and tasks.claimant else ""
         self._table.set_state(tasks, TaskState.FINISHED)
         is_attributed = False
         for waiter in list(tasks.waiters):
             executed = not is_attributed and waiter.batch.lane.group.id == group_id
             is_attributed |= executed
             first_id = waiter.batch.first_call_id
-            self.answer_waiter(waiter).saved += [
+            outcomes = [
                 Saved(call.id - first_id, entries_by_id[task_id], executed, executed and waiter is not owner)
                 for task_id, call in waiter.calls.items()
             ]
+            for outcome in outcomes if waiter is owner else ():
+                if outcome.entries[-1].observations:
+                    outcome.worker = node_id
+            self.answer_waiter(waiter).saved += outcomes
 
     def deliver_failure(self, owner: Waiter, failure: Failure) -> None:
         """Fail `owner`, and the calls of its group that were waiting when the attempt began.
@@ -41,6 +46,7 @@ class Delivery:
                     Failed(waiter.get_index(task_id), failure) for task_id in tasks.ids
                 ]
         tasks.failure_count = tasks.crash_count = 0
+        tasks.failed_attempts, tasks.needs_confirmation = (), False
 
     def answer_waiter(self, waiter: Waiter) -> Outcomes:
         """Remove `waiter`, and return the batch of outcomes to which the caller adds its outcomes."""

@@ -24,7 +24,9 @@ from recell.execution.protocol import (
     PullRequest,
     measure_message,
 )
+from recell.execution.queue.health import WorkerHealth
 from recell.execution.queue.outbox import Outbox
+from recell.execution.queue.races import Races
 from recell.execution.queue.records import Backlog, Lane, TaskState, WorkerRecord
 from recell.execution.queue.task_costs import TaskCosts
 from recell.execution.queue.task_table import TaskTable
@@ -52,9 +54,15 @@ PROXIED_RESERVATION_DURATION = 2.0
 
 class Dispatcher:
     def __init__(
-        self, table: TaskTable, workers: WorkerRegistry, outbox: Outbox, counters: Counter[str]
+        self,
+        table: TaskTable,
+        workers: WorkerRegistry,
+        health: WorkerHealth,
+        outbox: Outbox,
+        counters: Counter[str],
     ) -> None:
         self.costs = TaskCosts()
+        self.races = Races(table, health, self.costs, outbox, counters)
         self._table = table
         self._lanes = table.lanes
         self._workers = workers
@@ -70,7 +78,7 @@ class Dispatcher:
         worker.silent_time, worker.min_depth = 0.0, request.min_depth
         self._queue_count = max(request.queue_count, 1)
         self._workers.unpark_worker(worker)
-        leases: list[Lease] = []
+        leases = self._create_second_attempts(worker)
         self._free_size = MESSAGE_SIZE
         preferred_groups = request.preferred_groups
         worker.accepts_open_calls = not self._workers.has_pending_substitute(worker)
@@ -102,6 +110,7 @@ class Dispatcher:
         """Wake workers for `task_count` newly queued tasks of `lane`."""
         self._workers.schedule_holder_wakes(lane)
         self._update_reservations(lane)
+        self._announce_repeats(lane)
         lease_count = self._count_leases(lane, min(task_count, lane.open_count))
         self._wake_workers(lane, lease_count, prefers_home=self._is_probing(lane))
         if not lane.is_proxied and lane.queued_count <= task_count and self._is_behind_long_leases(lane):
@@ -114,6 +123,13 @@ class Dispatcher:
         for lane in self._lanes:
             self._update_reservations(lane, elapsed)
             self._wake_workers(lane, self._count_leases(lane, lane.open_count))
+            self._announce_repeats(lane)
+        for lane, exclusion in self.races.advance_time(elapsed):
+            self._outbox.wakes += self._workers.wake_allowed_workers(lane, exclusion, 1)
+
+    def _announce_repeats(self, lane: Lane) -> None:
+        for exclusion, backlog in lane.repeats.items():
+            self._outbox.wakes += self._workers.wake_allowed_workers(lane, exclusion, backlog.count)
 
     def _update_reservations(self, lane: Lane, elapsed: float = 0.0) -> None:
         for backlog in lane.backlogs.values():
@@ -197,13 +213,22 @@ class Dispatcher:
     def _wake_workers(self, lane: Lane, count: int, prefers_home: bool = False) -> None:
         self._outbox.wakes += self._workers.wake_workers(lane, count, prefers_home)
 
+    def _create_second_attempts(self, worker: WorkerRecord) -> list[Lease]:
+        """Return at most one lease. An overdue task precedes the queued ones, as it did before."""
+        if (owner := self.races.start_attempt(worker)) is None:
+            return []
+        lease = _create_empty_lease(owner.batch.lane, worker)
+        lease.task_ids, lease.calls = list(owner.calls), list(owner.calls.values())
+        lease.gc_epoch, lease.is_second_attempt = owner.batch.gc_epoch, True
+        return [lease]
+
     def _create_lease(self, lane: Lane, worker: WorkerRecord, max_duration: float) -> Lease:
         group, backlog = lane.group, lane.find_backlog(worker)
         assert backlog is not None
         is_local = backlog.holder is worker
         size = self._get_lease_size(lane, backlog, is_local, max_duration)
-        inline_data = group.data if len(group.data) <= MAX_INLINE_GROUP_SIZE else b""
-        lease = Lease(group.id, group.name, inline_data, 0, [], [], lane.depth, lane.is_proxied)
+        lease = _create_empty_lease(lane, worker)
+        lease.task_cost = self._get_cost(lane) or 0.0
         while backlog.waiters and len(lease.calls) < size and self._free_size > 0:
             waiter = next(iter(backlog.waiters))
             if waiter.tasks.lost_worker_count >= ISOLATION_LOST_WORKER_COUNT:
@@ -233,3 +258,10 @@ class Dispatcher:
         self._counters["leases_total"] += 1
         self._counters["claims_total"] += len(lease.calls)
         return lease
+
+
+def _create_empty_lease(lane: Lane, worker: WorkerRecord) -> Lease:
+    lane.worker_ids.add(worker.info.node_id)
+    group = lane.group
+    inline_data = group.data if len(group.data) <= MAX_INLINE_GROUP_SIZE else b""
+    return Lease(group.id, group.name, inline_data, 0, [], [], lane.depth, lane.is_proxied)

@@ -6,7 +6,7 @@ from collections.abc import Hashable
 import msgspec
 
 from recell.execution.messages import Outcomes
-from recell.execution.protocol import BatchUpdate, TaskId
+from recell.execution.protocol import BatchUpdate, Fault, TaskId
 from recell.execution.queue.records import Batch, Lookup
 
 
@@ -19,6 +19,7 @@ class Outbox(msgspec.Struct):
     wakes: list[Hashable] = []
     preemptions: list[Hashable] = []
     revocations: dict[Hashable, list[TaskId]] = {}
+    faults: list[tuple[Hashable, Fault]] = []
     expired_workers: list[Hashable] = []
 
     def take_instructions(self) -> "Outbox":

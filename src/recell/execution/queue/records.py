@@ -3,6 +3,7 @@
 import enum
 from collections import OrderedDict
 from collections.abc import Hashable
+from typing import NamedTuple
 
 import msgspec
 
@@ -16,6 +17,28 @@ class TaskState(enum.Enum):
     QUEUED = enum.auto()
     CLAIMED = enum.auto()
     FINISHED = enum.auto()
+
+
+class Exclusion(NamedTuple):
+    """The workers that a task avoids after it went wrong on some. Unless it `is_strict`, it soon expires."""
+
+    node_ids: frozenset[str]
+    hosts: frozenset[str] = frozenset()
+    is_strict: bool = False
+    avoids_suspects: bool = False
+
+    def allows(self, worker: "WorkerRecord", lane: "Lane") -> bool:
+        info = worker.info
+        is_suspect = self.avoids_suspects and info.node_id in lane.suspects and lane.has_few_suspects
+        return not (is_suspect or info.node_id in self.node_ids or info.host in self.hosts)
+
+
+class FailedAttempt(NamedTuple):
+    """`system_error` is empty if the machine cannot have caused the failure."""
+
+    worker: "WorkerRecord"
+    system_error: str
+    message: str
 
 
 class Backlog(msgspec.Struct, eq=False):
@@ -41,6 +64,9 @@ class Lane(msgspec.Struct, eq=False):
     Every queue has a similar share of the group's calls, unless the lane `is_proxied`. In that case,
     workers claimed `recent_claim_count` calls in the last `recent_wait_time` seconds with any queued.
     `can_read_keys` is true of the clients that submitted the calls.
+    The calls of `repeats` are in none of `backlogs`. They go first, to the workers that their key allows.
+    Of the `worker_ids` that have had calls, `suspects` had a system error or a stall. Several workers have
+    had each of the `reproduced_errors` on one task.
     """
 
     user: str
@@ -58,11 +84,32 @@ class Lane(msgspec.Struct, eq=False):
     recent_wait_time: float = 0.0
     batches: "dict[Batch, None]" = {}
     environment_matches: dict[frozenset[tuple[str, str]], bool] = {}
+    repeats: dict[Exclusion, Backlog] = {}
+    worker_ids: set[str] = set()
+    suspects: set[str] = set()
+    reproduced_errors: set[str] = set()
+    needs_quarantined_workers: bool = False
+
+    @property
+    def has_few_suspects(self) -> bool:
+        return 2 * len(self.suspects) <= len(self.worker_ids)
+
+    def list_queued_waiters(self) -> "list[Waiter]":
+        return [
+            item for backlog in (*self.backlogs.values(), *self.repeats.values()) for item in backlog.waiters
+        ]
+
+    def get_backlog(self, tasks: "TaskSet") -> Backlog:
+        """Return the backlog of the QUEUED `tasks`."""
+        return self.repeats[tasks.exclusion] if tasks.exclusion else self.backlogs[tasks.holder]
 
     def find_backlog(self, worker: "WorkerRecord") -> Backlog | None:
         """Return the calls from which `worker` would receive a lease."""
         if not self.queued_count or not worker.accepts_lane(self):
             return None
+        for exclusion, backlog in self.repeats.items():
+            if exclusion.allows(worker, self):
+                return backlog
         if not worker.accepts_open_calls:
             return self.backlogs.get(worker)
         return self.backlogs.get(worker) or self.backlogs.get(None) or next(iter(self.open_backlogs), None)
@@ -78,21 +125,25 @@ class Lane(msgspec.Struct, eq=False):
 
     def enqueue_calls(self, waiter: "Waiter") -> None:
         holder = waiter.tasks.holder
-        if holder not in self.backlogs:
+        if exclusion := waiter.tasks.exclusion:
+            self.repeats.setdefault(exclusion, Backlog(None))
+        elif holder not in self.backlogs:
             self.backlogs[holder] = Backlog(holder)
             self.set_open(self.backlogs[holder], holder is None)
-        self.backlogs[holder].waiters[waiter] = None
+        self.get_backlog(waiter.tasks).waiters[waiter] = None
         self._add_count(waiter.tasks, len(waiter.calls))
 
     def dequeue_calls(self, waiter: "Waiter") -> None:
-        backlog = self.backlogs[waiter.tasks.holder]
+        backlog = self.get_backlog(waiter.tasks)
         del backlog.waiters[waiter]
         self._add_count(waiter.tasks, -len(waiter.calls))
-        if not backlog.waiters:
+        if not backlog.waiters and waiter.tasks.exclusion:
+            del self.repeats[waiter.tasks.exclusion]
+        elif not backlog.waiters:
             self.set_open(self.backlogs.pop(backlog.holder), False)
 
     def _add_count(self, tasks: "TaskSet", count: int) -> None:
-        backlog = self.backlogs[tasks.holder]
+        backlog = self.get_backlog(tasks)
         backlog.count += count
         self.queued_count += count
         self.held_size += count * tasks.held_size
@@ -147,6 +198,7 @@ class TaskSet(msgspec.Struct, eq=False):
     `timeout` is the one that the claimant is known to enforce.
     `parent_attempt_id` is that of the batch whose calls were removed last.
     A task has `input_size` bytes of large inputs on average, of which `holder` caches `held_size`.
+    If it `needs_confirmation`, its last failure was not final only because its worker may be at fault.
     """
 
     ids: dict[TaskId, None]
@@ -164,6 +216,9 @@ class TaskSet(msgspec.Struct, eq=False):
     held_size: int = 0
     timeout: float | None = None
     parent_attempt_id: bytes = b""
+    failed_attempts: tuple[FailedAttempt, ...] = ()
+    needs_confirmation: bool = False
+    exclusion: Exclusion | None = None
 
     def begin_attempt(self, owner: Waiter) -> None:
         self.owner, self.timeout = owner, owner.batch.lane.group.timeout
@@ -219,7 +274,10 @@ class WorkerRecord(msgspec.Struct, eq=False):
         }
 
     def accepts_lane(self, lane: Lane) -> bool:
-        return lane.depth >= self.min_depth and self.can_run(lane)
+        return lane.depth >= self.min_depth and self.is_eligible(lane)
+
+    def is_eligible(self, lane: Lane) -> bool:
+        return self.can_run(lane) and (lane.needs_quarantined_workers or not self.condition.is_quarantined)
 
     def can_run(self, lane: Lane) -> bool:
         matches = lane.environment_matches.get(self.environment)

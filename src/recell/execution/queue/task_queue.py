@@ -1,11 +1,14 @@
 """The state machine that merges calls into tasks and tracks the workers' claims on them."""
 
 import itertools
+import operator
 import random
 from collections import Counter, OrderedDict
-from collections.abc import Callable, Hashable, Iterable, Sequence
+from collections.abc import Callable, Collection, Hashable, Iterable, Sequence
 
-from recell.execution.messages import Call, Failed, Failure, InputMissing, Saved, Volatile
+from msgspec.structs import replace
+
+from recell.execution.messages import Call, Failed, Failure, InputMissing, Origin, Saved, Volatile
 from recell.execution.protocol import (
     CLAIM_TIMEOUT,
     LEASE_DURATION,
@@ -13,7 +16,9 @@ from recell.execution.protocol import (
     CallBatch,
     Completion,
     EncodedGroup,
+    EndRaceRequest,
     QueueFullError,
+    Stall,
     TaskFailure,
     TaskId,
     VolatileResult,
@@ -23,6 +28,7 @@ from recell.execution.protocol import (
 )
 from recell.execution.queue.delivery import Delivery
 from recell.execution.queue.dispatcher import MIN_RESERVATION_DURATION, Dispatcher
+from recell.execution.queue.health import WorkerHealth
 from recell.execution.queue.locality import CacheDirectory, Route
 from recell.execution.queue.outbox import Outbox
 from recell.execution.queue.records import Batch, Lane, Lookup, TaskSet, TaskState, Waiter, WorkerRecord
@@ -45,8 +51,10 @@ MIN_PROXIED_WORKER_COUNT = 16
 MIN_PROXIED_PROGRESS = 0.1
 PROXY_CHECK_INTERVAL = 3.0
 RESERVATION_TIMEOUT = 2.0
+CONFIRMATION_NOTICE_DELAY = 3.0
 
 _CHECKING, _QUEUED, _CLAIMED, _FINISHED = TaskState
+_get_avoided_workers = operator.attrgetter("avoided_workers")
 
 
 class TaskQueue:
@@ -64,7 +72,9 @@ class TaskQueue:
         self.workers = WorkerRegistry(generator, is_home)
         self.counters: Counter[str] = Counter()
         self._outbox = Outbox()
-        self.dispatcher = Dispatcher(self.table, self.workers, self._outbox, self.counters)
+        self.health = WorkerHealth(self.workers, self._outbox, self.counters)
+        self.dispatcher = Dispatcher(self.table, self.workers, self.health, self._outbox, self.counters)
+        self._races = self.dispatcher.races
         self._delivery = Delivery(self.table, self._outbox)
         self._caches = CacheDirectory(generator)
         self._proxies: dict[Hashable, WorkerRecord] = {}
@@ -234,6 +244,7 @@ class TaskQueue:
         if worker is None:
             return
         self.workers.remove(worker)
+        self._races.withdraw_attempts(worker)
         self.counters["lost_claims_total"] += worker.count_claims()
         for tasks in list(worker.claims):
             tasks.lost_worker_count += 1
@@ -257,11 +268,21 @@ class TaskQueue:
         if worker := self.workers.get(peer):
             worker.silent_time = 0.0
 
-    def release_claims(self, peer: Hashable, task_ids: Iterable[TaskId]) -> None:
+    def record_stall(self, peer: Hashable, stall: Stall) -> None:
+        if worker := self.workers.get(peer):
+            self._races.record_stall(worker, stall)
+
+    def end_race(self, peer: Hashable, request: EndRaceRequest) -> bool:
+        worker = self.workers.get(peer)
+        return worker is not None and self._races.end_race(worker, request.task_id, request.concedes)
+
+    def release_claims(self, peer: Hashable, task_ids: Collection[TaskId]) -> None:
         """Take back tasks that `peer` will not finish. This costs them no attempt.
 
         Their lease may have been too long, so their group is leased task by task until its next report.
         """
+        if worker := self.workers.get(peer):
+            self._races.withdraw_attempts(worker, task_ids)
         for tasks in self._select_claims(peer, task_ids):
             self.counters["released_claims_total"] += len(tasks.ids)
             if tasks.owner:
@@ -310,6 +331,9 @@ class TaskQueue:
     def is_claimed(self, task_id: TaskId) -> bool:
         return (tasks := self.table.sets.get(task_id)) is not None and tasks.state is _CLAIMED
 
+    def has_waiter(self, task_id: TaskId) -> bool:
+        return any(tasks.waiters for tasks in self.table.find_sets([task_id]))
+
     def has_call(self, unique_id: TaskId) -> bool:
         return any(
             get_unique_task_id(waiter.calls[task_id]) == unique_id
@@ -332,13 +356,15 @@ class TaskQueue:
         for tasks in self.table.select_tasks(filter(entries_by_id.get, entries_by_id)):
             if not (is_claimant := tasks.claimant is worker):
                 self._revoke_claims(tasks)
+            elif tasks.failed_attempts:
+                self.health.record_success(tasks)
             self._delivery.deliver_entries(tasks, completion.group_id, entries_by_id, is_claimant)
         for volatile in completion.volatile:
             for tasks in self._select_answered(peer, volatile):
                 self._finish_volatile(tasks, volatile)
         for failure in completion.failures:
             for tasks in self._select_answered(peer, failure):
-                self._record_failure(tasks, failure)
+                self._record_failure(tasks, failure, completion.task_cost)
         for missing in completion.missing_inputs:
             for tasks in self._select_claims(peer, [missing.task_id]):
                 if owner := tasks.owner:
@@ -357,7 +383,10 @@ class TaskQueue:
         self.lanes.advance_time(elapsed)
         for batch in self.table.started_batches:
             self._outbox.get_update(batch)
-        for worker in [worker for worker in self.workers if worker.claims or worker.has_unanswered_wake]:
+        racing = self._races.list_second_workers()
+        for worker in [
+            item for item in self.workers if item.claims or item.has_unanswered_wake or item in racing
+        ]:
             worker.silent_time += elapsed
             if worker.silent_time > CLAIM_TIMEOUT:
                 self.remove_worker(worker.peer)
@@ -368,13 +397,27 @@ class TaskQueue:
             self._expire_merged_calls(elapsed)
         for lane in list(filter(self.workers.needs_own_account, self.lanes)):
             self._refuse_calls(lane)
+        self.health.advance_time(elapsed)
         for lane in self.lanes:
+            lane.needs_quarantined_workers = self.workers.needs_quarantined_workers(lane)
             self._reroute_tasks(lane, elapsed)
+            self._revise_exclusions(lane, elapsed)
         self.dispatcher.advance_time(elapsed)
 
     def report_blockages(self) -> None:
-        """Tell the clients whose calls no connected worker can run."""
+        """Tell the clients whose calls no connected worker can run, or whose failures await confirmation."""
         for lane in self.lanes:
+            for waiter in [
+                next(iter(item.waiters))
+                for item in lane.repeats.values()
+                if item.wait_time > CONFIRMATION_NOTICE_DELAY
+            ]:
+                if waiter.tasks.needs_confirmation:
+                    worker, _, message = waiter.tasks.failed_attempts[-1]
+                    self._outbox.get_update(waiter.batch).notice = (
+                        f"{lane.group.name} failed on {worker.info.node_id} ({message}), "
+                        "and waits for another worker to repeat it"
+                    )
             if lane.queued_count and (blockage := self.workers.explain_blockage(lane)):
                 for batch in lane.batches:
                     update = self._outbox.get_update(batch)
@@ -393,11 +436,38 @@ class TaskQueue:
         self._restart_tasks(created)
 
     def _enqueue_tasks(self, tasks: TaskSet) -> None:
-        tasks.holder, tasks.input_size, tasks.held_size = None, 0, 0
-        for holder, route in self._caches.route_calls(next(iter(tasks.waiters)).calls, self.workers).items():
+        tasks.holder, tasks.input_size, tasks.held_size, tasks.exclusion = None, 0, 0, None
+        calls = next(iter(tasks.waiters)).calls
+        if tasks.failed_attempts or any(map(_get_avoided_workers, calls.values())):
+            calls = dict(item for item in list(calls.items()) if not self._enqueue_repeat(*item))
+        for holder, route in self._caches.route_calls(calls, self.workers).items():
             self._assign_route(holder, route)
         if tasks.state is _CHECKING:
             self.table.set_state(tasks, _QUEUED)
+
+    def _enqueue_repeat(self, task_id: TaskId, call: Call, lane: Lane | None = None) -> bool:
+        """Queue a CHECKING task for the workers of `lane` on which it has not gone wrong, if any."""
+        tasks = self.table.sets[task_id]
+        node_ids = {*call.avoided_workers, *(item.worker.info.node_id for item in tasks.failed_attempts)}
+        is_strict = tasks.needs_confirmation or bool(call.avoided_workers)
+        lane = lane or next(iter(tasks.waiters)).batch.lane
+        if not (node_ids and (exclusion := self.health.choose_exclusion(lane, node_ids, is_strict))):
+            return False
+        [task] = self.table.select_tasks([task_id])
+        task.exclusion = exclusion
+        self.table.set_state(task, _QUEUED)
+        return True
+
+    def _revise_exclusions(self, lane: Lane, elapsed: float) -> None:
+        for exclusion, backlog in list(lane.repeats.items()):
+            backlog.wait_time += elapsed
+            if self.health.is_outdated(exclusion, lane, backlog.wait_time):
+                for waiter in list(backlog.waiters):
+                    self.table.set_state(task := waiter.tasks, _CHECKING)
+                    task.exclusion = None
+                    [(task_id, call)] = waiter.calls.items()
+                    if not (exclusion.is_strict and self._enqueue_repeat(task_id, call, lane)):
+                        self.table.set_state(task, _QUEUED)
 
     def _assign_route(self, holder: WorkerRecord | None, route: Route) -> None:
         for tasks in self.table.select_tasks(route.task_ids):
@@ -433,9 +503,7 @@ class TaskQueue:
             lane.recent_wait_time += elapsed
             if lane.recent_wait_time > PROXY_CHECK_INTERVAL:
                 if self._is_waiting_for_slots(lane):
-                    self._redirect_calls(
-                        [item for backlog in lane.backlogs.values() for item in backlog.waiters]
-                    )
+                    self._redirect_calls(lane.list_queued_waiters())
                 lane.recent_wait_time, lane.recent_claim_count = 0.0, 0
 
     def _expire_merged_calls(self, elapsed: float) -> None:
@@ -465,7 +533,7 @@ class TaskQueue:
             "account that can read the cluster's keys. Start workers under another account with `recell node`"
         )
         failure = Failure(message, needs_own_account=True)
-        for waiter in [item for backlog in lane.backlogs.values() for item in backlog.waiters]:
+        for waiter in lane.list_queued_waiters():
             outcomes = self._outbox.get_update(waiter.batch).outcomes
             outcomes.failed += [Failed(waiter.get_index(task_id), failure) for task_id in waiter.calls]
             self._withdraw_calls(waiter, interrupt=False)
@@ -504,6 +572,8 @@ class TaskQueue:
 
     def _finish_volatile(self, task: TaskSet, result: VolatileResult) -> None:
         """Answer the owner, and give every other call an execution of its own."""
+        if task.failed_attempts:
+            self.health.record_success(task)
         if owner := task.owner:
             index = owner.get_index(result.task_id)
             outcome = Volatile(
@@ -513,6 +583,7 @@ class TaskQueue:
                 result.has_modified_in_place,
                 result.updated_files,
                 result.searches,
+                self._select_comparable(result.origin),
             )
             self._delivery.answer_waiter(owner).volatile.append(outcome)
         self.table.set_state(task, _FINISHED)
@@ -521,19 +592,30 @@ class TaskQueue:
             self._add_calls(waiter.batch, {get_unique_task_id(call): call})
             self.table.remove_waiter(waiter)
 
-    def _record_failure(self, task: TaskSet, failure: TaskFailure) -> None:
+    def _record_failure(self, task: TaskSet, failure: TaskFailure, task_cost: float) -> None:
         self.counters["failed_attempts_total"] += 1
         if task.owner is not None:
-            attempt_limit = task.owner.batch.lane.group.retries + 1
+            lane = task.owner.batch.lane
+            self.health.record_failure(task, lane, failure)
+            attempt_limit = lane.group.retries + 1
             if failure.crashed:
                 task.crash_count += 1
                 is_final = task.crash_count >= max(attempt_limit, MAX_CRASH_COUNT)
             else:
                 task.failure_count += 1
                 is_final = task.failure_count >= attempt_limit
-            if is_final or not failure.can_retry:
-                self._delivery.deliver_failure(task.owner, failure.failure)
+            task.needs_confirmation = (
+                is_final and failure.can_retry and self.health.needs_confirmation(task, lane, task_cost)
+            )
+            self.counters["confirming_attempts_total"] += task.needs_confirmation
+            if not failure.can_retry or (is_final and not task.needs_confirmation):
+                origin = self._select_comparable(failure.failure.origin)
+                self._delivery.deliver_failure(task.owner, replace(failure.failure, origin=origin))
         self._restart_tasks(task)
+
+    def _select_comparable(self, origin: Origin) -> Origin:
+        """Spare the client the check of absent inputs if no other worker could have them."""
+        return origin if len(self.workers) > 1 else replace(origin, absent_inputs=())
 
     def _answer_from_index(self, task: TaskSet, entries: list[Entry], gc_epoch: int) -> None:
         """Answer the calls that have not rejected all of `entries`, which are stamped with `gc_epoch`."""

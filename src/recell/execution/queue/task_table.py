@@ -76,6 +76,13 @@ class TaskTable:
             for task_id in tasks.ids:
                 del sets[task_id]
 
+    def transfer_claim(self, tasks: TaskSet, claimant: WorkerRecord) -> None:
+        """Give the CLAIMED `tasks` to `claimant`, whose attempt is for the same calls."""
+        assert tasks.claimant is not None
+        del tasks.claimant.claims[tasks]
+        tasks.claimant = claimant
+        claimant.claims[tasks] = None
+
     def add_waiter(self, batch: Batch, tasks: TaskSet, calls: dict[TaskId, Call]) -> None:
         self.call_count += len(calls)
         self._count_calls(_link_waiter(batch, tasks, calls))
@@ -110,7 +117,7 @@ class TaskTable:
             moved = _link_waiter(waiter.batch, part, dict(zip(ids, map(waiter.calls.pop, ids), strict=True)))
             moved.precedes_attempt, moved.wait_time = waiter.precedes_attempt, waiter.wait_time
             if part.state is TaskState.QUEUED:
-                waiter.batch.lane.backlogs[part.holder].waiters[moved] = None
+                waiter.batch.lane.get_backlog(part).waiters[moved] = None
             if tasks.owner is waiter:
                 part.owner = moved
         return part

@@ -3,12 +3,12 @@
 import functools
 import random
 from collections import OrderedDict
-from collections.abc import Callable, Hashable, Iterable, Iterator
+from collections.abc import Callable, Collection, Hashable, Iterable, Iterator
 
 from msgspec.structs import replace
 
 from recell.execution.protocol import WorkerCondition, WorkerInfo
-from recell.execution.queue.records import Lane, WorkerRecord
+from recell.execution.queue.records import Exclusion, Lane, WorkerRecord
 
 # A queue wakes workers of other homes only while it has fewer unanswered wake-ups than this.
 MAX_PENDING_WAKE_COUNT = 8
@@ -26,6 +26,7 @@ class WorkerRegistry:
 
     def __init__(self, generator: random.Random, is_home: Callable[[str], bool]) -> None:
         self.slot_count = 0
+        self.quarantined: set[WorkerRecord] = set()
         self.pending_wakes: set[WorkerRecord] = set()
         self.unwoken_holders: OrderedDict[WorkerRecord, bool] = OrderedDict()
         """Each with whether it was parked."""
@@ -69,10 +70,20 @@ class WorkerRegistry:
     def update_condition(self, peer: Hashable, condition: WorkerCondition) -> None:
         if worker := self.get(peer):
             worker.condition = condition
+            (self.quarantined.add if condition.is_quarantined else self.quarantined.discard)(worker)
+
+    def find_hosts(self, node_ids: Collection[str]) -> frozenset[str]:
+        return frozenset(worker.info.host for worker in self if worker.info.node_id in node_ids)
+
+    def needs_quarantined_workers(self, lane: Lane) -> bool:
+        return bool(self.quarantined) and not any(
+            worker.can_run(lane) for worker in self if worker not in self.quarantined
+        )
 
     def remove(self, worker: WorkerRecord) -> None:
         del self._workers[worker.peer]
         worker.is_lost = True
+        self.quarantined.discard(worker)
         self.unpark_worker(worker)
         self.slot_count -= worker.info.slot_count
         vars(self).pop("_slots", None)
@@ -117,6 +128,16 @@ class WorkerRegistry:
         pending_limit = 1 if prefers_home else MAX_PENDING_WAKE_COUNT
         other_count = min(count - len(peers), pending_limit - len(self.pending_wakes))
         return peers + self._wake_random_workers(self._parked_others, lane, other_count)
+
+    def wake_allowed_workers(self, lane: Lane, exclusion: Exclusion, count: int) -> list[Hashable]:
+        """As `wake_workers`, but only those that `exclusion` allows."""
+        parked = [*self._parked_home, *self._parked_others]
+        allowed = {worker: None for worker in parked if exclusion.allows(worker, lane)}
+        peers = self._wake_random_workers(allowed, lane, min(count, MAX_PENDING_WAKE_COUNT))
+        for peer in peers:
+            self._parked_home.pop(self._workers[peer], None)
+            self._parked_others.pop(self._workers[peer], None)
+        return peers
 
     def schedule_holder_wakes(self, lane: Lane) -> None:
         """Unpark the workers that cache the inputs of calls in `lane`, for `take_holder_wakes`."""

@@ -46,6 +46,7 @@ class AttemptArbiter:
         self._table = claims.table
         self._records = claims.table.records
         self._background = BackgroundTasks()
+        self._race_requests: dict[TaskId, asyncio.Task[bool]] = {}
 
     def close(self) -> None:
         self._background.cancel_tasks()
@@ -59,8 +60,21 @@ class AttemptArbiter:
         }
         return list(itertools.compress(keys, await self._store.lookup(list(keys.values())))) if keys else []
 
+    async def authorize_effect(self, task_id: TaskId) -> bool:
+        """Make sure that the running `task_id` has no second attempt and gets none, or else revoke it."""
+        if self._table.start_effect(task_id):
+            request = self._race_requests[task_id] = asyncio.create_task(self._claims.win_race(task_id))
+            request.add_done_callback(lambda _: self._race_requests.pop(task_id, None))
+        # Another thread of the task may have started the request.
+        if task_id in self._race_requests and not await asyncio.shield(self._race_requests[task_id]):
+            self._claims.revoke_attempt(task_id)
+            return False
+        return True
+
     async def acquire_lock(self, task_id: TaskId) -> bool:
         """Take the AttemptLock of the running `task_id`, or else revoke the task."""
+        if not await self.authorize_effect(task_id):
+            return False
         with contextlib.suppress(RecellError):
             try:
                 record = self._records.get(task_id)
@@ -116,7 +130,10 @@ class AttemptArbiter:
     ) -> None:
         """Report `attempts` as `Claims.report_attempts` does, or the outcomes of their locks' holders."""
         task_ids = [attempt.task_id for attempt in attempts]
-        self._table.start_report(task_ids)
+        if racing_ids := self._table.start_report(task_ids):
+            attempts = [
+                item for item in attempts if item.task_id not in racing_ids or await self._win_race(item)
+            ]
         contended_ids = set(await self.select_contended(task_ids))
         unsettled = [
             attempt
@@ -130,6 +147,14 @@ class AttemptArbiter:
             self._claims.release_claims(task_id for task_id, outcome in settled.items() if outcome is None)
             attempts = [*filter(None, (settled.get(attempt.task_id, attempt) for attempt in attempts))]
         await self._claims.report_attempts(group_id, gc_epoch, attempts, task_cost, blobs)
+
+    async def _win_race(self, attempt: Attempt) -> bool:
+        concedes = isinstance(attempt, protocol.TaskFailure) and (
+            attempt.crashed or bool(attempt.failure.system_error)
+        )
+        if not (has_won := await self._claims.win_race(attempt.task_id, concedes)):
+            self._claims.release_claims([attempt.task_id])
+        return has_won
 
     async def _judge_update(
         self, task_id: TaskId, record: AttemptRecord, request: UpdateRequest, file: UpdatedFile | None

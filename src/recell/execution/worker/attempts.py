@@ -6,7 +6,7 @@ from collections.abc import Hashable, Iterable, Mapping
 import msgspec
 
 from recell.execution.messages import Call
-from recell.execution.protocol import Lease, TaskId
+from recell.execution.protocol import Lease, Stall, TaskId
 from recell.execution.worker.attempt_lock import AttemptLock
 from recell.execution.worker.update_markers import UpdateMarker
 
@@ -17,12 +17,19 @@ RESUBMISSION_TIMEOUT = 5.0
 class AttemptState(enum.Enum):
     LEASED = enum.auto()
     """It waits for its turn or runs, and has had no effect that another attempt could repeat."""
+    RACING = enum.auto()
+    """As LEASED, but it or another attempt has stalled, so its queue may have leased the task twice."""
+    SOLE = enum.auto()
+    """It uses the network or is about to take its lock, so its task must get no second attempt."""
     EXCLUSIVE = enum.auto()
     """It runs under the AttemptLock of its call, so it may change real files and submit tasks."""
     FOLLOWING = enum.auto()
     """Another attempt has that lock. This one has no process, and keeps its claim to report that outcome."""
     REPORTING = enum.auto()
     """It has an outcome, which its queue has not yet confirmed."""
+
+
+_REPEATABLE_STATES = (AttemptState.LEASED, AttemptState.RACING)
 
 
 class AttemptRecord(msgspec.Struct, eq=False, gc=False):
@@ -69,7 +76,12 @@ class Revoke(msgspec.Struct):
     task_ids: set[TaskId]
 
 
-Instruction = Release | Reclaim | Revoke
+class ReportStall(msgspec.Struct):
+    queue: Hashable
+    stall: Stall
+
+
+Instruction = Release | Reclaim | Revoke | ReportStall
 
 
 class AttemptTable:
@@ -81,14 +93,19 @@ class AttemptTable:
     def __init__(self) -> None:
         self.records: dict[TaskId, AttemptRecord] = {}
 
+    def is_repeatable(self, task_id: TaskId) -> bool:
+        """Return whether `task_id` has an unfinished attempt without any effect outside its process."""
+        return task_id in self.records and self.records[task_id].state in _REPEATABLE_STATES
+
     def add_lease(self, lease: Lease, queue: Hashable) -> None:
         """Add an attempt for each task of `lease`, and remove from it the tasks that already have one."""
         if held_ids := self.records.keys() & lease.task_ids:
             for record in map(self.records.__getitem__, held_ids):
                 record.queue, record.is_proxied, record.is_regranted = queue, lease.is_proxied, True
             lease.remove_tasks(held_ids)
+        state = AttemptState.RACING if lease.is_second_attempt else AttemptState.LEASED
         for task_id, call in zip(lease.task_ids, lease.calls, strict=True):
-            self.records[task_id] = AttemptRecord(call, lease.group_name, queue, lease.is_proxied)
+            self.records[task_id] = AttemptRecord(call, lease.group_name, queue, lease.is_proxied, state)
 
     def release_attempts(self, task_ids: Iterable[TaskId]) -> list[Instruction]:
         """End attempts that have no outcome. One that is FOLLOWING ends only with `stop_following`."""
@@ -117,8 +134,23 @@ class AttemptTable:
         for _, record in self._select_records(task_ids):
             record.is_proxied = False
 
+    def record_stall(self, stall: Stall) -> list[Instruction]:
+        if not self.is_repeatable(stall.task_id):
+            return []
+        record = self.records[stall.task_id]
+        record.state = AttemptState.RACING
+        return [ReportStall(record.queue, stall)]
+
+    def start_effect(self, task_id: TaskId) -> bool:
+        """Return whether the attempt must win its race before it has an effect outside its process."""
+        if not self.is_repeatable(task_id):
+            return False
+        record = self.records[task_id]
+        is_racing, record.state = record.state is AttemptState.RACING, AttemptState.SOLE
+        return is_racing
+
     def grant_lock(self, task_id: TaskId) -> None:
-        if (record := self.records.get(task_id)) and record.state is AttemptState.LEASED:
+        if (record := self.records.get(task_id)) and record.state is AttemptState.SOLE:
             record.state = AttemptState.EXCLUSIVE
 
     def start_following(self, task_id: TaskId) -> list[Instruction]:
@@ -131,10 +163,15 @@ class AttemptTable:
         """End the attempt `record`, unless it has been reported. The task may have a later one by now."""
         return self._remove_records({task_id: record}) if self.records.get(task_id) is record else []
 
-    def start_report(self, task_ids: Iterable[TaskId]) -> None:
-        for record in filter(None, map(self.records.get, task_ids)):
+    def start_report(self, task_ids: Iterable[TaskId]) -> set[TaskId]:
+        """Return the attempts that must win their races before their outcomes are sent."""
+        racing_ids = set()
+        for task_id, record in self._select_records(task_ids):
+            if record.state is AttemptState.RACING:
+                racing_ids.add(task_id)
             if record.state is not AttemptState.FOLLOWING:
                 record.state = AttemptState.REPORTING
+        return racing_ids
 
     def confirm_report(self, task_ids: Iterable[TaskId], queue: Hashable) -> list[Instruction]:
         """End the attempts whose outcomes `queue` has accepted.

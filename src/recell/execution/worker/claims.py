@@ -11,10 +11,12 @@ from recell.execution.protocol import Attempt, GroupId, TaskId
 from recell.execution.worker.attempts import (
     RESUBMISSION_TIMEOUT,
     AttemptRecord,
+    AttemptState,
     AttemptTable,
     Instruction,
     Reclaim,
     Release,
+    ReportStall,
     Revoke,
 )
 from recell.formats.batches import split_by_size
@@ -50,6 +52,8 @@ class Claims:
                     cast(Connection, queue).notify(protocol.RELEASE, task_ids)
                 case Reclaim():
                     _send_reclaim(instruction)
+                case ReportStall(queue, stall):
+                    cast(Connection, queue).notify(protocol.REPORT_STALL, stall)
                 case Revoke(revoked_ids):
                     self._on_revocation(revoked_ids)
 
@@ -64,6 +68,17 @@ class Claims:
     def release_claims(self, task_ids: Iterable[TaskId]) -> None:
         """Return tasks to their queues. Tasks that this worker no longer holds are ignored."""
         self.execute_instructions(self.table.release_attempts(task_ids))
+
+    def report_stall(self, stall: protocol.Stall) -> None:
+        self.execute_instructions(self.table.record_stall(stall))
+
+    async def win_race(self, task_id: TaskId, concedes: bool = False) -> bool:
+        """Return whether the queue confirms that the attempt of `task_id` is now the only one."""
+        with contextlib.suppress(RecellError):
+            if record := self._records.get(task_id):
+                request = protocol.EndRaceRequest(task_id, concedes)
+                return await _get_connection(record).call(protocol.END_RACE, request)
+        return False
 
     def revoke_attempt(self, task_id: TaskId) -> None:
         self._on_revocation({task_id})
@@ -89,14 +104,21 @@ class Claims:
         return awaited
 
     async def is_call_waiting(self, task_id: TaskId) -> bool:
-        """An attempt with a lock needs no valid claim, because the claimant will report its outcome."""
+        """An attempt with a lock or in a race needs no valid claim, because its outcome can still count."""
         if await self.select_awaited([task_id]):
             return True
-        if (record := self._records.get(task_id)) and record.lock:
+        if (record := self._records.get(task_id)) and (record.lock or record.state is AttemptState.RACING):
             unique_id = protocol.get_unique_task_id(record.call)
             with contextlib.suppress(RecellError):
                 has_call = await _get_connection(record).call(protocol.HAS_CALL, unique_id)
-                return has_call and not await record.lock.is_expired()
+                return has_call and not (record.lock and await record.lock.is_expired())
+        return False
+
+    async def has_no_waiter(self, task_id: TaskId) -> bool:
+        """Return whether the queue says that no call of any run waits for `task_id`."""
+        with contextlib.suppress(RecellError):
+            if record := self._records.get(task_id):
+                return not await _get_connection(record).call(protocol.HAS_WAITER, task_id)
         return False
 
     async def has_run_ended(self, task_id: TaskId) -> bool:

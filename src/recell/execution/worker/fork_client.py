@@ -67,9 +67,9 @@ class ForkClient:
         self._send_request(channel.Fork(process_number), descriptors)
         return process_number, exited
 
-    def kill_process(self, process_number: int) -> None:
+    def kill_process(self, process_number: int, retires_supervisor: bool = False) -> None:
         if process_number in self._exits:
-            self._send_request(channel.Kill(process_number))
+            self._send_request(channel.Kill(process_number, retires_supervisor))
 
     def kill_if_idle(self) -> None:
         """Kill the fork server if nothing uses it. Unlike `close`, keep the scratch directory."""

@@ -19,6 +19,7 @@ from recell.execution.protocol import (
     TaskId,
     get_task_key,
 )
+from recell.execution.worker.activity import Activity
 from recell.execution.worker.arbiter import AttemptArbiter
 from recell.execution.worker.claims import Claims
 from recell.execution.worker.fork_client import ForkClient
@@ -48,6 +49,8 @@ LIMIT_CHECK_INTERVAL = 0.16
 # The time that a parent's retry may take to get a slot and a process.
 RETRY_START_TIMEOUT = 10.0
 MIN_TASK_COST = 1e-6
+# A lease is late beyond this multiple of its queue's estimate, which a sick worker's quick failures lower.
+MAX_COST_RATIO = 4
 # A queue sizes leases by the mean of their inputs, which a lease may far exceed.
 MAX_LEASE_DOWNLOAD_SIZE = 2 * MAX_LEASE_INPUT_SIZE
 # Results stay in memory until their lease ends. Leases become shorter when one exceeds this size.
@@ -72,7 +75,10 @@ class WorkerResources(msgspec.Struct):
 
 
 class LeaseRun:
-    """Every task leaves `lease` exactly once: reported as an attempt, or released."""
+    """Every task leaves `lease` exactly once: reported as an attempt, or released.
+
+    A StallWatch sets `stall` while the machine holds up the running task.
+    """
 
     _group: KnownGroup
 
@@ -81,7 +87,10 @@ class LeaseRun:
         self._resources = resources
         self._report = Report(lease.group_id, resources.store.client.gc_epoch)
         self._files = LeaseFiles(self._report.uploads)
+        self.stall: Activity | None = None
         self._process: TaskProcess | None = None
+        self._starting_process: TaskProcess | None = None
+        self._kill_reason = ""
         self._parent_id: TaskId | None = None
         self._finished_count = 0
         self._expected_duration = 0.0
@@ -89,6 +98,10 @@ class LeaseRun:
         self._fork_clients: list[ForkClient] = []
         self._report_tasks: list[asyncio.Task[None]] = []
         self._loop = asyncio.get_running_loop()
+
+    @property
+    def has_nested_tasks(self) -> bool:
+        return bool(self._process and self._process.parent_attempt_id)
 
     async def run_tasks(self, queue: Connection) -> None:
         lease, resources = self._lease, self._resources
@@ -107,7 +120,8 @@ class LeaseRun:
             if expected_duration is None and self._has_large_download:
                 # This allows a prefetch. Idle workers have taken their share during the download.
                 expected_duration = 0.0
-            self._expected_duration = min(expected_duration or 0.0, MAX_LEASE_DURATION)
+            max_duration = min(MAX_COST_RATIO * lease.task_cost * len(lease.calls), MAX_LEASE_DURATION)
+            self._expected_duration = min(expected_duration or 0.0, max_duration)
             input_size = sum(map(get_size, contents.keys() - self._list_shared_contents()))
             fetch_duration = self._loop.time() - start_time if input_size else 0.0
             if await resources.slots.acquire_slot(self, expected_duration, input_size, fetch_duration):
@@ -132,9 +146,31 @@ class LeaseRun:
             self._collect_records(process)
             if task_ids.isdisjoint(self._lease.task_ids):
                 return
-            process.kill()
+            self._kill_process(process)
         self._resources.claims.release_claims(task_ids.intersection(self._lease.task_ids))
         self._lease.remove_tasks(task_ids)
+
+    def find_running_process(self) -> tuple[TaskId | None, int] | None:
+        """Return the running task and the id of its process, or of the fork server that is to start that."""
+        if self._process:
+            return self._find_running_task(), self._process.get_process_id()
+        if self._starting_process:
+            return self._find_running_task(), self._starting_process.fork_client.process.pid
+        return None
+
+    def release_waiting_tasks(self) -> None:
+        """Release the tasks behind the stalled one. End a process that has stalled without a task."""
+        if len(self._lease.calls) > 1 and self._process is None:
+            self._release_last(len(self._lease.calls) - 1)
+        elif not self._lease.calls and (process := self._process or self._starting_process):
+            self._kill_process(process)
+
+    def kill_task(self, task_id: TaskId, reason: str) -> None:
+        """If `task_id` is running, fail it with `reason`, a predicate in the past tense."""
+        if (process := self._process) and self._find_running_task() == task_id:
+            self._release_unstarted(process)
+            self._kill_reason = reason
+            self._kill_process(process)
 
     def cancel_tasks(self, task_ids: set[TaskId]) -> None:
         """Revoke `task_ids`, and cancel the nested calls of the one that is running."""
@@ -170,10 +206,17 @@ class LeaseRun:
 
     async def authorize_update(self, request: UpdateRequest, file: UpdatedFile | None) -> bool:
         task_id = self._find_running_task()
+        if task_id and request is UpdateRequest.CONNECTION:
+            return await self._resources.arbiter.authorize_effect(task_id)
         if task_id and self._process and request in (UpdateRequest.CHANGE, UpdateRequest.IRREVERSIBLE_CHANGE):
             directory = self._group.definition.view.directory
             self._resources.writers.add_writer(task_id, directory, self._process.get_process_id())
         return not task_id or await self._resources.arbiter.authorize_update(task_id, request, file)
+
+    def _kill_process(self, process: TaskProcess) -> None:
+        process.kill(is_blocked=self.stall is Activity.BLOCKED)
+        if self.stall is Activity.BLOCKED:
+            self._resources.processes.close_idle_processes(process.fork_client)
 
     def _find_running_task(self) -> TaskId | None:
         if self._process:
@@ -207,11 +250,13 @@ class LeaseRun:
             process.fork_client.use_count += 1
             self._fork_clients.append(process.fork_client)
             try:
+                self._starting_process = process
                 await process.idle
+                self._starting_process = None
                 start_time = start_time or self._loop.time()
                 await self._run_batch(process, contents, start_time + time_limit)
             finally:
-                self._process = None
+                self._process = self._starting_process = None
                 processes.release_process(process)
         if self._finished_count and start_time:
             duration = self._loop.time() - start_time - process.setup_duration
@@ -234,7 +279,7 @@ class LeaseRun:
                 depth,
             )
             process.start_batch(self._group.id, batch, self)
-            kill_reason = await self._supervise_batch(process, overrun_time)
+            kill_reason = await self._supervise_batch(process, overrun_time) or self._kill_reason
             if process.parent_attempt_id and self._is_cancelled:
                 self._resources.cancel_nested_calls(process.parent_attempt_id)
             if process.nested_tables and self._parent_id:
@@ -248,6 +293,10 @@ class LeaseRun:
             failure = process.describe_death(
                 self._lease.task_ids[0], self._group.definition.name, kill_reason
             )
+            if self._kill_reason:
+                failure.crashed = True  # So it repeats if its call was only late after a failover.
+            elif self.stall and kill_reason and self._resources.claims.table.is_repeatable(failure.task_id):
+                failure.failure = msgspec.structs.replace(failure.failure, system_error="stall")
             if process.parent_attempt_id and kill_reason:
                 can_retry = failure.can_retry and failure.task_id not in self._lease.last_retry_ids
                 self._cancel_calls_of_killed_parent(process.parent_attempt_id, can_retry)
@@ -299,7 +348,7 @@ class LeaseRun:
                 has_advanced = self._collect_records(process)
                 self._send_report()
                 if reason and not has_advanced:
-                    process.kill()
+                    self._kill_process(process)
                     await process.idle
                     return reason
         return ""

@@ -138,6 +138,10 @@ class ProcessPool:
         elif is_current:
             self._prepare_processes(server, process.imported_modules)
 
+    def close_idle_processes(self, server: ForkClient) -> None:
+        """They may share the supervisor of a process that is blocked in a file operation."""
+        self._close_idle(self._list_idle(server))
+
     def replace_fork_servers(self) -> None:
         """Make later tasks import every library anew. Running tasks finish first."""
         for key in list(self._servers):

@@ -16,6 +16,7 @@ from recell.execution.protocol import Lease, TaskId
 from recell.execution.worker.announcements import CacheAnnouncer
 from recell.execution.worker.arbiter import AttemptArbiter
 from recell.execution.worker.claims import Claims
+from recell.execution.worker.quarantine import Quarantine
 from recell.execution.worker.writers import Writers
 from recell.formats.content import Content
 from recell.formats.errors import ClusterUnavailableError, RecellError
@@ -61,6 +62,7 @@ class QueueLinks:
         self._store = store
         self._routes = store.routes
         self._node_connections = NodeConnections(pool)
+        self.node_id = info.node_id
         self._info = info
         self._listener = listener
         self._generator = generator
@@ -75,6 +77,8 @@ class QueueLinks:
         self.announcer = CacheAnnouncer()
         self.claims = Claims(store, self._connections, listener.on_revocation)
         self.arbiter = AttemptArbiter(store, self.claims)
+        self.quarantine = Quarantine()
+        self._condition = protocol.WorkerCondition()
         self.writers = Writers(self.claims, info.node_id, self._announce_condition)
         pool.list_relays = store.list_relays
         # A busy worker waits for no wake-up, and probing two connections per store node would slow its tasks.
@@ -82,6 +86,7 @@ class QueueLinks:
         store.pool.is_expecting_push = lambda: False
         register_file_server(pool)
         pool.register(protocol.LIST_OWN_ABANDONED_WRITERS, lambda item, _: self.writers.list_abandoned(item))
+        pool.register(protocol.RECORD_FAULT, self._handle_fault)
         pool.register(protocol.WAKE, self._handle_wake)
         pool.register(protocol.PREEMPT, self._handle_preemption)
         pool.register(protocol.GRANT, self._handle_grant)
@@ -101,6 +106,7 @@ class QueueLinks:
                 await wait_for_tick(protocol.HEARTBEAT_INTERVAL)
                 self.claims.send_heartbeats()
                 self.writers.remove_finished()
+                self._announce_condition()
         finally:
             self._background.cancel_tasks()
             self.arbiter.close()
@@ -148,12 +154,19 @@ class QueueLinks:
         for connection in self._connections.values():
             connection.notify(protocol.REPORT_MODULES, names)
 
-    def _get_condition(self) -> protocol.WorkerCondition:
-        return protocol.WorkerCondition(self.writers.directories)
+    def _handle_fault(self, fault: protocol.Fault, connection: Connection) -> None:
+        self.quarantine.record_fault(fault, asyncio.get_running_loop().time())
+        self._announce_condition()
 
     def _announce_condition(self) -> None:
-        for connection in self._connections.values():
-            connection.notify(protocol.UPDATE_CONDITION, self._get_condition())
+        """Tell the queues if it has changed."""
+        is_quarantined = self.quarantine.is_active(now := asyncio.get_running_loop().time())
+        if is_quarantined and not self._condition.is_quarantined:
+            _logger.warning("quarantined: %s", self.quarantine.describe(now))
+        condition = protocol.WorkerCondition(self.writers.directories, is_quarantined)
+        for connection in self._connections.values() if condition != self._condition else ():
+            connection.notify(protocol.UPDATE_CONDITION, condition)
+        self._condition = condition
 
     def _choose_queue(self) -> Connection:
         """Skip a queue that offers other workers' tasks of a group of which this one still has its own."""
@@ -232,8 +245,8 @@ class QueueLinks:
         closed = asyncio.Event()
         connection.add_close_callback(closed.set)
         connection.notify(protocol.REGISTER_WORKER, self._info)
-        if (condition := self._get_condition()) != protocol.WorkerCondition():
-            connection.notify(protocol.UPDATE_CONDITION, condition)
+        if self._condition != protocol.WorkerCondition():
+            connection.notify(protocol.UPDATE_CONDITION, self._condition)
         self.announcer.add_queue(connection, self._listener.list_cached_contents())
         self._connections[address] = connection
         try:

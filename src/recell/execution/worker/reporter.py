@@ -8,13 +8,23 @@ from collections import Counter
 from collections.abc import Callable, Iterable
 
 import msgspec
+from msgspec.structs import replace
 
 from recell.cluster.gc.messages import GET_EPOCH
 from recell.cluster.reachability import find_missing_contents
 from recell.execution.attachments import MAX_ATTACHED_CONTENT_SIZE, MAX_ATTACHED_SIZE
 from recell.execution.child.channel import TaskRecord
+from recell.execution.child.origins import describe_origin
 from recell.execution.messages import Failure, TaskGroup
-from recell.execution.protocol import Attempt, GroupId, TaskFailure, TaskId, TaskResult, VolatileResult
+from recell.execution.protocol import (
+    Attempt,
+    GroupId,
+    TaskFailure,
+    TaskId,
+    TaskResult,
+    VolatileResult,
+    WorkerInfo,
+)
 from recell.execution.worker.arbiter import AttemptArbiter
 from recell.execution.worker.claims import Claims
 from recell.execution.worker.disk_cache import CacheFile
@@ -79,7 +89,7 @@ class Reporter:
         store: StoreAccess,
         claims: Claims,
         arbiter: AttemptArbiter,
-        slot_count: int,
+        info: WorkerInfo,
         counters: Counter[str],
         on_change: Callable[[], None],
     ) -> None:
@@ -87,7 +97,8 @@ class Reporter:
         self._client = store.client
         self._client.on_session_expired = self._adopt_current_epoch
         self._uploader = store.uploader
-        self._writer = ResultWriter(store, claims, slot_count)
+        self._writer = ResultWriter(store, claims, info.slot_count)
+        self._node_id = info.node_id
         self._claims = claims
         self._arbiter = arbiter
         self._counters = counters
@@ -98,6 +109,17 @@ class Reporter:
         self.pending_count += 1
         self._counters["tasks_total"] += len(report.records) + len(report.attempts)
         return self._background.start_task(self._send_report(report))
+
+    def _add_origins(self, attempts: list[Attempt], records: dict[TaskId, TaskRecord]) -> None:
+        for attempt in attempts:
+            if isinstance(attempt, VolatileResult | TaskFailure):
+                record = records.get(attempt.task_id)
+                origin = describe_origin(self._node_id, record.details if record else None)
+                if isinstance(attempt, VolatileResult):
+                    attempt.origin = origin
+                else:
+                    system_error = attempt.failure.system_error if origin.is_repeatable else ""
+                    attempt.failure = replace(attempt.failure, origin=origin, system_error=system_error)
 
     async def _adopt_current_epoch(self) -> None:
         self._client.gc_epoch = await self._client.call_any(GET_EPOCH, None)
@@ -147,6 +169,7 @@ class Reporter:
                     attempts += await self._writer.store_results(report.group, report.records, save_blobs)
                 else:
                     attempts += _discard_records(report.records)
+            self._add_origins(attempts, report.records)
             try:
                 await self._arbiter.complete_attempts(
                     report.group_id, report.gc_epoch, attempts, report.task_cost, attached
@@ -156,6 +179,7 @@ class Reporter:
             unreported.difference_update(attempt.task_id for attempt in attempts)
         except Exception as error:
             if failures := convert_error(unreported, error):
+                self._add_origins(failures, {})
                 await self._arbiter.complete_attempts(report.group_id, report.gc_epoch, failures)
                 unreported.clear()
         finally:

@@ -3,7 +3,9 @@
 import asyncio
 import os
 import random
+import socket
 from collections import Counter
+from typing import Literal
 
 import msgspec
 
@@ -22,6 +24,7 @@ from recell.execution.worker.queue_links import QueueLinks, QueueListener
 from recell.execution.worker.reporter import Reporter
 from recell.execution.worker.scratch import create_cluster_file, create_scratch_directory
 from recell.execution.worker.slots import Slots
+from recell.execution.worker.stall_watch import SAMPLE_INTERVAL, StallWatch
 from recell.execution.worker.store_access import StoreAccess
 from recell.fingerprint.environment import get_installed_versions
 from recell.rpc.background import BackgroundTasks, wait_for_tick
@@ -58,6 +61,7 @@ class Worker:
     def __init__(self, client: StoreClient, options: WorkerOptions) -> None:
         self._client = client
         self._options = options
+        self._loop = asyncio.get_running_loop()
         self._counters: Counter[str] = Counter(tasks_total=0)
         self._runs: set[LeaseRun] = set()
         self._background = BackgroundTasks()
@@ -79,6 +83,7 @@ class Worker:
             options.owner,
             options.address,
             self._can_read_keys,
+            socket.gethostname(),
         )
         default_capacity = choose_capacity(scratch_directory, options.slot_count)
         self._disk = DiskCache(
@@ -109,7 +114,7 @@ class Worker:
             GroupCache(),
             Slots(options.slot_count, self._request_leases),
             processes,
-            Reporter(store, claims, arbiter, options.slot_count, self._counters, self._request_leases),
+            Reporter(store, claims, arbiter, info, self._counters, self._request_leases),
             options.memory_limit and options.memory_limit // options.slot_count,
             self._links.cancel_nested_calls,
         )
@@ -121,6 +126,7 @@ class Worker:
         try:
             self._background.start_task(self._watch_environment())
             self._background.start_task(self._maintain_cache())
+            self._background.start_task(self._watch_stalls())
             await self._links.run()
         finally:
             self._is_draining = True
@@ -146,9 +152,25 @@ class Worker:
             "claimed_tasks": len(self._links.claims.task_ids),
             "preloaded_modules": len(self._resources.processes.preloaded_modules),
             "cache_bytes": self._disk.size,
+            "quarantined": self._links.quarantine.is_active(self._loop.time()),
+            "quarantines_total": self._links.quarantine.count,
         }
         metrics = {f"worker_{name}": float(value) for name, value in (gauges | self._counters).items()}
         return metrics | {"ready": self._links.is_connected}
+
+    def get_degradation(self) -> tuple[Literal["quarantined"] | None, str]:
+        quarantine, now = self._links.quarantine, self._loop.time()
+        return "quarantined" if quarantine.is_active(now) else None, quarantine.describe(now)
+
+    async def _watch_stalls(self) -> None:
+        watch, task_count = StallWatch(self._runs, self._links.claims), 0
+        while True:
+            while not self._runs:
+                await self._changed.wait()
+            await asyncio.sleep(SAMPLE_INTERVAL)
+            await watch.check_runs()
+            self._links.quarantine.record_tasks(self._counters["tasks_total"] - task_count, self._loop.time())
+            task_count = self._counters["tasks_total"]
 
     async def _watch_environment(self) -> None:
         while True:
@@ -206,6 +228,7 @@ class Worker:
             self._resources.slots.shorten_leases()
         run = LeaseRun(lease, self._resources)
         self._runs.add(run)
+        self._changed.notify_all()
         self._resources.slots.add_lease(run, lease.depth)
         self._background.start_task(run.run_tasks(queue)).add_done_callback(lambda _: self._remove_run(run))
 

@@ -24,6 +24,8 @@ _MESSAGE_DECODER = msgspec.msgpack.Decoder(channel.ProcessMessage)
 _RECORD_DECODER = msgspec.msgpack.Decoder(channel.TaskRecord)
 _MAX_RETAINED_SPOOL_SIZE = 8 * 1024 * 1024
 _STREAM_BUFFER_SIZE = 8 * 1024 * 1024
+# A killed process in an uninterruptible wait keeps its slot for at most this many seconds.
+KILL_TIMEOUT = 5.0
 # A reader outlives the handle of a closed process, and the event loop references it only weakly.
 _reader_tasks = BackgroundTasks()
 
@@ -129,7 +131,8 @@ class TaskProcess:
 
     def describe_death(self, task_id: TaskId, task_name: str, kill_reason: str) -> TaskFailure:
         """Requires `has_died`. `kill_reason` is empty unless the worker killed the process."""
-        code = self._exit.result().exit_code
+        exited = self._exit.result() if self._exit.done() else channel.Exited(0, -signal.SIGKILL, True)
+        code = exited.exit_code
         if kill_reason:
             cause = kill_reason
         elif code >= 0:
@@ -139,13 +142,17 @@ class TaskProcess:
             cause += ", probably for lack of memory" if code == -signal.SIGKILL else ""
         stdout, stderr = read_output(self._stdout), read_output(self._stderr)
         failure = Failure(f"Task {task_name} {cause}", stdout=stdout, stderr=stderr)
-        can_retry = not self._exit.result().has_modified_in_place
+        can_retry = not exited.has_modified_in_place
         return TaskFailure(task_id, failure, crashed=not kill_reason, can_retry=can_retry)
 
-    def kill(self) -> None:
+    def kill(self, is_blocked: bool = False) -> None:
+        """If the process `is_blocked` in a file operation, so may be its supervisor, which is replaced."""
         self.is_reusable = False
-        self.fork_client.kill_process(self._number)
+        self.fork_client.kill_process(self._number, is_blocked)
         self._update_task.cancel()
+        if not self.idle.done():
+            timer = asyncio.get_running_loop().call_later(KILL_TIMEOUT, self._declare_death)
+            self.idle.add_done_callback(lambda _: timer.cancel())
 
     def close(self) -> None:
         self.kill()
@@ -166,8 +173,7 @@ class TaskProcess:
         except (asyncio.IncompleteReadError, ConnectionError, msgspec.DecodeError):
             self.kill()
             await asyncio.shield(self._exit)
-            self.has_died = True
-            self._set_idle()
+            self._declare_death()
         finally:
             self._writer.close()
 
@@ -210,6 +216,10 @@ class TaskProcess:
             response = await self._listener.serve_request(message)
             if not self._writer.is_closing():
                 self._writer.write(channel.encode_message(response))
+
+    def _declare_death(self) -> None:
+        self.has_died = True
+        self._set_idle()
 
     def _set_idle(self) -> None:
         self._listener = None

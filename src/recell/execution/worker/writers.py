@@ -10,24 +10,25 @@ from recell.execution.worker.claims import Claims
 
 
 class Writers:
-    """`directories` has the `View.directory` of each such attempt. `on_change` announces it to the queues."""
+    """`directories` has the `View.directory` of each such attempt. `on_addition` tells the queues."""
 
-    def __init__(self, claims: Claims, node_id: str, on_change: Callable[[], None]) -> None:
+    def __init__(self, claims: Claims, node_id: str, on_addition: Callable[[], None]) -> None:
         self.directories: frozenset[str] = frozenset()
         self._claims = claims
         self._node_id = node_id
-        self._on_change = on_change
+        self._on_addition = on_addition
         self._writers: dict[AttemptRecord, tuple[TaskId, str, int]] = {}
 
     def add_writer(self, task_id: TaskId, directory: str, process_id: int) -> None:
         if record := self._claims.table.records.get(task_id):
             self._writers[record] = task_id, directory, process_id
-            self._set_directories(self.directories | {directory})
+            self.directories |= {directory}
+            self._on_addition()
 
     def remove_finished(self) -> None:
         """Call this periodically. An announcement per task would cost each queue a message."""
         self._writers = {record: item for record, item in self._writers.items() if self._is_running(record)}
-        self._set_directories(frozenset(directory for _, directory, _ in self._writers.values()))
+        self.directories = frozenset(directory for _, directory, _ in self._writers.values())
 
     async def list_abandoned(self, directory: str) -> list[str]:
         """Describe the running writers of `directory` whose run has ended."""
@@ -42,8 +43,3 @@ class Writers:
     def _is_running(self, record: AttemptRecord) -> bool:
         is_held = self._claims.table.records.get(self._writers[record][0]) is record
         return is_held and record.state not in (AttemptState.FOLLOWING, AttemptState.REPORTING)
-
-    def _set_directories(self, directories: frozenset[str]) -> None:
-        if directories != self.directories:
-            self.directories = directories
-            self._on_change()

@@ -29,6 +29,7 @@ class UpdateRequest(enum.IntEnum):
     IRREVERSIBLE_CHANGE = 3  # It will make a change that a second attempt must not repeat.
     RESTART = 4  # It should start again without staging, and continues only if that would repeat an update.
     FAIL = 5  # It can neither continue nor start again.
+    CONNECTION = 6  # It will use the network, so it must have no second attempt. It changes no file.
 
 
 class UpdatedFile(NamedTuple):

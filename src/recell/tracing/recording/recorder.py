@@ -455,6 +455,8 @@ class Recorder:
             and address not in self._own_sockets
             and not _SYSTEM_SOCKET.search(address)
         ):
+            if self.gate and not self.log.connections:
+                self.gate.wait_for_permission(UpdateRequest.CONNECTION)
             self.outputs.on_change("")
             self.log.connections.add((address, port))
 

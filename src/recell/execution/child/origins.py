@@ -1,0 +1,28 @@
+"""Describes what a client needs to tell whether an unsaved outcome is due to its worker."""
+
+from recell.execution.child.channel import TaskDetails
+from recell.execution.messages import Origin
+from recell.formats.trace import Observation, ObservationKind
+from recell.tracing.files.states import ABSENT
+from recell.tracing.recording.access_log import AccessLog
+
+# An even sample of this many shows a missing mount as well as all would.
+MAX_ABSENT_INPUT_COUNT = 1000
+
+
+def select_absent_inputs(log: AccessLog | None) -> list[Observation]:
+    """Return the absent paths and the empty listings of `log`."""
+    kinds = (ObservationKind.PROBE, ObservationKind.LISTING)
+    return [item for item in log.inputs if item.state == ABSENT and item.kind in kinds] if log else []
+
+
+def describe_origin(node_id: str, details: TaskDetails | None) -> Origin:
+    """`details` is None for a pure task, and for one whose process has died."""
+    details = details or TaskDetails()
+    log = details.log or AccessLog()
+    inputs = [*select_absent_inputs(log), *details.absent_inputs]
+    inputs = inputs[:: len(inputs) // MAX_ABSENT_INPUT_COUNT + 1]
+    if path := log.denied_path or log.unverified_path:
+        inputs.append(Observation(ObservationKind.PROBE, path, ABSENT))
+    has_effect = details.has_nested_changes or log.modified_in_place or log.is_unstaged or log.connections
+    return Origin(node_id, tuple(inputs), is_repeatable=not has_effect)

@@ -1,0 +1,95 @@
+"""Tells the failures of a task from those of its worker (journal/sick-workers.md).
+
+A worker is judged only against its peers: a failure is its fault once the task has succeeded elsewhere, and
+while most workers of that lane have had none. Each queue sees a part of the tasks, so it sends the faults to
+the worker, which decides on its quarantine (worker/quarantine.py).
+"""
+
+from collections import Counter
+from collections.abc import Collection
+
+from recell.execution.protocol import Fault, TaskFailure
+from recell.execution.queue.outbox import Outbox
+from recell.execution.queue.records import Exclusion, FailedAttempt, Lane, TaskSet, WorkerRecord
+from recell.execution.queue.workers import WorkerRegistry
+
+# A system error is final once this many workers have had it. A second one may be sick too, but a third
+# attempt delays the error of a task that is at fault itself, so only short tasks get one.
+CONFIRMING_WORKER_COUNT = 2
+MAX_SHORT_TASK_COST = 1.0
+# A retry waits this many seconds for a worker on which it has not failed.
+RETRY_EXCLUSION_DURATION = 2.0
+# For this many seconds after a fault, a worker confirms no other worker's failure.
+FAULT_MEMORY_DURATION = 60.0
+# No fault is counted while one in this many workers is quarantined.
+QUARANTINE_LIMIT_DIVISOR = 3
+
+
+class WorkerHealth:
+    def __init__(self, workers: WorkerRegistry, outbox: Outbox, counters: Counter[str]) -> None:
+        self._workers = workers
+        self._outbox = outbox
+        self._counters = counters
+        self._faulty_ages: dict[str, float] = {}  # The seconds since the last fault, by node id.
+
+    def advance_time(self, elapsed: float) -> None:
+        ages = self._faulty_ages.items()
+        self._faulty_ages = {node_id: age + elapsed for node_id, age in ages if age < FAULT_MEMORY_DURATION}
+
+    def record_failure(self, task: TaskSet, lane: Lane, failure: TaskFailure) -> None:
+        """Add the attempt of the claimant to the history of `task`."""
+        assert task.claimant is not None
+        error = "crash" if failure.crashed else failure.failure.system_error
+        message = failure.failure.message.partition("\n")[0][:200]
+        task.failed_attempts += (FailedAttempt(task.claimant, error, message),)
+        if error:
+            lane.suspects.add(task.claimant.info.node_id)
+
+    def needs_confirmation(self, task: TaskSet, lane: Lane, task_cost: float) -> bool:
+        """Return whether the last failure of `task` may be due to its worker, and another can tell."""
+        worker, error, _ = task.failed_attempts[-1]
+        node_ids = {item.worker.info.node_id for item in task.failed_attempts}
+        if not error or not self._is_satisfiable(Exclusion(frozenset(node_ids)), lane):
+            return False
+        if worker.info.node_id in self._faulty_ages:
+            return True
+        if len(node_ids) >= CONFIRMING_WORKER_COUNT + (task_cost < MAX_SHORT_TASK_COST):
+            lane.reproduced_errors.add(error)
+        return error not in lane.reproduced_errors
+
+    def record_success(self, task: TaskSet) -> None:
+        """Charge the system errors of `task` to the other workers on which they occurred."""
+        if task.owner and task.claimant and (lane := task.owner.batch.lane).has_few_suspects:
+            for worker, error, message in task.failed_attempts:
+                if error and worker is not task.claimant:
+                    reason = f"{lane.group.name} failed ({message}), but not on {task.claimant.info.node_id}"
+                    self.report_fault(worker, Fault(reason))
+
+    def report_fault(self, worker: WorkerRecord, fault: Fault) -> None:
+        self._counters["worker_faults_total"] += fault.task_count
+        self._faulty_ages[worker.info.node_id] = 0.0
+        limit = max(len(self._workers) // QUARANTINE_LIMIT_DIVISOR, 1)
+        if not worker.is_lost and len(self._workers) > 1 and len(self._workers.quarantined) < limit:
+            self._outbox.faults.append((worker.peer, fault))
+
+    def choose_exclusion(self, lane: Lane, node_ids: Collection[str], is_strict: bool) -> Exclusion | None:
+        """Return the widest exclusion that leaves a worker for a task that has failed on `node_ids`."""
+        own_ids = frozenset(node_ids)
+        if not is_strict:
+            exclusions = [Exclusion(own_ids)]
+        else:
+            faulty_ids, hosts = own_ids.union(self._faulty_ages), self._workers.find_hosts(own_ids)
+            exclusions = [
+                Exclusion(faulty_ids, hosts, is_strict, avoids_suspects=True),
+                Exclusion(faulty_ids, frozenset(), is_strict, avoids_suspects=True),
+                Exclusion(faulty_ids, frozenset(), is_strict),
+                Exclusion(own_ids, frozenset(), is_strict),
+            ]
+        return next((item for item in exclusions if self._is_satisfiable(item, lane)), None)
+
+    def is_outdated(self, exclusion: Exclusion, lane: Lane, wait_time: float) -> bool:
+        is_expired = not exclusion.is_strict and wait_time > RETRY_EXCLUSION_DURATION
+        return is_expired or not self._is_satisfiable(exclusion, lane)
+
+    def _is_satisfiable(self, exclusion: Exclusion, lane: Lane) -> bool:
+        return any(worker.is_eligible(lane) and exclusion.allows(worker, lane) for worker in self._workers)

@@ -1,0 +1,132 @@
+"""Scripted event orders for repeated failures and second attempts in the queue's state machine."""
+
+import pytest
+
+from recell.execution import protocol
+from recell.execution.messages import Failure
+from recell.execution.queue.health import RETRY_EXCLUSION_DURATION
+from tests.execution.test_task_queue import ENTRY, QueueDriver, create_key
+
+TASK_ID = create_key(0)
+SYSTEM_FAILURE = protocol.TaskFailure(TASK_ID, Failure("I/O error", system_error="OSError 5"))
+
+
+class HealthDriver(QueueDriver):
+    """Worker "a1" is on host "a". It starts with the claim of the one task."""
+
+    def __init__(self, *workers):
+        super().__init__()
+        self.faults = []
+        for worker in workers:
+            self.queue.add_worker(worker, protocol.WorkerInfo(worker, 1, {}, host=worker[0]))
+        self.batch_id = self.submit_calls("alice", [0])
+        assert self.list_takers(workers[0]) == [workers[0]]
+
+    def read_outbox(self):
+        self.faults += self.queue._outbox.faults
+        super().read_outbox()
+
+    def list_takers(self, *workers):
+        """Let `workers` pull in turn, and return those that get a lease."""
+        self.answer_lookups()
+        request = protocol.PullRequest(1)
+        return [worker for worker in workers if self.queue.dispatcher.grant_leases(worker, request).leases]
+
+    def report_stall(self, *workers):
+        for worker in workers:
+            self.queue.record_stall(worker, protocol.Stall(TASK_ID, 1.0, "hung"))
+        self.queue.advance_time(0.1)
+
+    def end_race(self, worker, concedes=False):
+        has_won = self.queue.end_race(worker, protocol.EndRaceRequest(TASK_ID, concedes))
+        self.read_outbox()
+        return has_won
+
+
+@pytest.fixture
+def race():
+    driver = HealthDriver("a1", "b1", "c1")
+    driver.report_stall("a1")
+    assert driver.list_takers("a1", "b1", "c1") == ["b1"]
+    return driver
+
+
+def test_system_error_is_repeated_on_another_host_and_counts_once_the_task_has_succeeded():
+    driver = HealthDriver("a1", "a2", "b1")
+    driver.complete_attempts("a1", SYSTEM_FAILURE)
+    assert (driver.list_takers("a1", "a2", "b1"), driver.faults) == (["b1"], [])
+    driver.complete_attempts("b1", protocol.TaskResult(TASK_ID, ENTRY))
+    assert driver.faults == [("a1", protocol.Fault("f failed (I/O error), but not on b1"))]
+
+
+def test_system_error_is_final_at_once_without_another_worker():
+    driver = HealthDriver("a1")
+    driver.complete_attempts("a1", SYSTEM_FAILURE)
+    assert [outcome.failure for outcome in driver.outcomes["alice"]] == [SYSTEM_FAILURE.failure]
+
+
+def test_confirmation_waits_for_another_worker_with_a_notice_until_that_is_lost():
+    driver = HealthDriver("a1", "b1")
+    driver.complete_attempts("a1", SYSTEM_FAILURE)
+    driver.answer_lookups()
+    driver.queue.advance_time(3600)
+    assert driver.list_takers("a1") == []
+    driver.queue.report_blockages()
+    [update] = driver.queue.take_outbox().updates.values()
+    assert update.notice.startswith("f failed on a1 (I/O error)")
+    driver.queue.remove_worker("b1")
+    driver.queue.advance_time(0.1)
+    assert driver.list_takers("a1") == ["a1"]
+
+
+def test_retry_avoids_its_worker_only_briefly():
+    driver = HealthDriver("a1", "b1")
+    driver.complete_attempts("a1", protocol.TaskFailure(TASK_ID, Failure("killed"), crashed=True))
+    assert driver.list_takers("a1") == []
+    driver.queue.advance_time(RETRY_EXCLUSION_DURATION + 0.1)
+    assert driver.list_takers("a1") == ["a1"]
+
+
+def test_no_fault_is_sent_while_a_third_of_the_workers_is_quarantined():
+    driver = HealthDriver("a1", "b1", "c1")
+    driver.queue.workers.update_condition("c1", protocol.WorkerCondition(is_quarantined=True))
+    driver.complete_attempts("a1", SYSTEM_FAILURE)
+    assert driver.list_takers("c1", "b1") == ["b1"]
+    driver.complete_attempts("b1", protocol.TaskResult(TASK_ID, ENTRY))
+    assert driver.faults == []
+
+
+@pytest.mark.parametrize(("winner", "loser", "fault_count"), [("a1", "b1", 0), ("b1", "a1", 1)])
+def test_first_attempt_to_end_the_race_gets_the_claim(race, winner, loser, fault_count):
+    assert (race.end_race(winner), race.end_race(loser)) == (True, False)
+    assert (race.revocations, len(race.faults)) == ({loser: [TASK_ID]}, fault_count)
+    race.complete_attempts(winner, protocol.VolatileResult(TASK_ID, ENTRY, []))
+    assert len(race.outcomes["alice"]) == 1
+
+
+@pytest.mark.parametrize(("leaver", "survivor"), [("a1", "b1"), ("b1", "a1")])
+@pytest.mark.parametrize("event", ["concede", "release", "loss"])
+def test_attempt_that_leaves_a_race_does_not_disturb_the_other(race, event, leaver, survivor):
+    if event == "concede":
+        assert not race.end_race(leaver, concedes=True)
+    elif event == "release":
+        race.queue.release_claims(leaver, [TASK_ID])
+    else:
+        race.queue.remove_worker(leaver)
+    assert (race.list_takers("c1"), race.end_race(survivor), race.revocations) == ([], True, {})
+
+
+def test_cancellation_revokes_both_attempts(race):
+    race.queue.cancel_batches("alice", [race.batch_id], interrupt=True)
+    race.queue.advance_time(0.1)
+    assert not race.end_race("b1")
+    assert race.revocations == {"a1": [TASK_ID], "b1": [TASK_ID]}
+
+
+def test_second_attempt_that_stalls_too_is_replaced_until_the_budget_is_spent():
+    driver = HealthDriver("a1", "b1", "c1", "d1")
+    for stalled, expected in [(["a1"], ["b1"]), (["a1", "b1"], ["c1"]), (["a1", "c1"], [])]:
+        driver.report_stall(*stalled)
+        assert driver.list_takers("b1", "c1", "d1") == expected
+    assert driver.end_race("c1")
+    assert driver.faults == []

@@ -87,6 +87,18 @@ async def test_request_above_the_whole_budget_is_served():
 
 
 @run_async
+async def test_slow_sender_of_a_huge_request_blocks_no_upload(monkeypatch):
+    monkeypatch.setattr(account, "MAX_COUNTED_BYTES", 2 * MESSAGE_SIZE)
+    async with start_service() as service:
+        service.may_finish.set()
+        sender = await service.connect()
+        sender.transport.write(frames.encode_header(frames.REQUEST, 1, UPLOAD.encoded_name, CAPACITY))
+        await wait_until(lambda: service.budget.requests.used_bytes)
+        assert await asyncio.gather(*await service.start_uploads(1)) == [MESSAGE_SIZE]
+        assert not sender.is_closed
+
+
+@run_async
 async def test_forwarded_requests_do_not_block_their_answers():
     async with start_service() as service:
         clients, data = [await service.connect() for _ in range(10)], bytes(MESSAGE_SIZE)

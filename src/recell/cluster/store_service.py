@@ -236,7 +236,9 @@ class StoreService:
     def _measure_latencies(self) -> Latencies:
         monitor = self._loop_monitor
         disk_latency, round_trips = self.storage.measure_commit_latency(), self._peers.measure_round_trips()
-        return Latencies(disk_latency, round_trips, monitor.delay, monitor.is_busy)
+        return Latencies(
+            disk_latency, round_trips, monitor.delay, monitor.is_busy, self.storage.is_updating_index
+        )
 
     async def _repair_corrupt_blobs(self) -> None:
         while True:

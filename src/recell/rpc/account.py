@@ -10,6 +10,8 @@ from recell.rpc.budget import MAX_UNCOUNTED_BYTES, MemoryBudget, Reservation
 
 # One connection's responses hold at most this much, and only one reservation while others wait.
 MAX_RESPONSE_BYTES = 24 << 20
+# A larger request counts with this size, so that one slow sender cannot hold the whole budget.
+MAX_COUNTED_BYTES = 16 << 20
 # A connection that holds bytes for which others wait is reset after this long without any transfer.
 STALL_TIMEOUT = 10.0
 
@@ -48,7 +50,9 @@ class MemoryAccount:
         """Call after each read that leaves a frame of `frame_size` bytes incomplete."""
         self._receive_time = self._loop.time()
         if self._frame is None and frame_size > MAX_UNCOUNTED_BYTES:
-            self._frame = self.budget.requests.reserve_bytes(frame_size, self._resume_frame)
+            self._frame = self.budget.requests.reserve_bytes(
+                min(frame_size, MAX_COUNTED_BYTES), self._resume_frame
+            )
             self._frame_timer = self._loop.call_later(STALL_TIMEOUT, self._check_frame)
 
     def take_frame(self) -> Reservation | None:

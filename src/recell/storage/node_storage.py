@@ -94,6 +94,10 @@ class AsyncStorage:
             self._commit_requested.set()
             await future
 
+    @property
+    def is_updating_index(self) -> bool:
+        return self._index_lock.locked()
+
     def measure_commit_latency(self) -> float:
         """Return the recent duration of a durable write, in seconds."""
         now = asyncio.get_running_loop().time()

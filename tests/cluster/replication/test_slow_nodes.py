@@ -4,6 +4,8 @@ import asyncio
 
 import pytest
 
+from recell.cluster.replication.messages import Latencies
+from recell.cluster.replication.outliers import find_slow_disks
 from recell.cluster.replication.probation import MIN_PROBATION_DURATION
 from tests.cluster.replication.test_failover import StoredData
 from tests.cluster.replication.test_store_faults import corrupt_blob
@@ -144,6 +146,12 @@ async def test_node_that_is_slow_through_its_own_work_stays():
         cluster.nodes["store-4"].throttle_cpu(0.5, 0.03, is_busy=True)
         await write_repeatedly(cluster, client, 20)
         assert cluster.placement.version == version
+
+
+@pytest.mark.parametrize(("latency", "is_slow"), [(0.5, False), (2, True)])
+def test_index_update_explains_a_moderate_disk_latency(latency, is_slow):
+    reports = {"flushing": Latencies(latency, is_updating_index=True), "other": Latencies(0.002)}
+    assert bool(find_slow_disks(reports, ())) == is_slow
 
 
 @simulated

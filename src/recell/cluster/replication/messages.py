@@ -74,6 +74,7 @@ class Latencies(msgspec.Struct, array_like=True, frozen=True):
     loop_delay: float = 0.0
     is_busy: bool = False
     """Whether the node's own work explains `loop_delay`."""
+    is_updating_index: bool = False
 
     @property
     def load_delay(self) -> float:

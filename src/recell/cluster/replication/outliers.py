@@ -10,6 +10,8 @@ from recell.cluster.replication.messages import Latencies
 # A latency is an outlier above both this many seconds and this multiple of the peers' median.
 MIN_SLOW_LATENCY = 0.1
 SLOW_RATIO = 5.0
+# Added to a disk's limit while the node's own index writes compete with its log.
+INDEX_UPDATE_ALLOWANCE = 1.0
 
 
 def find_slow_disks(
@@ -20,7 +22,8 @@ def find_slow_disks(
     for node_id, report in reports.items():
         if report.disk > MIN_SLOW_LATENCY and (peer_ids := reports.keys() - {node_id, *probation_ids}):
             baseline = statistics.median_high(reports[peer_id].disk for peer_id in peer_ids)
-            if report.disk > SLOW_RATIO * (baseline + report.load_delay):
+            allowance = INDEX_UPDATE_ALLOWANCE if report.is_updating_index else 0.0
+            if report.disk > SLOW_RATIO * (baseline + report.load_delay) + allowance:
                 reasons[node_id] = f"slow disk: a durable write takes {_compare(report.disk, baseline)}"
     return reasons
 

@@ -313,24 +313,20 @@ def test_outputs_of_earlier_runs_do_not_fail_a_pattern(author, partner):
     assert partner.run(build_cells(30)).texts[-1] == "['map_30.svg']\n"
 
 
-def test_failed_cell_keeps_no_invalid_version_of_a_large_file(author, partner):
-    cells = ["import glob\nopen('count.txt', 'w').write(str(len(glob.glob('data/*.bin'))))"]
-    author.run(cells)
+@pytest.mark.parametrize("writer", ["write_count", "recell.task(write_count).submit"])
+def test_failed_cell_restores_a_large_file_that_it_replaced(author, partner, writer):
+    setup = "import glob, recell\ndef write_count(count):\n    open('count.txt', 'w').write(str(count))"
+    source = f"_ = {writer}(len(glob.glob('data/*.bin')))"
+    author.run([setup, source])
     share_notebook(author, partner)
-    path, updated_path = (partner.write_file(name, bytes(2**24 + 1)) for name in ("count.txt", "rows.txt"))
-    result = partner.run([cells[0] + " + open('rows.txt', 'a').write('a')"], exit_code=1)
+    partner.environment["RECELL_HOME"] = str(home := partner.root / "partner-home")
+    content = bytes(2**24 + 1)
+    path, updated_path = (partner.write_file(name, content) for name in ("count.txt", "rows.txt"))
+    result = partner.run([setup, f"{source}\nopen('rows.txt', 'a').write('a')"], exit_code=1)
     assert "Moved the files" in result.process.stderr
-    assert (path.exists(), updated_path.stat().st_size) == (False, 2**24 + 2)
-
-
-@pytest.mark.xfail(strict=True, reason="the previous content of a large file is not captured")
-def test_failed_cell_restores_a_large_file_that_it_replaced(author, partner):
-    cells = ["import glob\nopen('count.txt', 'w').write(str(len(glob.glob('data/*.bin'))))"]
-    author.run(cells)
-    share_notebook(author, partner)
-    path = partner.write_file("count.txt", bytes(2**24 + 1))
-    partner.run([cells[0] + " + 1"], exit_code=1)
-    assert path.stat().st_size == 2**24 + 1
+    assert path.read_bytes() == content and updated_path.read_bytes() == content + b"a"
+    partner.run([setup, f"_ = {writer}(7)"])
+    assert path.read_text() == "7" and not list(home.glob("backups/*/previous-*"))
 
 
 UPDATE_FUNCTIONS = """

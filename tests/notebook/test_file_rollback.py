@@ -6,10 +6,10 @@ from recell.tracing.outputs.previous_entries import PreviousEntries
 
 
 def test_file_that_another_process_has_changed_is_kept(tmp_path):
-    path, previous = str(tmp_path / "output"), PreviousEntries()
+    path, previous = str(tmp_path / "output"), PreviousEntries(str(tmp_path / "backups"))
     previous.capture_entry(path)
     (tmp_path / "output").write_text("own")
     change = EntryChange(previous.entries[path], read_entry_version(path))
     (tmp_path / "output").write_text("another's")
-    FileRollback({path: change}).restore_entries()
+    FileRollback({path: change}, str(tmp_path / "backups")).restore_entries()
     assert (tmp_path / "output").read_text() == "another's"

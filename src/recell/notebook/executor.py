@@ -279,6 +279,8 @@ class Executor:
                     backups.paths.append(directory)
             except OSError as failure:
                 self._session.notify(f"Cannot undo the invalid files of the failed cell: {failure}")
+        elif cell.file_changes:
+            cell.file_changes.accept_changes()
         if recreated or is_invalid:
             self._session.files.invalidate_all()
         if backups.paths:

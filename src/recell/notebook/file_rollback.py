@@ -9,10 +9,10 @@ import functools
 import os
 import shutil
 import stat
+from io import BytesIO
 
 import msgspec
 
-from recell.cluster.embedded import get_home_directory
 from recell.tracing.files.signatures import read_entry_version
 from recell.tracing.locations.paths import is_covered, iterate_ancestors
 from recell.tracing.outputs.backups import copy_file
@@ -29,7 +29,7 @@ class EntryChange(msgspec.Struct, array_like=True):
 class FileRollback:
     """The plan that undoes `changes`. `paths` are those that it restores, and nobody else has changed."""
 
-    def __init__(self, changes: dict[str, EntryChange]) -> None:
+    def __init__(self, changes: dict[str, EntryChange], backup_directory: str) -> None:
         # These links are removed first. Until then, a path below one leads to another file.
         links = {
             path
@@ -46,7 +46,7 @@ class FileRollback:
             if not is_covered(path, lost_trees)
             and (path in hidden_paths or read_entry_version(path) == item.version)
         }
-        self._backup_directory = str(get_home_directory() / "backups" / f"discarded-{os.urandom(4).hex()}")
+        self._backup_directory = backup_directory
         self._present = {
             path: PreviousEntry() if path in hidden_paths else _read_entry(path) for path in self._changes
         }
@@ -58,8 +58,8 @@ class FileRollback:
         if replaced_trees or not all(map(os.path.lexists, lost_paths)):
             self.paths = {path for path in self.paths if changes[path].previous.mode}
 
-    def restore_entries(self) -> str | None:
-        """Carry out the plan. Return the backup directory, if it was needed. Raises OSError."""
+    def restore_entries(self) -> None:
+        """Carry out the plan. Raises OSError."""
         paths = sorted(path for path in self.paths if self._moved_files.get(path) != path)
         moves = {path: self._moved_files[path] for path in paths if self._can_move_back(path)}
         for path in paths:
@@ -74,21 +74,21 @@ class FileRollback:
         # Hard links share their content, so the earliest capture is written last.
         for path in sorted(paths, key=lambda item: -self._changes[item].previous.capture_time):
             previous = self._changes[path].previous
-            if previous.content is not None and path not in moves:
-                self._restore_content(path, previous, previous.content)
+            if previous.has_content() and path not in moves:
+                self._restore_content(path, previous)
+            if previous.copy_path:
+                os.unlink(previous.copy_path)
         for path in paths:
             is_file = not stat.S_ISDIR(self._present[path].mode)
             if is_file and not self._changes[path].previous.mode:
                 self._remove_file(path)
-        return self._backup_directory if os.path.isdir(self._backup_directory) else None
 
-    def remove_unrestored_files(self, paths: set[str]) -> str | None:
-        """Move those `paths` that `restore_entries` had to leave to the backup directory, and return that."""
+    def remove_unrestored_files(self, paths: set[str]) -> None:
+        """Move those `paths` that `restore_entries` had to leave to the backup directory."""
         for path in sorted(paths.intersection(self._changes) - self.paths):
             change = self._changes[path]
             if stat.S_ISREG(change.previous.mode) and read_entry_version(path) == change.version:
                 self._remove_file(path)
-        return self._backup_directory if os.path.isdir(self._backup_directory) else None
 
     def remove_directories(self) -> None:
         """Remove the directories that were created, unless they still have entries."""
@@ -119,10 +119,10 @@ class FileRollback:
         previous = self._changes[path].previous
         if not previous.mode or stat.S_ISDIR(previous.mode) or self._moved_files.get(path) == path:
             return True
-        has_source = previous.content is not None or self._can_move_back(path)
+        has_source = previous.has_content() or self._can_move_back(path)
         return has_source and not stat.S_ISDIR(self._present[path].mode)
 
-    def _restore_content(self, path: str, previous: PreviousEntry, content: bytes) -> None:
+    def _restore_content(self, path: str, previous: PreviousEntry) -> None:
         present = _read_entry(path)
         # A file that was rewritten in place keeps its owner and its other hard links.
         is_same_file = stat.S_ISREG(previous.mode) and (present.mode, present.inode) == (
@@ -135,10 +135,15 @@ class FileRollback:
             self._remove_file(path)
             os.makedirs(os.path.dirname(path), exist_ok=True)
         if stat.S_ISLNK(previous.mode):
-            os.symlink(os.fsdecode(content), path)
+            os.symlink(os.fsdecode(previous.content or b""), path)
             return
-        with open(path, "wb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
-            file.write(content)
+        with (
+            open(previous.copy_path, "rb")
+            if previous.content is None
+            else BytesIO(previous.content) as source,
+            open(path, "wb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file,
+        ):
+            shutil.copyfileobj(source, file)
         with contextlib.suppress(PermissionError):  # Only the owner may set these.
             os.chmod(path, stat.S_IMODE(previous.mode))
             os.utime(path, ns=(previous.modification_time, previous.modification_time))

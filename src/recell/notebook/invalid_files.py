@@ -3,8 +3,10 @@
 import contextlib
 import functools
 import os
+import shutil
 from collections.abc import Callable, Collection, Iterable
 
+from recell.cluster.embedded import get_home_directory
 from recell.formats.trace import EffectKind, ObservationKind
 from recell.formats.volatility import VolatileKind, VolatileReason
 from recell.notebook.file_rollback import EntryChange, FileRollback
@@ -23,10 +25,11 @@ class CellFileChanges(contextlib.ExitStack):
 
     def __init__(self) -> None:
         super().__init__()
+        self._directory = str(get_home_directory() / "backups" / f"discarded-{os.urandom(4).hex()}")
         # By physical path, what the publications of tasks replaced, and the versions that they left.
-        self._published, self._published_versions = PreviousEntries(), dict[str, bytes]()
-        self.callback(setattr, state, "captures_previous_entries", state.captures_previous_entries)
-        state.captures_previous_entries = True
+        self._published, self._published_versions = PreviousEntries(self._directory), dict[str, bytes]()
+        self.callback(setattr, state, "previous_entry_directory", state.previous_entry_directory)
+        state.previous_entry_directory = self._directory
         change_listeners.append(self._capture_destinations)
         self.callback(change_listeners.remove, self._capture_destinations)
 
@@ -35,11 +38,17 @@ class CellFileChanges(contextlib.ExitStack):
 
         Raises OSError.
         """
-        rollback = FileRollback(self._list_changes(log, task_paths))
-        backup_directory = rollback.restore_entries()
-        backup_directory = rollback.remove_unrestored_files(_list_rewritten_files(log)) or backup_directory
+        rollback = FileRollback(self._list_changes(log, task_paths), self._directory)
+        rollback.restore_entries()
+        rollback.remove_unrestored_files(_list_rewritten_files(log))
         rollback.remove_directories()
-        return backup_directory
+        with contextlib.suppress(OSError):
+            os.rmdir(self._directory)
+        return self._directory if os.path.isdir(self._directory) else None
+
+    def accept_changes(self) -> None:
+        """Remove the copies of the replaced files, instead of `undo_changes`."""
+        shutil.rmtree(self._directory, ignore_errors=True)
 
     def _list_changes(self, log: AccessLog, task_paths: Iterable[str]) -> dict[str, EntryChange]:
         """In a kernel, the tasks of earlier cells may have published other files meanwhile."""

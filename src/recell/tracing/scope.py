@@ -52,7 +52,7 @@ class TracingState:
         self.url_versions: dict[tuple[NoteKind, str], str | None] = {}
         self.staging_directory = ""
         self.change_feed_path = ""
-        self.captures_previous_entries = False
+        self.previous_entry_directory = ""  # If set, PreviousEntries captures what a cell replaces.
         self.sandbox: Sandbox | None = None
         self.assumed_entries: dict[str, dict[str, bool]] = {}
         # See path_origins.py. The first are those of the latest observation, the others those of values.

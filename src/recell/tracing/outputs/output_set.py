@@ -6,7 +6,7 @@ import posix
 import shutil
 import stat
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from recell.formats.trace import EffectKind
@@ -43,10 +43,10 @@ class OutputSet:
     permissions of the written files in `file_sizes` and `file_modes`.
     """
 
-    def __init__(
-        self, overlay: Overlay, temporary_prefix: str, captures_previous_entries: bool = False
-    ) -> None:
-        self._previous_entries = PreviousEntries() if captures_previous_entries else None
+    def __init__(self, overlay: Overlay, temporary_prefix: str, previous_entry_directory: str = "") -> None:
+        self._previous_entries = (
+            PreviousEntries(previous_entry_directory) if previous_entry_directory else None
+        )
         self.change_times: dict[str, float] = {}
         self.creation_times: dict[str, float] = {}
         self.on_change: Callable[[str], None] = lambda path: None
@@ -92,11 +92,6 @@ class OutputSet:
         """Return the real path that holds the state of `path`."""
         return self._overlay.locate(self.resolve_parents(path)) if self._outputs else path
 
-    def capture_previous_entry(self, path: str) -> None:
-        """Call this before `path` is first changed."""
-        if self._previous_entries:
-            self._previous_entries.capture_entry(self.resolve_parents(path))
-
     def add_untraced_removal(self, path: str) -> None:
         """Record that the entries below `path` are about to be removed without being captured."""
         if self._previous_entries:
@@ -105,20 +100,9 @@ class OutputSet:
             known.is_incomplete = stat.S_ISDIR(known.mode)
 
     def get_previous_entries(self) -> dict[str, PreviousEntry]:
-        """Return what the outputs replaced. A file that was only updated in place is no output."""
+        """Return what the outputs replaced."""
         entries = self._previous_entries.entries if self._previous_entries else {}
         return {path: entry for path, entry in entries.items() if path in self._outputs and is_utf8(path)}
-
-    def get_updated_entries(self, paths: Iterable[str]) -> dict[str, PreviousEntry]:
-        """Return the captured entries, with content, of those of `paths` that are no outputs."""
-        entries = self._previous_entries.entries if self._previous_entries else {}
-        return {
-            path: entry
-            for path in paths
-            if (entry := entries.get(self.resolve_parents(path)))
-            and entry.content is not None
-            and not self.is_determined(path)
-        }
 
     def has_removed_entries(self) -> bool:
         """Return whether an entry that preceded the work is gone, or is now a link."""
@@ -262,7 +246,8 @@ class OutputSet:
 
     def _add_output(self, path: str, is_new: bool) -> None:
         physical_path = self.resolve_parents(path)
-        self.capture_previous_entry(path)
+        if self._previous_entries:
+            self._previous_entries.capture_entry(physical_path)
         if destination := self.copy_destinations.pop(physical_path, ""):
             with contextlib.suppress(OSError):  # The reader checks the copy's digest.
                 os.makedirs(os.path.dirname(destination), 0o700, exist_ok=True)

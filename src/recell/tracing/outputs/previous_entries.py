@@ -1,13 +1,15 @@
-"""Captures directory entries before their first change, so that `recell run` can go back to an earlier cell.
+"""Captures directory entries before their first change, so that a cell's invalid files can be undone.
 
-The supervisor does so for the calls of a cell, and the publisher for the files of tasks and restored cells.
-Contents stay in memory: they may be private, and nearly every run discards them unused.
+The supervisor does so for the calls of a cell, and the publisher for the files of its tasks. Small contents
+stay in memory, because nearly every cell discards them unused. The others are copied to a directory.
 """
 
 import contextlib
 import os
 import posix
+import shutil
 import stat
+import tempfile
 import threading
 
 from recell.formats.file_locks import open_preserving_locks
@@ -18,12 +20,17 @@ MAX_CONTENT_SIZE = 16 * 2**20
 # The limits of the contents that one PreviousEntries holds.
 MAX_TOTAL_SIZE = 64 * 2**20
 MAX_CONTENT_COUNT = 1000
+_COPY_BLOCK_SIZE = 2**20
 
 
 class PreviousEntries:
-    """`entries` has the entries by physical path. One that cannot be examined is omitted."""
+    """`entries` has the entries by physical path. One that cannot be examined is omitted.
 
-    def __init__(self) -> None:
+    `copy_directory` is created for the first content that does not fit in memory.
+    """
+
+    def __init__(self, copy_directory: str) -> None:
+        self._copy_directory = copy_directory
         self.entries: dict[str, PreviousEntry] = {}
         self._total_size = self._content_count = 0
         self._lock = threading.Lock()
@@ -42,6 +49,22 @@ class PreviousEntries:
             elif stat.S_ISREG(status.st_mode) and self._reserve_memory(status.st_size):
                 with open_preserving_locks(path) as file:
                     entry.content = file.read()
+            elif stat.S_ISREG(status.st_mode):
+                entry.copy_path = self._copy_file(path)
+
+    def _copy_file(self, path: str) -> str:
+        """Return the path of a private copy of `path`. Raises OSError."""
+        os.makedirs(self._copy_directory, 0o700, exist_ok=True)
+        descriptor, copy_path = tempfile.mkstemp(
+            f"-{os.path.basename(path)[-48:]}", "previous-", self._copy_directory
+        )
+        try:
+            with open(descriptor, "wb") as copy, open_preserving_locks(path) as file:
+                shutil.copyfileobj(file, copy, _COPY_BLOCK_SIZE)
+        except OSError:
+            os.unlink(copy_path)
+            raise
+        return copy_path
 
     def _reserve_memory(self, size: int) -> bool:
         with self._lock:

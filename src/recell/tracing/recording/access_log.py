@@ -78,7 +78,8 @@ class Write(msgspec.Struct, array_like=True, frozen=True):
 class PreviousEntry(msgspec.Struct, array_like=True):
     """A directory entry before a change. `mode` is 0 if there was none.
 
-    `content` is None if it was not captured. A directory `is_incomplete` if untraced calls then emptied it.
+    `content` is None if it is in the file `copy_path`, or was not captured. A directory `is_incomplete` if
+    untraced calls then emptied it.
     """
 
     mode: int = 0
@@ -87,12 +88,16 @@ class PreviousEntry(msgspec.Struct, array_like=True):
     modification_time: int = 0
     content: bytes | None = None
     is_incomplete: bool = False
+    copy_path: str = ""
     capture_time: float = msgspec.field(default_factory=time.monotonic)
 
     @classmethod
     def from_status(cls, status: os.stat_result) -> "PreviousEntry":
         modification_time = max(-(2**63), min(status.st_mtime_ns, 2**63 - 1))  # The range of MessagePack.
         return cls(status.st_mode, (status.st_dev, status.st_ino), status.st_size, modification_time)
+
+    def has_content(self) -> bool:
+        return self.content is not None or bool(self.copy_path)
 
     def get_identity(self) -> tuple[object, ...]:
         """Return the fields that a rename keeps and a write changes."""
@@ -114,7 +119,6 @@ class AccessLog(msgspec.Struct, omit_defaults=True):
     `modified_in_place` lists files that were appended to or updated: repeating the work is unsafe.
     `versions_before_update` has their earlier signature and, if it was computed, their digest.
     `previous_entries` has what the outputs of a cell replaced, by physical path, if the policy asks for it.
-    `entries_before_update` likewise has the files of `modified_in_place` whose content was captured.
     `transient_paths` may be locks: they were opened with O_CREAT and no data, or created and removed again.
     `logged_texts` were written to log files that earlier work left open (outputs/log_files.py).
     `updatable_inputs` existed, and were opened both for an update and for reading.
@@ -156,7 +160,6 @@ class AccessLog(msgspec.Struct, omit_defaults=True):
     modified_in_place: list[str] = []
     versions_before_update: dict[str, tuple[bytes, bytes]] = {}
     previous_entries: dict[str, PreviousEntry] = {}
-    entries_before_update: dict[str, PreviousEntry] = {}
     logged_texts: dict[str, str] = {}
     volatile_reasons: list[VolatileReason] = []
     new_paths: list[str] = []

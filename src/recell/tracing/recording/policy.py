@@ -105,7 +105,7 @@ class PathPolicy(msgspec.Struct, frozen=True):
     file_cache_prefixes: tuple[str, ...] = ()
     user_ignored_prefixes: tuple[str, ...] = ()
     cache_prefixes: tuple[str, ...] = ()
-    captures_previous_entries: bool = False
+    previous_entry_directory: str = ""
     concurrent_work: ConcurrentWork | None = None
 
     def is_tracked(self, path: str) -> bool:
@@ -197,7 +197,7 @@ def create_policy(view: View, internal_directories: Sequence[str]) -> PathPolicy
     recell_home = os.path.expanduser(os.environ.get("RECELL_HOME") or "~/.recell")
     return PathPolicy(
         change_feed_path=state.change_feed_path,
-        captures_previous_entries=state.captures_previous_entries,
+        previous_entry_directory=state.previous_entry_directory,
         notebook_prefix=os.path.join(view.directory, ""),
         working_directory=view.working_directory,
         temporary_prefix=temporary_prefix,

@@ -94,7 +94,9 @@ class Recorder:
         self._account = policy.account if staging_directory else None
         self.overlay = self.overlay_class(self._area, self._account, self._authorize_materialization)
         self.outputs = OutputSet(
-            self.overlay, policy.temporary_prefix, policy.captures_previous_entries and not staging_directory
+            self.overlay,
+            policy.temporary_prefix,
+            "" if staging_directory else policy.previous_entry_directory,
         )
         self.log = AccessLog()
         self.paths = PathNormalizer(policy, self.outputs, self.log, self.record_link_read)
@@ -231,7 +233,6 @@ class Recorder:
         elif is_exclusive if status else not flags & os.O_CREAT:
             self.record_probe(path)
         elif self._check_writable(path if status else os.path.dirname(path)):
-            self.outputs.capture_previous_entry(path)
             if self._close_watch and flags & os.O_ACCMODE:
                 self._space.add_write(self.outputs.resolve_parents(path))
                 self._close_watch.add_open(self.outputs.resolve_parents(path))
@@ -576,7 +577,6 @@ class Recorder:
         add_cell_outputs(log)
         log.change_times = self.outputs.change_times
         log.previous_entries = self.outputs.get_previous_entries()
-        log.entries_before_update = self.outputs.get_updated_entries(log.modified_in_place)
         if close_watch := vars(self).get("_close_watch"):
             log.overwritten_paths, log.closed_versions = close_watch.close()
         existing_paths = (

@@ -342,7 +342,7 @@ class Session:
             context.observations += observations
             context.effects += summary.effects
             context.task_tree = summary.tree
-            context.updated_files += log.list_updated_files() + log.list_unstaged_creations()
+            context.updated_files += log.list_updated_files()
             context.volatile_reasons += summary.volatile_reasons
             if summary.effects:
                 context.volatile_reasons += self._describe_parent_conflicts(log, summary, context.view)

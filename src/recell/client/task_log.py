@@ -67,10 +67,7 @@ class TaskLog:
         return self._count_tasks(self.batches)
 
     def list_updated_files(self) -> list[UpdatedFile]:
-        return [item for batch in self.batches for item in batch.updated_files if not item.is_output]
-
-    def list_unstaged_creations(self) -> list[UpdatedFile]:
-        return [item for batch in self.batches for item in batch.updated_files if item.is_output]
+        return [item for batch in self.batches for item in batch.updated_files]
 
     def describe_first_failure(self) -> str:
         """Return the call and the traceback of a task that has failed, or "" if none has."""

@@ -135,18 +135,14 @@ class FileEffect(msgspec.Struct, array_like=True, frozen=True, gc=False):
 
 
 class UpdatedFile(msgspec.Struct, array_like=True, frozen=True):
-    """The root-relative `path` had `signature` and `digest` before an update in place.
+    """The root-relative `path` had `signature` before an update in place. It is empty if the file was absent.
 
-    Both are empty if the file was absent. `digest` is also empty if it was not computed.
-    `is_read` says that the work also opened the file for reading. If it `is_output`, a task created
-    the entry without staging, it is no update, and `signature` is the version that the task left.
+    `is_read` says that the work also opened the file for reading.
     """
 
     path: str
     signature: bytes = b""
-    digest: bytes = b""
     is_read: bool = False
-    is_output: bool = False
 
 
 class Effects(msgspec.Struct, omit_defaults=True):

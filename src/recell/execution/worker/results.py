@@ -39,7 +39,6 @@ from recell.formats.trace import (
     encode_effects,
 )
 from recell.formats.volatility import VolatileReason
-from recell.tracing.files.signatures import read_entry_version
 from recell.tracing.locations.paths import PathMapper
 from recell.tracing.observations.assumptions import select_searches
 from recell.tracing.observations.failed_requests import list_failed_requests
@@ -226,14 +225,10 @@ class ResultWriter:
             updated_files = details.updated_files + [
                 UpdatedFile(
                     mapper.to_subject(path),
-                    *log.versions_before_update.get(path, (b"", b"")),
+                    log.versions_before_update.get(path, (b"",))[0],
                     path in log.updatable_inputs,
                 )
                 for path in set(log.modified_in_place).intersection(log.opened_for_update)
-            ]
-            updated_files += [
-                UpdatedFile(mapper.to_subject(path), read_entry_version(path), is_output=True)
-                for path in log.unstaged_creations
             ]
             return VolatileResult(task_id, entry, reasons, has_modified_in_place, updated_files, searches)
         return TaskResult(task_id, entry)

@@ -104,14 +104,6 @@ class OutputSet:
         entries = self._previous_entries.entries if self._previous_entries else {}
         return {path: entry for path, entry in entries.items() if path in self._outputs and is_utf8(path)}
 
-    def has_removed_entries(self) -> bool:
-        """Return whether an entry that preceded the work is gone, or is now a link."""
-        return any(
-            os.path.islink(location := self._overlay.locate(path)) or not os.path.exists(location)
-            for path, types in self._replaced_types.items()
-            if types - {stat.S_IFLNK} and not self._outputs[path].is_new
-        )
-
     def add_entry(self, path: str, is_new: bool | None = None) -> None:
         """Record that `path` is about to be replaced by another entry, or opened if `is_new` is given."""
         self.on_change(path)

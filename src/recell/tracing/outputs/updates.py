@@ -11,7 +11,6 @@ by its signature.
 import contextlib
 import os
 from collections.abc import Callable, Mapping
-from io import BytesIO
 from typing import TYPE_CHECKING
 
 from recell.formats.content import get_digest
@@ -40,8 +39,6 @@ def hash_before_update(path: str, status: os.stat_result) -> bytes:
         from recell.formats.merkle import hash_stream
 
         with contextlib.suppress(OSError), open(path, "rb") as stream:
-            if status.st_size < MAX_ALWAYS_HASHED_SIZE:  # Another task may have appended since `status`.
-                return get_digest(hash_stream(BytesIO(stream.read(status.st_size))))
             return get_digest(hash_stream(stream))
     return b""
 

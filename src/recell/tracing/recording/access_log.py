@@ -129,7 +129,6 @@ class AccessLog(msgspec.Struct, omit_defaults=True):
     `new_paths` were created by a cell, and `temporary_trees` are those that it removed again from TMPDIR.
     Removing `staged_paths` discards a task's files, and `staging_failure` says why they cannot be trusted.
     A task that `is_unstaged` has already made all its `writes` on the real files.
-    Its `unstaged_creations` did not exist before. None is listed if it removed an entry or replaced an input.
     `denied_path` is one that a task could use only under its user's own account, and `unverified_path`
     one that it took for absent because it could not enter the working directory.
     For a cell, `overwritten_paths` were changed by another process after the cell closed them, and
@@ -163,7 +162,6 @@ class AccessLog(msgspec.Struct, omit_defaults=True):
     logged_texts: dict[str, str] = {}
     volatile_reasons: list[VolatileReason] = []
     new_paths: list[str] = []
-    unstaged_creations: list[str] = []
     temporary_trees: list[str] = []
     staging_directory: str = ""
     staged_paths: list[str] = []

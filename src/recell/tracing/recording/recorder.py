@@ -267,10 +267,9 @@ class Recorder:
             if self._last_request is None or self._last_request < request:
                 self.request_permission(request)
             if status and path not in self.log.versions_before_update and not self.is_created_in_place(path):
-                is_hashed = not self.overlay.directory or flags & os.O_APPEND
                 self.log.versions_before_update[path] = (
                     get_signature(status),
-                    hash_before_update(path, status) if is_hashed else b"",
+                    b"" if self.overlay.directory else hash_before_update(path, status),
                 )
             self.outputs.on_change(path)
             self.signatures_before_update.setdefault(path, get_signature(status) if status else ABSENT)
@@ -497,8 +496,6 @@ class Recorder:
             log.new_paths = self.outputs.list_new_paths()
             log.creation_times = {path: self.outputs.creation_times[path] for path in log.new_paths}
             log.temporary_trees = list(filter(self.outputs.is_temporary, log.new_paths))
-        if log.is_unstaged and not (self.list_consumed_paths() or self.outputs.has_removed_entries()):
-            log.unstaged_creations = sorted(filter(is_utf8, self.outputs.list_created_paths()))
         log.knows_location |= bool(log.commands)
         self.paths.complete_log()
         self.inputs.complete_log()

@@ -106,6 +106,7 @@ CHANGES = {
     "task rewrite": ("run_task(prepend_digit)", "data/a has changed", {"a": "21"}, []),
     "nested task": ("run_task(lambda: run_task(append_row))", "append_row, which modified", {"a": "1+"}, []),
     "failed task": ("run_failing_task(lambda: append_row() or 1 / 0)", "side effect", {"a": "1+"}, []),
+    "crashed task": ("run_failing_task(lambda: append_row() or os._exit(1))", "side effect", {"a": "1+"}, []),
     "unstaged task": (
         "run_task(lambda: os.symlink('a', 'link') or os.unlink('link') or prepend_digit())",
         "created the symbolic link",

@@ -141,8 +141,10 @@ class TaskProcess:
             cause = f"was killed by signal {-code} ({signal.strsignal(-code)})"
             cause += ", probably for lack of memory" if code == -signal.SIGKILL else ""
         stdout, stderr = read_output(self._stdout), read_output(self._stderr)
-        failure = Failure(f"Task {task_name} {cause}", stdout=stdout, stderr=stderr)
         can_retry = not exited.has_modified_in_place
+        failure = Failure(
+            f"Task {task_name} {cause}", stdout=stdout, stderr=stderr, has_modified_in_place=not can_retry
+        )
         return TaskFailure(task_id, failure, crashed=not kill_reason, can_retry=can_retry)
 
     def kill(self, is_blocked: bool = False) -> None:

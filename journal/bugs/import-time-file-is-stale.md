@@ -12,4 +12,5 @@
 
 **Cost.** Those files are hashed before each batch and after each task.
 
-**Open case.** A new file in a directory that the import lists: `known/known_unobserved_environment_is_stale.py --listed-file`, which is expected to fail.
+**Listings.** A directory that the import lists, or finds absent as Zarr does, is an input by its names. It is recorded relative to the home directory:
+Zarr joins the path itself, so a colleague would otherwise check the author's directory. The test is `test_directory_that_a_library_lists_at_import_is_an_input`.

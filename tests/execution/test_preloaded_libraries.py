@@ -12,6 +12,11 @@ import os
 path = os.path.expanduser("~/.config/nbformat/unit")
 unit = open(path).read() if os.path.exists(path) else "default"
 """
+LISTING_LIBRARY = """
+import os
+path = os.path.join(os.path.expanduser("~"), ".config", "nbformat")
+unit = max(os.listdir(path)) if os.path.exists(path) else "default"
+"""
 SCRIPT = """
 import recell, stations
 print(recell.task(lambda: COUNT("") and stations.unit).submit().result())
@@ -44,6 +49,22 @@ def test_file_that_a_library_reads_at_import_is_an_input(tmp_path, create_cluste
             (directory / "unit").write_text(unit)
         assert project.run_python(path).stdout == f"{unit}\n"
         assert project.take_counts()[1].total() == task_count
+
+
+def test_directory_that_a_library_lists_at_import_is_an_input(tmp_path, create_cluster, monkeypatch):
+    monkeypatch.setenv("HOME", str(tmp_path / "user"))
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "project/site-packages"), prepend=os.pathsep)
+    project = Project(tmp_path, "project")
+    project.write_file("site-packages/stations.py", LISTING_LIBRARY)
+    monkeypatch.setenv("RECELL_CLUSTER", str(create_cluster(stores=1, workers=1).cluster_file))
+    path = project.write_file("script.py", SCRIPT)
+    for unit, task_count in [("default", 1), ("celsius", 1), ("kelvin", 1), ("kelvin", 0)]:
+        if unit != "default":
+            project.write_file(f"../user/.config/nbformat/{unit}", "")
+        assert project.run_python(path).stdout == f"{unit}\n"
+        assert project.take_counts()[1].total() == task_count
+    project.environment["HOME"] = str(tmp_path / "colleague")
+    assert (project.run_python(path).stdout, project.take_counts()[1].total()) == ("default\n", 0)
 
 
 def test_local_module_replaces_the_library_of_another_task(tmp_path, create_cluster, monkeypatch):

@@ -18,8 +18,9 @@ from recell.libraries.packages import ENGINE_PACKAGES
 from recell.tracing.hooks.audit_events import set_audit_handler
 from recell.tracing.hooks.callers import get_library_prefixes
 from recell.tracing.hooks.patching import Function, wrap_permanently
+from recell.tracing.locations.paths import HOME_ROOT
 from recell.tracing.recording.access_log import NoteKind
-from recell.tracing.scope import add_path_note
+from recell.tracing.scope import add_path_note, state, suspend_tracing
 
 _MAX_HASHED_SIZE = 2**20
 # Tasks adopt the client's configuration of the packages in CONFIGURATION_READERS.
@@ -57,7 +58,9 @@ def add_import_inputs(packages: Set[str], view: View) -> None:
     """Add the files of `packages` to the observation in progress, unless they are another user's."""
     for package, path, kind in import_files:
         if package in packages and view.environ.get("HOME") == _HOME:
-            add_path_note(kind, path)
+            if kind == NoteKind.GLOB and path.startswith(f"{_HOME}/"):
+                state.path_origins[path] = HOME_ROOT  # A colleague checks their own directory.
+            add_path_note(kind, path, "*" * (kind == NoteKind.GLOB))
 
 
 def list_reconfigured_packages() -> set[str]:
@@ -72,9 +75,11 @@ def list_reconfigured_packages() -> set[str]:
 @functools.cache
 def _install_hooks() -> None:
     set_audit_handler("open", _record_open)
-    for name in ("exists", "isfile"):
+    for event in ("os.listdir", "os.scandir"):
+        set_audit_handler(event, lambda path: _record_access(path, NoteKind.GLOB))
+    for name in ("exists", "isdir", "isfile"):
         wrap_permanently("posixpath", name, _probe_path)
-    for name in ("Path.exists", "Path.is_file"):
+    for name in ("Path.exists", "Path.is_dir", "Path.is_file"):
         wrap_permanently("pathlib", name, _probe_path)
 
 
@@ -84,7 +89,9 @@ def _record_open(path: Any, mode: object, flags: int) -> None:
 
 def _probe_path(original: Function, /, path: Any, **kwargs: Any) -> Any:
     _record_access(path, NoteKind.PROBE)
-    return original(path, **kwargs)
+    if not (is_found := original(path, **kwargs)):  # It may be a directory that the library would list.
+        _record_access(path, NoteKind.GLOB)
+    return is_found
 
 
 def _record_access(path: Any, kind: NoteKind, is_write: bool = False) -> None:
@@ -105,6 +112,9 @@ def _record_access(path: Any, kind: NoteKind, is_write: bool = False) -> None:
 
 def _read_version(path: str, kind: NoteKind) -> object:
     try:
+        if kind == NoteKind.GLOB:
+            with suspend_tracing():
+                return sorted(os.listdir(path))
         status = stat_untraced(path)
         if kind == NoteKind.PROBE or not stat.S_ISREG(status.st_mode):
             return stat.S_IFMT(status.st_mode)

@@ -172,6 +172,8 @@ class Recorder:
                 self._replaced_paths.discard(path)
             else:
                 self.log.anchors[path + "/"] = note.detail
+        elif note.kind == NoteKind.GLOB and self.policy.is_library_file(f"{note.subject}/"):
+            self.inputs.add_listing(os.path.normpath(note.subject), note.detail)
 
     def record_probe(self, path: str) -> None:
         if self.paths.unreachable_paths and self._can_assume_absence(path):

@@ -75,6 +75,11 @@ first executions that a shared cluster would not give them. Converting all of th
 The move found two things. Seven scripts were in no list, and had not run since their rows were closed. And one script
 passed only with the optional libraries: without them, a restored dataset read the file that had replaced its own, and printed 12 for 6.
 
+So the environment matters, and most scripts now run without the optional libraries. Was a test lost that way? The scripts that use
+xarray, Dask, pandas, Zarr or fsspec, and need no optional library, were run without those libraries on 0.2.0, and if they passed there,
+on the parent of their fix. All showed their bug but `closed_dataset_keeps_replaced_file.py`, which shows it only with the optional
+libraries, and one case of `station_list_url_fails_partner.py`, which was tried only on 0.2.0. Both now run in both environments.
+
 ## Result
 
 The whole script has not yet been timed on an idle machine. From the sums above, 16 to 18 minutes on 32 cores is an extrapolation. On

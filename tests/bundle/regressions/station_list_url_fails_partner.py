@@ -9,6 +9,7 @@ Control: the list has 725030, which is too short to be hashed.
 """
 
 # cases: default --with-inputs
+# marks: full_environment
 
 import sys
 

@@ -6,6 +6,8 @@ Cause: `FileCloser` calls `close_read_only_files`, which skips each manager that
 """
 
 # cases: default --append
+# marks: full_environment
+# The bug showed only with the optional libraries installed.
 
 import sys
 

@@ -94,6 +94,8 @@ class ScriptModule(pytest.Module):
         source = self.path.read_text()
         requirements = read_directive(source, "requires")
         self.add_marker(pytest.mark.timeout(TEST_TIMEOUT))
+        for name in read_directive(source, "marks"):
+            self.add_marker(name)
         for name in requirements:
             if "<" in name:
                 self.add_marker("libraries")

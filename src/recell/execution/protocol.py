@@ -351,8 +351,6 @@ RECLAIM = Method("queue.reclaim", dict[TaskId, int], None)
 RESTORE_PARENTS = Method("queue.restore_parents", dict[TaskId, bytes], None)
 """Follows RECLAIM, and names each nested task with the `Ancestor.attempt_id` of its parent."""
 SELECT_AWAITED = Method("queue.select_awaited", list[TaskId], list[TaskId])
-ARE_CLAIMED = Method("queue.are_claimed", list[TaskId], list[bool])
-"""Returns whether a worker or a proxy claims each task, for any call or for none."""
 SELECT_RUNNING_CALLS = Method("queue.select_running_calls", set[int], set[int])
 """Returns those of the given `Call.id`s that still wait for a claimed task."""
 HAS_CALL = Method("queue.has_call", TaskId, bool)

@@ -88,7 +88,6 @@ class QueueService:
             protocol.RESTORE_PARENTS, lambda ids, peer: self._edit_queue().restore_parent_attempts(peer, ids)
         )
         server.register(protocol.SELECT_AWAITED, lambda ids, peer: self._queue.select_awaited(peer, ids))
-        server.register(protocol.ARE_CLAIMED, lambda ids, _: list(map(self._queue.is_claimed, ids)))
         server.register(protocol.HAS_WAITER, lambda task_id, _: self._queue.has_waiter(task_id))
         server.register(protocol.REPORT_STALL, lambda item, peer: self._edit_queue().record_stall(peer, item))
         server.register(protocol.END_RACE, lambda item, peer: self._edit_queue().end_race(peer, item))

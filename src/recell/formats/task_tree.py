@@ -10,8 +10,7 @@ from typing import IO
 import msgspec
 
 from recell.formats.content import Content, Payload
-from recell.formats.digest import Digest, hash_parts
-from recell.formats.entry import EntryKind, Key, make_key
+from recell.formats.digest import Digest
 from recell.formats.records import decode_record, encode_record
 
 # The size of the length that follows each MessagePack marker of bytes, strings and arrays.
@@ -43,11 +42,6 @@ class TaskTable(msgspec.Struct, array_like=True, omit_defaults=True):
 
 def encode_task_tree(tables: list[TaskTable]) -> Payload:
     return encode_record(tables, (tree for table in tables for tree in table.subtrees))
-
-
-def make_orphaned_tree_key(task_key: Key) -> Key:
-    """Return the key for the trees of those attempts of `task_key` whose outcome no call received."""
-    return make_key(EntryKind.TASK, hash_parts(b"orphaned task tree", task_key))
 
 
 def iterate_column_items(stream: IO[bytes]) -> Iterator[tuple[str, bytes]]:

@@ -11,7 +11,6 @@ from typing import Any
 
 from recell.execution.child.libraries import GroupLibraries
 from recell.execution.child.library_changes import LibraryChanges
-from recell.execution.force_ids import export_task_force_id
 from recell.execution.messages import TaskGroup
 from recell.fingerprint.code import decoded_code
 from recell.formats.module_names import get_package
@@ -46,7 +45,6 @@ class ProcessState:
         self._warning_filters = list(warnings.filters)
         self._counts: tuple[int, int] | None = None
         decoded_code.clear()
-        export_task_force_id(group.force_id)
 
     def begin_call(self) -> None:
         """Extend the record to what a task can reach, after its function and arguments were loaded."""

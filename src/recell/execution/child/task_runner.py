@@ -25,7 +25,7 @@ from recell.execution.child.patching_imports import list_foreign_patches
 from recell.execution.child.process_state import ProcessState
 from recell.execution.child.random_use import RandomUseDetector
 from recell.execution.child.worker_store import WorkerStore
-from recell.execution.forked_calls import build_forked_call_tables
+from recell.execution.force_ids import export_task_force_id
 from recell.execution.messages import TaskGroup
 from recell.execution.task_context import TaskContext, set_task_context
 from recell.fingerprint.files import set_file_resolver
@@ -37,7 +37,6 @@ from recell.formats.content import NO_CONTENT, Content, Payload
 from recell.formats.entry import NONDETERMINISTIC
 from recell.formats.errors import ContentMissingError, RecellError
 from recell.formats.merkle import build_tree
-from recell.formats.task_tree import encode_task_tree
 from recell.tracing.environment.job_variables import check_job_exports
 from recell.tracing.environment.programs import POOL_PROCESS
 from recell.tracing.environment.script_arguments import observe_serialized_arguments
@@ -141,6 +140,7 @@ class TaskRunner:
             details.updated_files,
         )
         context.force_id = group.force_id
+        export_task_force_id(group.force_id)
         set_task_context(context)
         values: list[Any] = []
         keywords: dict[str, Any] = {}
@@ -198,9 +198,6 @@ class TaskRunner:
         for clean_up in context.cleanups:
             clean_up()
         details.log, details.task_tree = tracer.log, context.task_tree
-        if tracer.log and (tables := build_forked_call_tables(tracer.log)):
-            tables[0].subtrees += filter(None, [context.task_tree])
-            [details.task_tree] = self._store.put([encode_task_tree(tables)])
         details.has_nested_changes = context.has_nested_changes
         if context.absent_inputs:
             details.absent_inputs = sorted(context.absent_inputs)

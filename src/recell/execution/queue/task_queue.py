@@ -328,9 +328,6 @@ class TaskQueue:
         waiters = [waiter for worker in self.workers for tasks in worker.claims for waiter in tasks.waiters]
         return call_ids.intersection(call.id for waiter in waiters for call in waiter.calls.values())
 
-    def is_claimed(self, task_id: TaskId) -> bool:
-        return (tasks := self.table.sets.get(task_id)) is not None and tasks.state is _CLAIMED
-
     def has_waiter(self, task_id: TaskId) -> bool:
         return any(tasks.waiters for tasks in self.table.find_sets([task_id]))
 

@@ -17,7 +17,6 @@ from recell.execution.protocol import (
     Lease,
     MissingInput,
     TaskId,
-    get_task_key,
 )
 from recell.execution.worker.activity import Activity
 from recell.execution.worker.arbiter import AttemptArbiter
@@ -33,12 +32,10 @@ from recell.execution.worker.task_process import TaskProcess
 from recell.execution.worker.writers import Writers
 from recell.formats.arguments import list_stored_contents
 from recell.formats.blob import decode_blob
-from recell.formats.content import INLINE_TAG, Content, get_digest, get_size
-from recell.formats.digest import hash_parts
-from recell.formats.entry import Entry
-from recell.formats.errors import ContentMissingError, CorruptDataError, RecellError
+from recell.formats.content import Content, get_digest, get_size
+from recell.formats.errors import ContentMissingError, CorruptDataError
 from recell.formats.merkle import build_tree, read_single_blob
-from recell.formats.task_tree import TaskTable, encode_task_tree, make_orphaned_tree_key
+from recell.formats.task_tree import encode_task_tree
 from recell.rpc.connection import Connection
 from recell.tracing.outputs.update_gate import UpdatedFile, UpdateRequest
 
@@ -91,7 +88,6 @@ class LeaseRun:
         self._process: TaskProcess | None = None
         self._starting_process: TaskProcess | None = None
         self._kill_reason = ""
-        self._parent_id: TaskId | None = None
         self._finished_count = 0
         self._expected_duration = 0.0
         self._has_large_download = self._is_cancelled = False
@@ -199,7 +195,7 @@ class LeaseRun:
     async def serve_request(self, request: channel.StoreRequest) -> channel.StoreResponse:
         if not isinstance(request, channel.AcquireLock):
             return await self._resources.store.serve_request(request, self._files)
-        task_id = self._parent_id = self._find_running_task()
+        task_id = self._find_running_task()
         if task_id and await self._resources.arbiter.acquire_lock(task_id):
             return channel.StoreResponse(msgspec.msgpack.encode(None))
         return channel.StoreResponse(b"", "the worker has revoked this attempt")
@@ -282,9 +278,6 @@ class LeaseRun:
             kill_reason = await self._supervise_batch(process, overrun_time) or self._kill_reason
             if process.parent_attempt_id and self._is_cancelled:
                 self._resources.cancel_nested_calls(process.parent_attempt_id)
-            if process.nested_tables and self._parent_id:
-                publication = self._publish_orphaned_tree(self._parent_id, process.nested_tables)
-                self._report_tasks.append(asyncio.create_task(publication))
             process.revoke_unstarted()
             self._collect_records(process)
             if process.spool_offset > MAX_LEASE_RESULT_SIZE:
@@ -318,16 +311,6 @@ class LeaseRun:
         elif definition.timeout:
             delay = RETRY_START_TIMEOUT + definition.timeout * definition.retries
             self._loop.call_later(delay, cancel_calls, attempt_id)
-
-    async def _publish_orphaned_tree(self, task_id: TaskId, tables: list[TaskTable]) -> None:
-        """If no call waits for the parent `task_id`, index its nested `tables` for `invalidate`."""
-        store = self._resources.store
-        with contextlib.suppress(RecellError):
-            if not await self._resources.claims.is_call_waiting(task_id):
-                tree = build_tree(encode_task_tree(tables))
-                await store.contents.put_trees([tree])
-                entry = Entry(hash_parts(tree.content), INLINE_TAG, tasks=tree.content)
-                await store.client.publish([(make_orphaned_tree_key(get_task_key(task_id)), entry)])
 
     async def _supervise_batch(self, process: TaskProcess, overrun_time: float) -> str:
         """Wait until `process` is idle. Return the limit that the running task exceeded, if any."""

@@ -51,7 +51,6 @@ class NoteKind(enum.IntEnum):
     KEEP_REMOVED_FILES = 58  # until ALLOW_REMOVALS, an unlink renames its file instead
     ALLOW_REMOVALS = 59
     COPY_BEFORE_CHANGE = 60  # the physical path is copied to `detail`, if any, before it is replaced
-    FORKED_CALLS = 70  # a forked process submitted the calls whose fingerprints are the subject, in hex
     DATE = 71  # work computed with the clock; the arguments of `observe_date`
     KEEP_STAGED = 30  # from now on, a call that would end staging fails
 

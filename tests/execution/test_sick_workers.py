@@ -11,6 +11,7 @@ import threading
 import pytest
 
 from tests.support.cluster import run_cluster, wait_until
+from tests.support.network_file_system import can_mount, mount_network_file_system
 from tests.support.sick_workers import (
     can_create_private_mounts,
     create_hanging_copy,
@@ -78,7 +79,7 @@ class Site:
     def run_script(self, source):
         with self.start_script(source) as script:
             try:
-                return json.loads(script.communicate(timeout=120)[0])
+                return json.loads(script.communicate(timeout=60)[0])
             finally:
                 script.kill()
 
@@ -174,6 +175,34 @@ def test_task_on_a_hung_mount_finishes_elsewhere_and_frees_its_slot(site, option
     assert site.run_script(define_task("return read_input(index)", options)) == EXPECTED
     assert "blocked in a file operation" in site.wait_for_quarantine()
     wait_until(lambda: not site.get_sick_status()["metrics"]["worker_busy_slots"])
+
+
+@pytest.mark.skipif(not can_mount(), reason="needs root and /dev/fuse")
+@pytest.mark.parametrize("hanging_step", ["open", "hashing"])
+def test_network_mount_that_hangs_holds_neither_a_map_nor_its_worker(site, hanging_step):
+    """The tracer's supervisor hangs in the open, and the worker itself when it hashes the input."""
+    source = define_task("value = read_input(0); log_execution(); time.sleep(1); return value + index")
+    with mount_network_file_system(site.root / "inputs", site.root / "network") as mount:
+        site.mount_on_sick_worker("network")
+        if hanging_step == "open":
+            with mount.pause_requests("0"):
+                assert site.run_script(source) == EXPECTED
+                assert "blocked in a file operation" in site.wait_for_quarantine()
+                site.cluster.kill_nodes("worker-0", "worker-1")
+                try:
+                    assert site.run_script(define_task("open(__file__).close(); return index")) == EXPECTED
+                finally:
+                    site.cluster.start_nodes("worker-0", "worker-1")
+            return
+        with site.start_script(source) as script:
+            try:
+                log = site.root / "logs" / "executions"
+                wait_until(lambda: log.exists() and log.stat().st_size >= 3 and mount.was_requested("0"))
+                with mount.pause_requests("0"):
+                    assert json.loads(script.communicate(timeout=60)[0]) == EXPECTED
+                    assert "blocked in a file operation" in site.wait_for_quarantine()
+            finally:
+                script.kill()
 
 
 def test_task_without_cpu_time_finishes_elsewhere_and_appends_once(site):

@@ -524,7 +524,7 @@ def test_task_of_a_slow_worker_finishes_on_an_idle_worker(create_client, request
     """
     script = client.start_script(source)
     wait_until(lambda: client.count_starts() == 1)
-    reason = "a running task gets no second attempt"
+    reason = "a task that waits by choice cannot be told from a long one"
     request.applymarker(pytest.mark.xfail(strict=False, raises=subprocess.TimeoutExpired, reason=reason))
     try:
         script.wait(timeout=5)

@@ -34,8 +34,8 @@ class WorkerQueries:
         self._edit_queue = edit_queue
 
     def register(self, server: HandlerTable) -> None:
-        server.register(LIST_ABANDONED_WRITERS, self._list_abandoned_writers)
-        server.register(COMPARE_WORKER_PATHS, self._compare_paths)
+        server.register(LIST_ABANDONED_WRITERS, self._list_abandoned_writers, is_forwarded=True)
+        server.register(COMPARE_WORKER_PATHS, self._compare_paths, is_forwarded=True)
 
     async def _list_abandoned_writers(self, directory: str, peer: Connection) -> list[str]:
         responses = await asyncio.gather(

@@ -47,7 +47,7 @@ class FileRequestRouter:
         self._stall_times: dict[str, float] = {}
 
     def register(self, server: HandlerTable) -> None:
-        server.register(ROUTE_FILE_REQUEST, self._route_request)
+        server.register(ROUTE_FILE_REQUEST, self._route_request, is_forwarded=True)
 
     async def _route_request(self, request: FileRequest, peer: Connection) -> bytes | None:
         """Requests that the running execution is too old for share the next one."""

@@ -52,13 +52,20 @@ class ActivityProbe:
             if used_time >= MIN_BUSY_CPU_SHARE * (now - previous_time):
                 return Activity.BUSY
         threads = [thread for item in process_ids for thread in _list_threads(item)]
-        previous_counts, self._switch_counts = self._switch_counts, {}
-        activities = {self._sample_thread(thread, previous_counts.get(thread)) for thread in threads}
+        activities = self._sample_threads(threads)
         if previous_time is None or not threads:
             return Activity.BUSY
         return next(
             (item for item in (Activity.BLOCKED, Activity.STARVED) if item in activities), Activity.WAITING
         )
+
+    def has_blocked_thread(self) -> bool:
+        """Return whether a thread of the process itself has been in a file operation since the last call."""
+        return Activity.BLOCKED in self._sample_threads(_list_threads(self._process_id))
+
+    def _sample_threads(self, threads: list[Path]) -> set[Activity]:
+        previous_counts, self._switch_counts = self._switch_counts, {}
+        return {self._sample_thread(thread, previous_counts.get(thread)) for thread in threads}
 
     def _sample_thread(self, thread: Path, previous_count: int | None) -> Activity:
         with contextlib.suppress(OSError):
@@ -70,9 +77,8 @@ class ActivityProbe:
                 return Activity.WAITING
             if (state := fields[b"State"][:1]) in b"RT":  # Runnable, or stopped by a signal.
                 return Activity.STARVED
-            if count - previous_count <= MAX_BLOCKED_SWITCH_COUNT and (
-                state == b"D" or _is_in_file_call(thread)
-            ):
+            is_stuck = count - previous_count <= MAX_BLOCKED_SWITCH_COUNT
+            if is_stuck and (state == b"D" or _is_in_file_call(thread)):
                 return Activity.BLOCKED
         return Activity.WAITING
 

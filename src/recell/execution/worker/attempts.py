@@ -97,6 +97,9 @@ class AttemptTable:
         """Return whether `task_id` has an unfinished attempt without any effect outside its process."""
         return task_id in self.records and self.records[task_id].state in _REPEATABLE_STATES
 
+    def is_racing(self, task_id: TaskId) -> bool:
+        return task_id in self.records and self.records[task_id].state is AttemptState.RACING
+
     def add_lease(self, lease: Lease, queue: Hashable) -> None:
         """Add an attempt for each task of `lease`, and remove from it the tasks that already have one."""
         if held_ids := self.records.keys() & lease.task_ids:

@@ -11,7 +11,6 @@ from recell.execution.protocol import Attempt, GroupId, TaskId
 from recell.execution.worker.attempts import (
     RESUBMISSION_TIMEOUT,
     AttemptRecord,
-    AttemptState,
     AttemptTable,
     Instruction,
     Reclaim,
@@ -107,7 +106,7 @@ class Claims:
         """An attempt with a lock or in a race needs no valid claim, because its outcome can still count."""
         if await self.select_awaited([task_id]):
             return True
-        if (record := self._records.get(task_id)) and (record.lock or record.state is AttemptState.RACING):
+        if (record := self._records.get(task_id)) and (record.lock or self.table.is_racing(task_id)):
             unique_id = protocol.get_unique_task_id(record.call)
             with contextlib.suppress(RecellError):
                 has_call = await _get_connection(record).call(protocol.HAS_CALL, unique_id)

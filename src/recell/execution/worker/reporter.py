@@ -41,12 +41,13 @@ LEASE_START_STEP_COUNT = 3
 _logger = logging.getLogger(__name__)
 
 
-class Report(msgspec.Struct):
+class Report(msgspec.Struct, eq=False):
     """Tasks of one lease that have `records` to save, or whose `attempts` are ready to report.
 
     `gc_epoch` is the worker's epoch when the lease began. No upload used a lower one, so a queue that
     accepts it knows that GC has deleted none of them. `uploads` must finish before any entry is published,
-    and `mapped_files`, which the tasks read, must still be intact.
+    and `mapped_files`, which the tasks read, must still be intact. A queue has given the `revoked_ids` to
+    other attempts since they finished.
     """
 
     group_id: GroupId
@@ -58,6 +59,7 @@ class Report(msgspec.Struct):
     task_cost: float = 0.0
     is_proxied: bool = False
     mapped_files: list[CacheFile] = []
+    revoked_ids: set[TaskId] = set()
 
 
 def convert_error(task_ids: Iterable[TaskId], error: Exception) -> list[Attempt]:
@@ -94,6 +96,8 @@ class Reporter:
         on_change: Callable[[], None],
     ) -> None:
         self.pending_count = 0
+        self.resolving: dict[Report, float] = {}
+        """The reports whose files are being hashed and saved, each with the loop time at which that began."""
         self._client = store.client
         self._client.on_session_expired = self._adopt_current_epoch
         self._uploader = store.uploader
@@ -109,6 +113,13 @@ class Reporter:
         self.pending_count += 1
         self._counters["tasks_total"] += len(report.records) + len(report.attempts)
         return self._background.start_task(self._send_report(report))
+
+    def revoke_tasks(self, task_ids: set[TaskId]) -> None:
+        """Give up those of `task_ids` that have stalled in `resolving`. Their threads cannot be killed."""
+        for report in self.resolving:
+            revoked_ids = set(filter(self._claims.table.is_racing, task_ids & report.records.keys()))
+            self._claims.release_claims(revoked_ids - report.revoked_ids)
+            report.revoked_ids |= revoked_ids
 
     def _add_origins(self, attempts: list[Attempt], records: dict[TaskId, TaskRecord]) -> None:
         for attempt in attempts:
@@ -166,7 +177,13 @@ class Reporter:
                 await asyncio.gather(*report.uploads)
                 if all(await asyncio.gather(*(file.confirm_digests() for file in report.mapped_files))):
                     report.mapped_files = []
-                    attempts += await self._writer.store_results(report.group, report.records, save_blobs)
+                    self.resolving[report] = asyncio.get_running_loop().time()
+                    try:
+                        attempts += await self._writer.store_results(report.group, report.records, save_blobs)
+                    finally:
+                        del self.resolving[report]
+                        unreported -= report.revoked_ids
+                    attempts = [item for item in attempts if item.task_id not in report.revoked_ids]
                 else:
                     attempts += _discard_records(report.records)
             self._add_origins(attempts, report.records)

@@ -163,12 +163,12 @@ class Worker:
         return "quarantined" if quarantine.is_active(now) else None, quarantine.describe(now)
 
     async def _watch_stalls(self) -> None:
-        watch, task_count = StallWatch(self._runs, self._links.claims), 0
+        watch, task_count = StallWatch(self._runs, self._links.claims, self._resources.reporter), 0
         while True:
-            while not self._runs:
+            while not (self._runs or self._resources.reporter.pending_count):
                 await self._changed.wait()
             await asyncio.sleep(SAMPLE_INTERVAL)
-            await watch.check_runs()
+            await watch.check_tasks()
             self._links.quarantine.record_tasks(self._counters["tasks_total"] - task_count, self._loop.time())
             task_count = self._counters["tasks_total"]
 
@@ -244,6 +244,7 @@ class Worker:
     def _cancel_tasks(self, task_ids: set[TaskId]) -> None:
         for run in self._runs:
             run.cancel_tasks(task_ids)
+        self._resources.reporter.revoke_tasks(task_ids)
 
     def _revoke_tasks(self, task_ids: set[TaskId]) -> None:
         for run in self._runs:

@@ -1,6 +1,7 @@
 """Reports a worker's stalled tasks to their queues, and kills the hung tasks of runs that have ended."""
 
 import asyncio
+import os
 from collections import deque
 from collections.abc import Collection
 
@@ -8,6 +9,7 @@ from recell.execution.protocol import Stall, TaskId
 from recell.execution.worker.activity import Activity, ActivityProbe
 from recell.execution.worker.claims import Claims
 from recell.execution.worker.lease_run import LeaseRun
+from recell.execution.worker.reporter import Reporter
 from recell.rpc.background import BackgroundTasks
 
 SAMPLE_INTERVAL = 0.25
@@ -51,14 +53,36 @@ class _Observation:
 class StallWatch:
     """`runs` is a live view of the worker's leases."""
 
-    def __init__(self, runs: Collection[LeaseRun], claims: Claims) -> None:
+    def __init__(self, runs: Collection[LeaseRun], claims: Claims, reporter: Reporter) -> None:
         self._runs = runs
+        self._reporter = reporter
+        self._own_probe = ActivityProbe(os.getpid())
+        self._blocked_count = 0
         self._claims = claims
         self._observations: dict[LeaseRun, _Observation] = {}
         self._background = BackgroundTasks()
 
-    async def check_runs(self) -> None:
-        """Call this every SAMPLE_INTERVAL. A task is first sampled when two calls have seen it."""
+    async def check_tasks(self) -> None:
+        """Call this every SAMPLE_INTERVAL."""
+        await self._check_runs()
+        await self._check_reports()
+
+    async def _check_reports(self) -> None:
+        """The worker's own threads hash the inputs of finished tasks, and may hang on them too."""
+        now = asyncio.get_running_loop().time()
+        late_reports = [
+            (report, now - start_time)
+            for report, start_time in self._reporter.resolving.items()
+            if now - start_time > SAMPLE_INTERVAL and len(report.revoked_ids) < len(report.records)
+        ]
+        is_blocked = bool(late_reports) and await asyncio.to_thread(self._own_probe.has_blocked_thread)
+        self._blocked_count = self._blocked_count + 1 if is_blocked else 0
+        for report, duration in late_reports if self._blocked_count >= WINDOW_LENGTH else ():
+            for task_id in report.records.keys() - report.revoked_ids:
+                self._claims.report_stall(Stall(task_id, duration, Activity.BLOCKED.value))
+
+    async def _check_runs(self) -> None:
+        """A task is first sampled when two calls have seen it."""
         now = asyncio.get_running_loop().time()
         previous, self._observations = self._observations, {}
         due: dict[LeaseRun, _Observation] = {}

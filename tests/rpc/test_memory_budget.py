@@ -143,7 +143,7 @@ async def test_client_that_stops_reading_is_reset_when_others_wait(monkeypatch):
         download = asyncio.create_task(stalled.call(DOWNLOAD, LARGE_RESPONSE_SIZE))
         await wait_until(lambda: service.started_sizes)
         monkeypatch.setattr(account, "STALL_TIMEOUT", 0.2)
-        assert len(await other.call(DOWNLOAD, MESSAGE_SIZE)) == MESSAGE_SIZE
+        assert len(await other.call(DOWNLOAD, MESSAGE_SIZE, 20)) == MESSAGE_SIZE  # TCP gives up after 35 s.
         download.cancel()
 
 

@@ -26,7 +26,7 @@ DEFECTS = {
     "stale records merged": (Holdings, "_erase_record_pages", lambda *arguments: iter(())),
 }
 # Few seeds detect these defects, so the search starts with one that does.
-FIRST_SEEDS = {"no fence": 60}
+FIRST_SEEDS = {"no fence": 60, "no epoch check on reads": 5}
 
 
 @pytest.mark.parametrize("seed", range(24))

@@ -1,15 +1,18 @@
-# Open: the embedded cluster and `--stores 1` keep one copy
+# Limit: the embedded cluster and `--stores 1` keep one copy
 
 **Found by** the comparison of the promises with the manual.
 
-**Symptom.** A flipped bit loses a result, against P1. It is recomputed, with an error if it differs. Listing that under the limits of the promises is
-no fix.
+**Symptom.** A flipped bit loses a result, against P1. It is recomputed, with an error if it differs from a value that is in use.
 
 **Cause.** Such a cluster has one store node.
 
-**Why it is open.** No fix is possible: one machine cannot make a copy on a second, so keeping P1 there means saving nothing. A cluster of several
-machines keeps it.
+**Options.** None was built except the last.
 
-**Test.** `history/known_promise_has_exception.py --one-copy`, expected to fail.
+- Refuse to save. That keeps P1 literally, and makes recell useless on a laptop.
+- Start two store nodes on the machine. That survives a flipped bit, but not the loss of the disk, which is what P1 is about. It doubles
+  the disk space and the fsyncs of every user without a cluster.
+- Never present one copy as two. The summary of `recell run` ends in "(one copy)", its report has `copy_count`, and `recell list` says so.
 
-**Cost.** There is no fix.
+No fix is possible, because one machine cannot make a copy on a second. The promises state it as a limit.
+
+**Test.** `tests/server/test_one_copy.py`. The expected failure that flipped a bit was removed with the bug's entry.

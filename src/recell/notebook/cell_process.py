@@ -73,6 +73,7 @@ def run_cell_process(request_reader: int, event_writer: int) -> None:
         )
         checkpoint = runner.run_cells()
         event = events.RunEnded("completed", "", checkpoint, bool(checkpoint) and _is_pending(session, name))
+        event.copy_count = session.store.client.config.replicas
     except KeyboardInterrupt:
         event = events.RunEnded("interrupted")
     except RecellError as error:

@@ -85,6 +85,7 @@ class RunEnded(_Event):
     error: str = ""
     checkpoint: str = ""
     is_pending: bool = False
+    copy_count: int = 0
     import_s: float = 0.0
 
 

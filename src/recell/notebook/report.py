@@ -55,10 +55,14 @@ class CellReport(msgspec.Struct):
 
 
 class RunReport(msgspec.Struct):
-    """`import_s` is the part of `wall_s` spent importing libraries."""
+    """`import_s` is the part of `wall_s` spent importing libraries.
+
+    `copy_count` is the number of copies that the cluster keeps of the checkpoint.
+    """
 
     name: str
     checkpoint: str = ""
+    copy_count: int = 0
     wall_s: float = 0.0
     import_s: float = 0.0
     cells: list[CellReport] = []

@@ -24,3 +24,5 @@ def command(as_json: bool) -> None:
             (item["name"], item["owner"], format_checkpoint(item), item["committed_at"]) for item in notebooks
         ]
         print_table(["NAME", "OWNER", "CHECKPOINT", "COMMITTED"], rows)
+        if rows and session.store.client.config.replicas == 1:
+            click.echo("This cluster keeps one copy of each result. `recell export` makes another.", err=True)

@@ -159,4 +159,5 @@ def _summarize_run(report: RunReport) -> str:
     statuses = ["executed", "restored", *filter(report.count_cells, ("replayed", "failed", "skipped"))]
     counts = ", ".join(f"{report.count_cells(status)} {status}" for status in statuses)
     checkpoint = f"; checkpoint {report.checkpoint[:12]}" if report.checkpoint else ""
-    return f"{report.name}: {counts} in {format_duration(report.wall_s)}{checkpoint}"
+    copies = " (one copy)" if checkpoint and report.copy_count == 1 else ""
+    return f"{report.name}: {counts} in {format_duration(report.wall_s)}{checkpoint}{copies}"

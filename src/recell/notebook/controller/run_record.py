@@ -51,6 +51,7 @@ class RunRecord:
                 cell.wall_s += event.duration
             case events.RunEnded():
                 report.checkpoint, report.import_s = event.checkpoint, event.import_s
+                report.copy_count = event.copy_count
 
     def fail_running_cell(self, event: events.ProcessExited) -> str:
         """Record that the process ended before the run did, and return a sentence without a full stop."""

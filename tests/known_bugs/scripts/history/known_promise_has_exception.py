@@ -1,8 +1,7 @@
-"""Two exceptions to the promises, P1 and P2, which journal/bugs explains.
+"""An exception to P2, which journal/bugs explains.
 
---one-copy (P1): a flipped bit loses a saved result of a cluster with one copy, such as the embedded one.
---outage (P2): a read ends with neither content nor a miss if the store node is paused for over 120 s.
-Control: no bit is flipped, or the pause is short.
+--outage: a read ends with neither content nor a miss if the store node is paused for over 120 s.
+Control: the pause is short.
 """
 
 # requires: faults
@@ -14,10 +13,6 @@ from tests.support.scenarios.faults import Cluster, run_with_faults
 from tests.support.scenarios.processes import get_last_line
 from tests.support.scenarios.script import require_condition, wait_until
 
-TASK = """
-import os, recell
-print(recell.task(lambda: os.urandom(100_000)).submit().result()[:16].hex())
-"""
 READER = """
 import recell
 value = recell.task(lambda: bytes(100_000)).submit()
@@ -29,20 +24,13 @@ print(len(value.result()))
 
 def check_promise(root, is_control):
     cluster = Cluster(root, options=["--stores", 1, "--workers", 1]).start_cluster()
-    if "--outage" in sys.argv:
-        client = cluster.start_client(sys.executable, "-c", READER)
-        expected = require_condition(client.stdout.readline().strip(), "the tasks failed")
-        cluster.signal_nodes(signal.SIGSTOP, "store-0")
-        print(file=client.stdin, flush=True)
-        wait_until(lambda: client.poll() is not None, 5 if is_control else 240)
-        cluster.signal_nodes(signal.SIGCONT, "store-0")
-        actual = get_last_line(cluster.finish_client(client))
-    else:
-        expected = cluster.require_python(TASK)
-        cluster.run_command("fsck")
-        if not is_control:
-            cluster.flip_bit("store-0", bytes.fromhex(expected))
-        actual = get_last_line(cluster.run_python(TASK))
+    client = cluster.start_client(sys.executable, "-c", READER)
+    expected = require_condition(client.stdout.readline().strip(), "the tasks failed")
+    cluster.signal_nodes(signal.SIGSTOP, "store-0")
+    print(file=client.stdin, flush=True)
+    wait_until(lambda: client.poll() is not None, 5 if is_control else 240)
+    cluster.signal_nodes(signal.SIGCONT, "store-0")
+    actual = get_last_line(cluster.finish_client(client))
     return actual == expected, expected, actual
 
 

@@ -20,6 +20,7 @@ from recell.cluster.imports import load_import_details
 from recell.cluster.process_store import get_process_store
 from recell.fingerprint.context import get_decoding_context
 from recell.fingerprint.files import get_file_states
+from recell.formats.cached_property import cached_property
 from recell.formats.checkpoint import Checkpoint
 from recell.formats.content import NO_CONTENT, Content, get_digest
 from recell.formats.digest import Digest, hash_parts
@@ -118,7 +119,7 @@ class CheckpointInputs:
     def list_references(self) -> list[Entry]:
         return self._cells
 
-    @functools.cached_property
+    @cached_property
     def task_results(self) -> dict[tuple[Digest, bytes], Content]:
         """The result of each task of the checkpoint, by fingerprint and variant."""
         return {row[:2]: row[2] for table in self.task_tables for row in table.iterate_rows()}
@@ -155,13 +156,13 @@ class CheckpointInputs:
         commit_time = 0.0 if is_deleted else self._commit_time
         return _RecordedDirectory(versions, directories, commit_time) if versions else None
 
-    @functools.cached_property
+    @cached_property
     def task_tables(self) -> list[TaskTable]:
         return [
             table for cell in self._cells for table in load_record(self._store, cell.tasks, list[TaskTable])
         ]
 
-    @functools.cached_property
+    @cached_property
     def _versions(self) -> dict[str, _Version]:
         """By absolute path. What a later cell read is what there was before, unless a later cell wrote it.
 
@@ -283,14 +284,14 @@ class LoadedInputs(CheckpointInputs):
                     directories.add(f"{path}/")
         return sorted(directories)
 
-    @functools.cached_property
+    @cached_property
     def _listed_names(self) -> dict[str, set[str]]:
         """The inputs that the author of the import found, by the subject of the listing."""
         details = self._store.run(load_import_details(self._catalog, self._store.contents, self.namespace))
         listings = details.layout.listings if details.layout else []
         return {item.observation.subject: set(item.other_names) for item in listings}
 
-    @functools.cached_property
+    @cached_property
     def _dask_observations(self) -> set[Observation]:
         found: set[Observation] = set()
         for cell in self._cells:
@@ -310,7 +311,7 @@ class AssumedInputs:
     def __init__(self, view: View, assumed: Sequence[Observation]) -> None:
         self._mapper, self._assumed = PathMapper(view), assumed
 
-    @functools.cached_property
+    @cached_property
     def _versions(self) -> dict[str, _Version]:
         return _list_versions(self._assumed, self._mapper)
 

@@ -24,6 +24,7 @@ from recell.execution.messages import Call, Failed, Failure, Outcomes, TaskGroup
 from recell.execution.queue_client import QueueClient
 from recell.execution.submission import Submission
 from recell.execution.task_context import list_ancestors
+from recell.formats.cached_property import cached_property
 from recell.formats.digest import hash_parts
 from recell.formats.entry import DIGEST_ONLY, NONDETERMINISTIC, SELECTOR, Entry, EntryKind, Key, make_key
 from recell.formats.errors import ContentMissingError
@@ -68,7 +69,7 @@ class Resolver:
         self._conflict_lock = asyncio.Lock()
         self._matching_thread = ThreadPoolExecutor(1, "recell-matching", suspend_thread)
 
-    @functools.cached_property
+    @cached_property
     def _queue(self) -> QueueClient:
         restart_worker = functools.partial(restart_embedded_worker, self._session.config)
         return QueueClient(self._store.client, provide_worker=restart_worker)

@@ -2,7 +2,6 @@
 
 import collections
 import contextlib
-import functools
 import os
 import sys
 import threading
@@ -34,6 +33,7 @@ from recell.execution.task_context import TaskContext, get_task_context
 from recell.fingerprint.files import set_file_resolver
 from recell.fingerprint.input_binding import set_process_binding
 from recell.fingerprint.preimport_variables import read_entries
+from recell.formats.cached_property import cached_property
 from recell.formats.content import Content
 from recell.formats.digest import Digest
 from recell.formats.entry import SHARED_NAMESPACE, Entry
@@ -92,13 +92,11 @@ class Session:
         set_process_binding(None)
         self.resume()
 
-    @functools.cached_property
+    @cached_property
     def evaluator(self) -> "Evaluator":
         from recell.client.evaluator import Evaluator
 
-        # cached_property has no lock since Python 3.12. A second evaluator would take the first's outcomes.
-        evaluator: Evaluator = vars(self).setdefault("evaluator", Evaluator(self))
-        return evaluator
+        return Evaluator(self)
 
     def get_view(self) -> View:
         """Return the present view. It is the same object for as long as nothing changes."""

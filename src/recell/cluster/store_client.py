@@ -14,6 +14,7 @@ from recell.cluster.placement import NodeId, ObjectName, Placement, get_partitio
 from recell.cluster.store_router import StoreRouter
 from recell.formats.batches import split_by_length, split_by_size
 from recell.formats.blob import Blob
+from recell.formats.cached_property import cached_property
 from recell.formats.digest import Digest
 from recell.formats.entry import Entry, Key
 from recell.formats.errors import ClusterUnavailableError, SessionExpiredError
@@ -158,7 +159,7 @@ class StoreClient(StoreRouter):
         request = messages.MemberRequest(node_id, action, member.disk_id if member else "")
         await self.call_any(messages.CHANGE_MEMBER, request)
 
-    @functools.cached_property
+    @cached_property
     def _hedger(self) -> ReadHedger:
         return ReadHedger()
 

@@ -2,7 +2,6 @@
 
 import collections
 import contextlib
-import functools
 import os
 import re
 import sys
@@ -10,6 +9,7 @@ from collections.abc import Callable, Iterable
 
 from recell.client.session import Session, start_session
 from recell.cluster.catalog_messages import NotebookNotFoundError, Run, strip_nonce
+from recell.formats.cached_property import cached_property
 from recell.formats.checkpoint import Checkpoint, IndexedEntry
 from recell.formats.content import ContentStore, get_digest
 from recell.formats.entry import EntryKind
@@ -31,11 +31,11 @@ class StoredCheckpoint:
         self.revision = f"{run.name}@{self.hex_digest[:12]}"
         self._store = store
 
-    @functools.cached_property
+    @cached_property
     def manifest(self) -> Checkpoint:
         return load_record(self._store, self.run.checkpoint, Checkpoint)
 
-    @functools.cached_property
+    @cached_property
     def cells(self) -> list[SavedCell]:
         entries = self.manifest.cells
         records = load_records(self._store, [entry.result for entry in entries], CellRecord)
@@ -47,7 +47,7 @@ class StoredCheckpoint:
             for record, entry in zip(records, entries, strict=True)
         ]
 
-    @functools.cached_property
+    @cached_property
     def notebook(self) -> NotebookSource:
         if not self.manifest.source:
             return NotebookSource("", b"", [""] * len(self.manifest.cells))

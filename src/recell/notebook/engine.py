@@ -5,7 +5,6 @@ Nothing here imports IPython, the serializer or a user's library. executor.py ad
 
 import contextlib
 import dataclasses
-import functools
 import itertools
 import os
 import sys
@@ -16,6 +15,7 @@ from typing import TYPE_CHECKING
 from recell.client.session import Session
 from recell.fingerprint.environment import follow_installations
 from recell.fingerprint.modules import is_local_module
+from recell.formats.cached_property import cached_property
 from recell.formats.entry import EntryKind, make_key
 from recell.formats.errors import ContentMissingError
 from recell.formats.records import load_record
@@ -72,7 +72,7 @@ class Step:
     document: "Document | None" = None  # In a Jupyter kernel, the saved notebook when the cell started.
     task_reuse: str = ""  # Says how many of the tasks of an executed cell were reused.
 
-    @functools.cached_property
+    @cached_property
     def syntax_digest(self) -> bytes:
         return CellSource(self.origin.source).syntax_digest
 
@@ -316,11 +316,11 @@ class Engine:
     def list_earlier_records(self) -> list[CellRecord]:
         return [cell.record for cell in (*self.list_previous_cells(), *(step.cell for step in self.steps))]
 
-    @functools.cached_property
+    @cached_property
     def _previous_records(self) -> dict[bytes, CellRecord]:
         return {cell.record.code: cell.record for cell in self.list_previous_cells()}
 
-    @functools.cached_property
+    @cached_property
     def _previous_positions(self) -> dict[bytes, int]:
         """By code, the first position among the notebook's cells in its last checkpoint."""
         cells, positions = self.list_previous_cells(), None

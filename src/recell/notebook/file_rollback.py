@@ -5,7 +5,6 @@ that the cell wrote is first put in a backup directory.
 """
 
 import contextlib
-import functools
 import os
 import shutil
 import stat
@@ -13,6 +12,7 @@ from io import BytesIO
 
 import msgspec
 
+from recell.formats.cached_property import cached_property
 from recell.tracing.files.signatures import read_entry_version
 from recell.tracing.locations.paths import is_covered, iterate_ancestors
 from recell.tracing.outputs.backups import copy_file
@@ -111,7 +111,7 @@ class FileRollback:
             path in self._moved_locations or self._moved_files[path] in self._moved_files
         )
 
-    @functools.cached_property
+    @cached_property
     def _moved_locations(self) -> set[str]:
         return set(self._moved_files.values())
 

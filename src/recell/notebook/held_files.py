@@ -9,6 +9,7 @@ import os
 import threading
 
 from recell.fingerprint.open_handles import DATASET_FILE_PREFIX, OPEN_FILE_PREFIX
+from recell.formats.cached_property import cached_property
 from recell.formats.content import get_size
 from recell.formats.errors import ContentMissingError, SerializationError
 from recell.formats.module_names import get_package
@@ -78,7 +79,7 @@ class FileHolders:
             with contextlib.suppress(ContentMissingError, SerializationError), mark_variable_loading():
                 load_reading_layers(objects, {tree}, lambda: binding in variables.state.bindings.values())
 
-    @functools.cached_property
+    @cached_property
     def _holders_by_tree(self) -> dict[str, dict[Binding, None]]:
         """The groups, by the physical path of each file and of its parents."""
         variables, mapper = self._variables, PathMapper(capture_view(self._directory))

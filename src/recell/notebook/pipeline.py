@@ -1,11 +1,11 @@
 """The stages that a cell passes through in `recell run`, `plan`, `verify` and the Jupyter kernel."""
 
 import contextlib
-import functools
 from collections.abc import Callable
 from typing import TYPE_CHECKING
 
 from recell.client.session import Session
+from recell.formats.cached_property import cached_property
 from recell.notebook.cell_index import Miss
 from recell.notebook.cell_source import CellSource
 from recell.notebook.engine import Engine, Step, explain_execution
@@ -44,7 +44,7 @@ class CellPipeline:
         self._start_shell = start_shell
         self._guarded_files = GuardedFiles(self.engine)
 
-    @functools.cached_property
+    @cached_property
     def executor(self) -> "Executor":
         assert self._start_shell is not None, "a pipeline without `start_shell` only looks cells up"
         shell, supervisor = self._start_shell()

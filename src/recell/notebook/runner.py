@@ -2,7 +2,6 @@
 
 import atexit
 import contextlib
-import functools
 import itertools
 import os
 import re
@@ -12,6 +11,7 @@ from typing import TYPE_CHECKING, Any, NoReturn
 
 from recell.client.cell_reporter import CellReporter
 from recell.client.session import Session, close_session
+from recell.formats.cached_property import cached_property
 from recell.formats.content import Content, get_digest
 from recell.formats.cyclic_gc import pause_cyclic_gc
 from recell.formats.errors import ContentMissingError, InvalidInputError
@@ -365,7 +365,7 @@ class NotebookRunner:
             outcomes[0] = ("failed", self._error_name) if self._error_name else ("unfinished", "")
         return self._writer.commit_steps(steps, self._file_name, self._notebook, later_outcomes=outcomes)
 
-    @functools.cached_property
+    @cached_property
     def _shell(self) -> "HeadlessShell":
         """Also starts `_supervisor`, which starts up while the modules for executing cells are imported."""
         from recell.tracing.seccomp.launcher import Supervisor

@@ -1,9 +1,9 @@
 """The kernel's state as digests. Restoring a cell derives a new state and loads no value."""
 
-import functools
 from collections.abc import Callable, Container, Iterable
 from dataclasses import dataclass, field
 
+from recell.formats.cached_property import cached_property
 from recell.formats.class_keys import get_class_name
 from recell.formats.digest import hash_parts
 from recell.notebook.records import (
@@ -191,7 +191,7 @@ class State:
             if key[0] in self.bindings and self.bindings[key[0]].get_index_token(*key) == token
         )
 
-    @functools.cached_property
+    @cached_property
     def _linked_positions(self) -> dict[IndexToken, list[tuple[str, int]]]:
         positions: dict[IndexToken, list[tuple[str, int]]] = {}
         for binding in set(self.bindings.values()):

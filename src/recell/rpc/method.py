@@ -1,10 +1,10 @@
 """Typed method declarations, shared by callers and handlers."""
 
-from functools import cached_property
 from typing import Any, Generic, TypeVar, overload
 
 import msgspec
 
+from recell.formats.cached_property import cached_property
 from recell.rpc.errors import DECODE_ERRORS, ProtocolError
 
 Request = TypeVar("Request")

@@ -1,6 +1,5 @@
 """Reads the materialized layers of the lazy variables that release 0.1 saved."""
 
-import functools
 import io
 import pickle
 from collections.abc import ItemsView, Iterator, Mapping
@@ -9,6 +8,7 @@ from typing import Any
 import numpy as np
 
 from recell.client.dask.internals import GRAPH_NODE_REDUCERS, rebuild_task
+from recell.formats.cached_property import cached_property
 
 
 class PackedTasks(Mapping[Any, Any]):
@@ -21,7 +21,7 @@ class PackedTasks(Mapping[Any, Any]):
         self._objects = objects
         self._length = length
 
-    @functools.cached_property
+    @cached_property
     def _tasks(self) -> dict[Any, Any]:
         return dict(_TaskUnpickler(self._data, self._objects).load())
 

@@ -1,6 +1,5 @@
 """The workers that are registered with a task queue."""
 
-import functools
 import random
 from collections import OrderedDict
 from collections.abc import Callable, Collection, Hashable, Iterable, Iterator
@@ -9,6 +8,7 @@ from msgspec.structs import replace
 
 from recell.execution.protocol import WorkerCondition, WorkerInfo
 from recell.execution.queue.records import Exclusion, Lane, WorkerRecord
+from recell.formats.cached_property import cached_property
 
 # A queue wakes workers of other homes only while it has fewer unanswered wake-ups than this.
 MAX_PENDING_WAKE_COUNT = 8
@@ -44,7 +44,7 @@ class WorkerRegistry:
     def __len__(self) -> int:
         return len(self._workers)
 
-    @functools.cached_property
+    @cached_property
     def _slots(self) -> list[WorkerRecord]:
         workers = sorted(self, key=lambda worker: worker.info.node_id)
         return [worker for worker in workers for _ in range(worker.info.slot_count)]

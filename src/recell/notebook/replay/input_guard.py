@@ -8,12 +8,12 @@ they replace it, and the later replay reads that copy (input_copies.py).
 """
 
 import contextlib
-import functools
 import os
 import threading
 from collections.abc import Iterator
 from typing import Any
 
+from recell.formats.cached_property import cached_property
 from recell.formats.trace import ObservationKind
 from recell.notebook.cell_source import CellSource
 from recell.notebook.engine import Engine
@@ -69,7 +69,7 @@ class InputGuard:
                 with self._runtime.replayer.defer_failure():
                     self._runtime.variables.load_variables([name], self._tracker.writes)
 
-    @functools.cached_property
+    @cached_property
     def _names_by_tree(self) -> dict[str, set[str]]:
         """As `_names_by_path`, also by each parent of those paths."""
         names: dict[str, set[str]] = {}
@@ -78,7 +78,7 @@ class InputGuard:
                 names.setdefault(tree, set()).update(path_names)
         return names
 
-    @functools.cached_property
+    @cached_property
     def _names_by_path(self) -> dict[str, set[str]]:
         """The conditional reads, by the physical path of each input of their replays."""
         engine, state = self._engine, self._runtime.variables.state

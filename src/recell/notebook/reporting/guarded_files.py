@@ -5,12 +5,12 @@ changes, and so does recell. That is rarely what the author wants. The execution
 none of the file's sources, so each checkpoint inherits them from the execution that wrote the file.
 """
 
-import functools
 import itertools
 from collections.abc import Iterator
 
 from msgspec.structs import replace
 
+from recell.formats.cached_property import cached_property
 from recell.formats.content import ContentStore, get_digest, get_size
 from recell.formats.entry import Entry
 from recell.formats.errors import ContentMissingError
@@ -81,12 +81,12 @@ class GuardedFiles:
             own_paths -= _load_written_paths(store, [step.cell])
         return [replace(item, code=code) for item in files if item.path in paths or item.path in own_paths]
 
-    @functools.cached_property
+    @cached_property
     def _previous_entries(self) -> set[Entry]:
         checkpoint = self._engine.previous_checkpoint
         return set(checkpoint.manifest.cells if checkpoint else ())
 
-    @functools.cached_property
+    @cached_property
     def _previous_files(self) -> list[GuardedFile]:
         """The guarded files that the last run kept or wrote, except in the cells that are restored by now."""
         engine = self._engine

@@ -1,9 +1,9 @@
 """Long reruns that no edit of the user's explains: announcing them, and refusing them for `--max-rerun`."""
 
-import functools
 import itertools
 import shlex
 
+from recell.formats.cached_property import cached_property
 from recell.formats.errors import RecellError
 from recell.notebook.cell_index import SavedCell
 from recell.notebook.cell_source import CellSource
@@ -57,7 +57,7 @@ class UneditedReruns:
                 f"last time. {self._describe_alternative()}"
             )
 
-    @functools.cached_property
+    @cached_property
     def _saved_cells(self) -> list[SavedCell | None]:
         """The last execution of each of those cells, or None for one without code."""
         cells, checkpoint = self._engine.list_previous_cells(), self._engine.previous_checkpoint

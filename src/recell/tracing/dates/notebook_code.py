@@ -5,9 +5,9 @@ observation therefore only names the call, and each check analyzes the notebook 
 """
 
 import ast
-import functools
 from collections.abc import Callable, Iterable, Sequence
 
+from recell.formats.cached_property import cached_property
 from recell.formats.digest import hash_parts
 from recell.tracing.dates.flow import Form, SyntaxIndex, follow_reading
 
@@ -36,7 +36,7 @@ class NotebookVersion:
             for call in self._calls.get(call_name, ())
         ]
 
-    @functools.cached_property
+    @cached_property
     def _calls(self) -> dict[str, list[ast.Call]]:
         calls: dict[str, list[ast.Call]] = {}
         for node in self._index.parents:

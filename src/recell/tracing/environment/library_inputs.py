@@ -1,6 +1,5 @@
 """Observations of the installed software, and of the environment variables that it reads."""
 
-import functools
 import os
 import re
 from collections.abc import Iterable, Mapping
@@ -10,6 +9,7 @@ import msgspec
 from recell.fingerprint import environment
 from recell.fingerprint.conda import CONDA_PREFIX
 from recell.fingerprint.edited_packages import hash_edits
+from recell.formats.cached_property import cached_property
 from recell.formats.digest import hash_parts
 from recell.formats.trace import Observation, ObservationKind, View
 from recell.libraries.packages import is_audited
@@ -46,11 +46,11 @@ class LibraryInputs:
     def __init__(self, view: View) -> None:
         self._view = view
 
-    @functools.cached_property
+    @cached_property
     def _variables(self) -> dict[str, str]:
         return select_library_variables(self._view)
 
-    @functools.cached_property
+    @cached_property
     def signature(self) -> bytes:
         """Identifies all the variables. An observation of VARIABLE_KINDS that has it still holds."""
         return hash_parts(msgspec.msgpack.encode(sorted(self._variables.items())))[:16]

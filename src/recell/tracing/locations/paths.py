@@ -4,10 +4,10 @@ A subject is `<root name>/<relative path>`. The notebook's directory has the roo
 home directory "~", and the file system root the empty name.
 """
 
-import functools
 import os
 from collections.abc import Collection, Container, Iterable, Iterator
 
+from recell.formats.cached_property import cached_property
 from recell.formats.errors import InvalidInputError
 from recell.formats.trace import View
 from recell.tracing.scope import suspend_tracing
@@ -32,7 +32,7 @@ class PathMapper:
         self.root_directories = {name: path.rstrip("/") for name, path in directories.items()}
         self._roots = roots
 
-    @functools.cached_property
+    @cached_property
     def _prefixes(self) -> list[tuple[str, str]]:
         with suspend_tracing():
             prefixes = [

@@ -6,7 +6,6 @@ have at the author's site, so it must fail.
 
 import contextlib
 import fnmatch
-import functools
 import glob
 import heapq
 import os
@@ -16,6 +15,7 @@ from collections.abc import Collection, Iterable, Sequence
 from msgspec.structs import replace
 
 from recell.formats.assumptions import FileLayout, ListingNames, find_zarr_directories
+from recell.formats.cached_property import cached_property
 from recell.formats.content import INLINE_TAG, get_digest
 from recell.formats.errors import RecellError
 from recell.formats.trace import Observation, ObservationKind, View
@@ -423,12 +423,12 @@ class _InputPaths:
                 return path
         return None
 
-    @functools.cached_property
+    @cached_property
     def _names(self) -> dict[str, set[str]]:
         names = group_by_directory(filter(None, map(self._mapper.to_path, self._subjects)))
         return {directory or "/": items for directory, items in names.items()}
 
-    @functools.cached_property
+    @cached_property
     def _stores(self) -> set[str | None]:
         return set(map(self._mapper.to_path, find_zarr_directories(self._subjects)))
 

@@ -1,13 +1,13 @@
 """Checks recorded observations against the present state of one view."""
 
 import errno
-import functools
 import os
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 
+from recell.formats.cached_property import cached_property
 from recell.formats.digest import Buffer, hash_parts
 from recell.formats.errors import InvalidInputError
 from recell.formats.idle_work import run_idle_work
@@ -358,7 +358,7 @@ class Validator:
                 ]
         return self._assumptions.list_states(observation, state, self._view, self._mapper)
 
-    @functools.cached_property
+    @cached_property
     def _lacks_imported_file(self) -> bool:
         """Whether work that executes again may fail for an absent input."""
         with suspend_tracing():

@@ -18,6 +18,7 @@ from recell.client.dask.internals import PersistedTask, rebuild_task
 from recell.client.refs import RefList
 from recell.fingerprint.input_binding import bind_inputs, get_binding
 from recell.fingerprint.values import deserialize
+from recell.formats.cached_property import cached_property
 from recell.formats.content import Content
 from recell.tracing.scope import suspend_tracing
 
@@ -88,7 +89,7 @@ class UnloadedArray:
     def __init__(self, stored: StoredObject) -> None:
         self.stored, self._binding = stored, get_binding()
 
-    @functools.cached_property
+    @cached_property
     def array(self) -> Any:
         with suspend_tracing(), bind_inputs(self._binding):
             return load_object(self.stored)

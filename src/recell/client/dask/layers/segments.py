@@ -12,7 +12,6 @@ Each layer has a digest that covers its tasks and the digests of its dependencie
 not cover the values of exposed objects (objects.py), or the content of the files that the tasks read.
 """
 
-import functools
 import operator
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any
@@ -25,6 +24,7 @@ from recell.client.dask.layers.renaming import rename_keys, rename_records
 from recell.cluster.process_store import get_process_store
 from recell.fingerprint.input_binding import bind_inputs, get_binding
 from recell.fingerprint.open_handles import has_replaced_files
+from recell.formats.cached_property import cached_property
 from recell.formats.content import NO_CONTENT, Content, is_stored
 from recell.formats.digest import Digest, hash_parts
 from recell.formats.merkle import ContentTree
@@ -66,15 +66,15 @@ class SegmentIndex(msgspec.Struct, array_like=True, dict=True):
     inner_records: Content = NO_CONTENT
     inner_length: int | None = 0
 
-    @functools.cached_property
+    @cached_property
     def digest(self) -> Digest:
         return hash_parts(msgspec.msgpack.encode(self))
 
-    @functools.cached_property
+    @cached_property
     def output_digest(self) -> Digest:
         return next(record.digest for record in reversed(self.records) if record.name == self.output)
 
-    @functools.cached_property
+    @cached_property
     def all_records(self) -> dict[str, LayerRecord]:
         inner = (
             load_record(get_process_store(), self.inner_records, list[LayerRecord])
@@ -83,7 +83,7 @@ class SegmentIndex(msgspec.Struct, array_like=True, dict=True):
         )
         return {record.name: record for record in (*rename_records(inner, self.name_suffix), *self.records)}
 
-    @functools.cached_property
+    @cached_property
     def name_suffix(self) -> str:
         """What follows each name of this index, but not those in its packs."""
         return ""
@@ -98,7 +98,7 @@ class SegmentIndex(msgspec.Struct, array_like=True, dict=True):
         index.name_suffix = suffix
         return index
 
-    @functools.cached_property
+    @cached_property
     def loaded_packs(self) -> dict[int, list[PackedLayer]]:
         return {}
 
@@ -191,7 +191,7 @@ class DeferredLayer(Layer):
     def load_layer(self) -> Any:
         raise NotImplementedError
 
-    @functools.cached_property
+    @cached_property
     def loaded_layer(self) -> Any:
         return self.load_layer()
 
@@ -234,7 +234,7 @@ class SavedLayer(DeferredLayer):
     def reduce_in_process(self) -> tuple[Any, ...]:
         return SavedLayer, (self.segment, self.record)
 
-    @functools.cached_property
+    @cached_property
     def loaded_layer(self) -> Any:
         if self.segment.substitute_tasks is None:
             return self.load_layer()

@@ -26,5 +26,5 @@ def clear_dataframe_caches() -> None:
         classes += cls.__subclasses__()
         for expression in list(vars(cls).get("_instances", {}).values()):
             for name in vars(expression).keys() - _KEPT_PROPERTY_NAMES:
-                if isinstance(getattr(type(expression), name, None), functools.cached_property):
+                if isinstance(getattr(type(expression), name, None), functools.cached_property):  # noqa: TID251
                     del vars(expression)[name]

@@ -69,7 +69,7 @@ def reduce_expression(expression: Any) -> tuple[Any, tuple[Any, ...]]:
     if type(expression).__name__ == "ReadParquetFSSpec":
         info = expression.operand("_dataset_info_cache")
         arguments = [make_dataset_portable(info) if info and item is info else item for item in arguments]
-    has_meta = isinstance(getattr(type(expression), "_meta", None), functools.cached_property)
+    has_meta = isinstance(getattr(type(expression), "_meta", None), functools.cached_property)  # noqa: TID251
     return function, (*arguments[:-1], {"_meta": expression._meta} if has_meta else {})
 
 

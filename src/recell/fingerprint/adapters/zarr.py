@@ -95,7 +95,7 @@ def _reduce_codec(codec: Any, encoder: Encoder) -> Reduction | Reference:
         state = {
             name: item
             for name, item in reduction.state.items()
-            if not isinstance(getattr(type(codec), name, None), functools.cached_property)
+            if not isinstance(getattr(type(codec), name, None), functools.cached_property)  # noqa: TID251
         }
         return reduction._replace(state=state)
     return reduction

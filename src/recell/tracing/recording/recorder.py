@@ -2,7 +2,6 @@
 
 import contextlib
 import errno
-import functools
 import os
 import re
 import stat
@@ -11,6 +10,7 @@ from typing import Protocol
 
 from msgspec.structs import replace
 
+from recell.formats.cached_property import cached_property
 from recell.formats.trace import EffectKind, ObservationKind
 from recell.formats.volatility import VolatileKind
 from recell.tracing.environment.programs import find_program
@@ -507,7 +507,7 @@ class Recorder:
         """Remove the staged files, instead of `finish_log` or after it failed."""
         self.overlay.discard()
 
-    @functools.cached_property
+    @cached_property
     def _close_watch(self) -> CloseWatch | None:
         """No other process can write to a staged file."""
         return None if self.overlay.directory else CloseWatch()

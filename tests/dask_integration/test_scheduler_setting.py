@@ -38,7 +38,7 @@ def test_temporary_scheduler_is_not_restored(cluster, tmp_path):
     assert result.executed == [2]
 
 
-def test_edited_cell_uses_the_restored_pool(cluster, tmp_path, request):
+def test_edited_cell_uses_the_configured_pool(cluster, tmp_path):
     project = Project(tmp_path)
     setup = [
         "import dask, threading\nfrom concurrent.futures import ThreadPoolExecutor",
@@ -47,5 +47,19 @@ def test_edited_cell_uses_the_restored_pool(cluster, tmp_path, request):
     reader = "print(dask.delayed(lambda: threading.current_thread().name)().compute(scheduler='threads'))"
     assert project.run([*setup, reader]).texts[-1] == "configured_0\n"
     result = project.run([*setup, f"{reader}\nis_edited = True"])
-    request.applymarker(pytest.mark.xfail(strict=True, reason="a cell's record omits `pool`"))
     assert result.texts[-1] == "configured_0\n"
+    setup[1] = setup[1].replace("configured", "edited")
+    assert project.run([*setup, f"{reader}\nis_edited = True"]).texts[-1] == "edited_0\n"
+
+
+def test_pool_setting_keeps_the_reuse_of_later_cells(cluster, tmp_path):
+    project = Project(tmp_path)
+    setup = [
+        "import dask, dask.array\nfrom concurrent.futures import ThreadPoolExecutor",
+        "dask.config.set(pool=ThreadPoolExecutor(2));",
+        "total = int(dask.array.arange(10, chunks=5).sum().compute())",
+    ]
+    for threshold, expected in [(40, "True\n"), (50, "False\n")]:
+        result = project.run([*setup, f"print(total > {threshold})"])
+        assert result.texts[-1] == expected
+    assert result.executed == [2, 4]

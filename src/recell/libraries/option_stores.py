@@ -206,8 +206,8 @@ OPTION_STORES = {
             ),
             find_topic=lambda key: key.partition(".")[0].replace("_", "-"),
             is_nested=True,
-            ignored_pattern=r"(scheduler-address|pool|cache|callbacks|distributed)$",
-            client_pattern=r"recell|dataframe\.shuffle|scheduler$",
+            ignored_pattern=r"(scheduler-address|cache|callbacks|distributed)$",
+            client_pattern=r"recell|dataframe\.shuffle|(scheduler|pool)$",
         ),
         OptionStore(
             "decimal",

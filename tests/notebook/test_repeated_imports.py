@@ -75,10 +75,17 @@ def test_import_is_repeated_in_the_directory_where_it_began(
     assert result.executed == [3]
 
 
-@pytest.mark.xfail(reason="the restored sys.path already has the module's entry", strict=True)
-def test_repeated_import_adds_its_path_once(cluster, tmp_path):
+@pytest.mark.parametrize(
+    ("statement", "index"),
+    [
+        ("sys.path.append('lib')", -1),
+        ("sys.path.insert(0, 'lib')", 0),
+        ("sys.path.insert(1, 'lib')", 1),
+    ],
+)
+def test_repeated_import_adds_its_path_once(cluster, tmp_path, statement, index):
     project = Project(tmp_path)
-    project.write_file("settings.py", "import sys\nsys.path.append('lib')\nSCALE = 1")
+    project.write_file("settings.py", f"import sys\n{statement}\nSCALE = 1")
     for threshold in (1, 2):
-        cell = f"print(settings.SCALE * {threshold}, sys.path.count('lib'))"
-        assert project.run(["import settings, sys", cell]).texts[-1] == f"{threshold} 1\n"
+        cell = f"print(settings.SCALE * {threshold}, sys.path.count('lib'), sys.path[{index}])"
+        assert project.run(["import settings, sys", cell]).texts[-1] == f"{threshold} 1 lib\n"

@@ -14,7 +14,12 @@ from recell.notebook.libraries.local_modules import hash_local_module
 from recell.notebook.libraries.names import get_library
 from recell.notebook.libraries.replaced_variables import ReplacedVariable, describe_replacement
 from recell.notebook.libraries.tracker import LibraryTracker
-from recell.notebook.process.settings import WORKING_DIRECTORY, ProcessSettings, encode_variables
+from recell.notebook.process.settings import (
+    WORKING_DIRECTORY,
+    ProcessSettings,
+    discard_repeated_entries,
+    encode_variables,
+)
 from recell.notebook.records import Import, ReadKind
 from recell.notebook.replay.lineage import INTERPRETER, get_setting_library, is_state_setting
 from recell.notebook.state import Origin, State
@@ -125,6 +130,7 @@ def repeat_import(
         return
     settings = _find_import_settings(origin, item, process_settings)
     with (
+        discard_repeated_entries(),
         contextlib.nullcontext() if settings is None else process_settings.use_import_paths(settings),
         # A library may keep what it reads at import, so the import needs the variables of its own time.
         process_settings.use_variables(origin.state.settings | dict(item.environment)) as is_different,

@@ -327,6 +327,21 @@ def use_search_path(search_path: str) -> Iterator[None]:
         sys.path[:] = original_path
 
 
+@contextlib.contextmanager
+def discard_repeated_entries() -> Iterator[None]:
+    """Keep a repeated import from adding an entry to `sys.path` that its restored cell has already added."""
+    previous_path = list(sys.path)
+    yield
+    path = [str(entry) for entry in sys.path]
+    opcodes = difflib.SequenceMatcher(None, list(map(str, previous_path)), path, False).get_opcodes()
+    added_indexes = [
+        index for tag, *_, start, stop in opcodes if tag != "equal" for index in range(start, stop)
+    ]
+    for index in reversed(added_indexes):
+        if 0 < previous_path.count(sys.path[index]) < sys.path.count(sys.path[index]):
+            del sys.path[index]
+
+
 def _encode_variable(value: str | None) -> bytes:
     return _UNSET if value is None else b"=" + os.fsencode(value)
 

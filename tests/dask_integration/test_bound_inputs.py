@@ -317,10 +317,7 @@ for total in totals:
 
 @pytest.mark.parametrize(
     "last_cell",
-    [
-        "bag.compute()",
-        pytest.param("pass", marks=pytest.mark.xfail(strict=True, reason="no cell read the file")),
-    ],
+    ["bag.compute()", "pass"],
 )
 def test_optimize_imported_before_the_load_keeps_the_input_check(project, last_cell):
     project.write_file("counts.csv", "1\n2\n")
@@ -393,3 +390,91 @@ with mock.patch('recell.client.dask.layers.segments.SavedLayer.load_layer', side
     print(int(array.sum().compute(scheduler='sync')))
 """
     assert project.run_python("-c", reader).stdout == "3\n"
+
+
+def test_file_that_the_run_never_read_is_refused_once_it_changes(project):
+    project.write_file("counts.csv", "1\n2\n")
+    project.run(["import dask.bag as db", "bag = db.read_text('counts.csv').map(int)"])
+    reader = f"""
+bag = recell.load_checkpoint({project.name!r})['bag']
+copy = pickle.loads(pickle.dumps(bag))
+print(*dask.compute(bag.sum(), copy.sum(), scheduler='sync'))
+print_totals([bag, copy])
+"""
+    assert project.run_python("-c", PRINT_TOTALS + reader).stdout.split() == ["3"] * 2 + ["refused"] * 6
+
+
+WRITE_DURING_COMPUTATION = """
+from dask.callbacks import Callback
+
+path = pathlib.Path('counts.csv')
+def restore_file(*_): path.write_text('1\\n2\\n')
+for name in ('column', 'bag', 'call', 'blocks'):
+    for method in ('compute', 'persist'):
+        total = state[name].sum()
+        print(int(total.compute(scheduler='sync')))
+        with Callback(start=lambda _: path.write_text('7\\n8\\n'), finish=restore_file):
+            try:
+                print(getattr(total, method)(scheduler='sync'))
+            except InputChangedError:
+                print('refused')
+"""
+
+
+def test_file_that_is_written_during_the_computation_is_refused(project):
+    project.write_file("counts.csv", "1\n2\n")
+    blocks = "blocks = dask.array.zeros(2).map_blocks(lambda block: numpy.loadtxt('counts.csv'), dtype=float)"
+    project.run([*COLLECTION_CELLS, f"import dask.array\n{blocks}"])
+    reader = f"state = recell.load_checkpoint({project.name!r})" + WRITE_DURING_COMPUTATION
+    assert project.run_python("-c", PRINT_TOTALS + reader).stdout.split() == ["3", "refused"] * 8
+
+
+@pytest.mark.parametrize(
+    "client",
+    [
+        "distributed.Client(processes=False, dashboard_address=None, host='127.0.0.1', protocol='tcp')",
+        "AttachedClient()",
+    ],
+    ids=["distributed", "recell"],
+)
+def test_file_that_is_written_while_a_future_runs_is_refused(project, client):
+    project.write_file("counts.csv", "1\n2\n")
+    project.run(COLLECTION_CELLS)
+    reader = f"""
+import distributed, os, threading, time
+from recell.client.dask.attached_client import AttachedClient
+
+def delay_result(total):
+    time.sleep(0.5)
+    return total
+
+def touch_input():
+    while True:
+        os.utime('counts.csv')
+        time.sleep(0.01)
+
+total, client = recell.load_checkpoint({project.name!r})['bag'].sum(), {client}
+future = client.compute(dask.delayed(delay_result)(total))
+print(future.done() and future.result())
+threading.Thread(target=touch_input, daemon=True).start()
+for method in (client.compute, client.persist):
+    try:
+        method(dask.delayed(delay_result)([total, method.__name__]))
+    except InputChangedError:
+        print('refused')
+client.close()
+"""
+    assert project.run_python("-c", PRINT_TOTALS + reader).stdout.split() == ["3", "refused", "refused"]
+
+
+@pytest.mark.parametrize("suffix", ["csv", "parquet"])
+def test_unread_partition_is_checked_and_an_unrelated_file_is_not(project, suffix):
+    write = f"def write(name, value): pandas.DataFrame({{'n': [value]}}).to_{suffix}(name + '.{suffix}')"
+    project.run_python("-c", f"import pandas\n{write}\nfor name in 'abc': write(name, 1)")
+    project.write_file("notes.txt", "")
+    project.run(["import dask.dataframe as dd", f"column = dd.read_{suffix}('*.{suffix}').n"])
+    project.write_file("notes.txt", "edited")
+    expression = "state['column'].sum().compute(scheduler='sync')"
+    assert evaluate_in_checkpoint(project, expression) == "3"
+    project.run_python("-c", f"import pandas\n{write}\nwrite('c', 7)")
+    assert f"c.{suffix}: it is missing" in evaluate_in_checkpoint(project, expression, exit_code=1)

@@ -4,11 +4,31 @@ import os
 from dataclasses import dataclass
 
 from recell.tracing.files.digests import FileDigests
-from recell.tracing.files.states import ABSENT, hash_listing, list_directory
+from recell.tracing.files.states import ABSENT, get_probe_state, get_status, hash_listing, list_directory
 from recell.tracing.locations.paths import split_listing_subject
 from recell.tracing.scope import suspend_tracing
 
+_NANOSECONDS = 1_000_000_000
 _digests = FileDigests()
+
+
+@dataclass(frozen=True)
+class UnreadFiles:
+    """The files that a lazy value names, but that its run never read.
+
+    `states` has (path, probe state or b""). `commit_time` is 0 for an import, whose times say nothing.
+    """
+
+    states: tuple[tuple[str, bytes], ...] = ()
+    commit_time: float = 0.0
+
+    def list_changed_files(self) -> list[str]:
+        return [
+            path
+            for path, state in self.states
+            if (state and get_probe_state(get_status(path)) != state)
+            or (self.commit_time and not predates_commit(path, self.commit_time))
+        ]
 
 
 @dataclass(frozen=True)
@@ -21,21 +41,35 @@ class PickledInputs:
     files: tuple[tuple[str, bytes], ...]
     listings: tuple[tuple[str, str, bytes], ...]
     is_import: bool
+    unread_files: UnreadFiles = UnreadFiles()
+
+    def list_files(self) -> list[str]:
+        return [path for path, _ in (*self.files, *self.unread_files.states)]
 
     def list_changed_files(self) -> list[str]:
         with suspend_tracing():
             versions = _digests.get_versions([path for path, _ in self.files])
-            return [
+            paths = [
                 path
                 for (path, state), version in zip(self.files, versions, strict=True)
                 if (version.digest if version else ABSENT) != state
-                and (not self.is_import or os.path.exists(path))
-            ] + [
+            ] + self.unread_files.list_changed_files()
+            return [path for path in paths if not self.is_import or os.path.exists(path)] + [
                 f"{path}/" for path, subject, state in self.listings if hash_directory(path, subject) != state
             ]
 
     def create_pickled_inputs(self) -> "PickledInputs":
         return self
+
+
+def predates_commit(path: str, commit_time: float) -> bool:
+    """An absent path does, because its removal would have changed the directory above it."""
+    with suspend_tracing():
+        status = get_status(path)
+    if status is None:
+        return bool(commit_time)
+    is_rounded = status.st_ctime_ns % _NANOSECONDS == 0
+    return status.st_ctime_ns / _NANOSECONDS + is_rounded < commit_time
 
 
 def hash_directory(path: str, subject: str) -> bytes:

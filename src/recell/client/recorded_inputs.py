@@ -8,13 +8,13 @@ recorded content. Any other chunk, and the directories above it, must not have c
 
 import functools
 import os
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, NamedTuple
 
 from recell.client.file import copy_saved_file
 from recell.client.live_references import add_holder
-from recell.client.pickled_inputs import PickledInputs, hash_directory
+from recell.client.pickled_inputs import PickledInputs, UnreadFiles, hash_directory, predates_commit
 from recell.cluster.catalog_messages import Run
 from recell.cluster.imports import load_import_details
 from recell.cluster.process_store import get_process_store
@@ -31,7 +31,7 @@ from recell.formats.records import load_record
 from recell.formats.task_tree import TaskTable
 from recell.formats.trace import EffectKind, Effects, FileEffect, Observation, ObservationKind, View
 from recell.formats.volatility import IN_PLACE_KINDS, VolatileKind, VolatileReason
-from recell.tracing.files.states import ABSENT, get_status, hash_listing, list_directory, select_listed_names
+from recell.tracing.files.states import ABSENT, hash_listing, list_directory, select_listed_names
 from recell.tracing.locations.paths import (
     MODULE_SEARCH_PATTERNS,
     NOTEBOOK_ROOT,
@@ -47,7 +47,6 @@ from recell.tracing.scope import make_absolute, mark_volatile, suspend_tracing
 if TYPE_CHECKING:
     from recell.client.session import Session
 
-_NANOSECONDS = 1_000_000_000
 # A cell with one of these reasons may have changed files that its effects do not list.
 _UPDATE_KINDS = IN_PLACE_KINDS | {VolatileKind.OPEN_FILE}
 
@@ -77,7 +76,7 @@ class _RecordedDirectory:
             version = _Version(ABSENT)
         if version is None:
             if all(
-                _predates_commit(os.path.join(root, item), self.commit_time)
+                predates_commit(os.path.join(root, item), self.commit_time)
                 for item in (name, *iterate_ancestors(name))
             ):
                 return None
@@ -219,6 +218,8 @@ class CheckpointInputs:
 class LoadedInputs(CheckpointInputs):
     """The binding of `load_checkpoint`. Its values rename their layers, and check reads by path."""
 
+    _unread_files = UnreadFiles()
+
     def list_changed_files(self) -> list[str]:
         """Return the files that cells read while they used Dask, and that are not as recorded.
 
@@ -230,6 +231,7 @@ class LoadedInputs(CheckpointInputs):
             paths = sorted(_list_versions(files, self._mapper))
             pairs = zip(paths, get_file_states(paths), strict=True)
             paths = [path for path, state in pairs if state != self._versions[path].state]
+            paths += self._unread_files.list_changed_files()
             return (
                 [*filter(os.path.exists, paths), *self._list_changed_import_directories()]
                 if self.namespace
@@ -252,7 +254,29 @@ class LoadedInputs(CheckpointInputs):
                 and (path := self._mapper.to_path(strip_selector(item.subject)))
             ]
             states = [(path, self._versions[path].state) for path in _list_versions(files, self._mapper)]
-        return PickledInputs(tuple(sorted(states)), tuple(sorted(listings)), bool(self.namespace))
+        return PickledInputs(
+            tuple(sorted(states)), tuple(sorted(listings)), bool(self.namespace), self._unread_files
+        )
+
+    def list_files(self) -> list[str]:
+        files = [item for item in self._dask_observations if item.kind is ObservationKind.FILE]
+        return [*_list_versions(files, self._mapper), *(path for path, _ in self._unread_files.states)]
+
+    def add_named_files(self, opened_paths: Iterable[str], texts: Iterable[str]) -> None:
+        """Check the files of a loaded value that the run never read.
+
+        The value is certain to read `opened_paths`. One of its `texts` counts if the run found a file there.
+        """
+        probe_states = {
+            path: item.state
+            for item in self._dask_observations
+            if item.kind is ObservationKind.PROBE
+            and item.state[1:].isdigit()  # The state of a file ends with its size.
+            and (path := self._mapper.to_path(item.subject))
+        }
+        paths = (probe_states.keys() & texts).union(opened_paths) - self._versions.keys()
+        states = dict(self._unread_files.states) | {path: probe_states.get(path, b"") for path in paths}
+        self._unread_files = UnreadFiles(tuple(sorted(states.items())), self._commit_time)
 
     def _list_changed_directories(self) -> list[str]:
         """The run's own later outputs change listings too, but not after its commit."""
@@ -261,7 +285,7 @@ class LoadedInputs(CheckpointInputs):
             for item in self._dask_observations
             if item.kind is ObservationKind.LISTING
             and (path := self._mapper.to_path(strip_selector(item.subject)))
-            and not _predates_commit(path, self._commit_time)
+            and not predates_commit(path, self._commit_time)
         }
         return sorted(
             {f"{directories[item]}/" for item in self._create_validator().find_changes(directories)}
@@ -328,16 +352,6 @@ class AssumedInputs:
                 return None  # A store refuses an absent root, and its tasks keep their fingerprints.
         is_complete = all(os.path.join(path, name) in present for name in versions)
         return None if is_complete else _RecordedDirectory(versions, set(), 0.0)
-
-
-def _predates_commit(path: str, commit_time: float) -> bool:
-    """An absent path does, because its removal would have changed the directory above it."""
-    with suspend_tracing():
-        status = get_status(path)
-    if status is None:
-        return bool(commit_time)
-    is_rounded = status.st_ctime_ns % _NANOSECONDS == 0
-    return status.st_ctime_ns / _NANOSECONDS + is_rounded < commit_time
 
 
 def refuse_file(path: str) -> None:

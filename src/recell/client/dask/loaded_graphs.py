@@ -3,6 +3,7 @@
 Every computation, under any scheduler, starts with `Expr.simplify`. Until then, a derived collection contains
 the loaded dataframe's expression, or the loaded output layer of another collection, as the same object.
 An optimized, converted or pickled copy inherits the checks of its original.
+A file that is written while `compute` or `persist` runs fails that call at its end.
 """
 
 import contextvars
@@ -15,17 +16,26 @@ from copy import copy as copy_object
 from typing import Any
 
 from dask._expr import HLGExpr
-from dask.base import DaskMethodsMixin, collections_to_expr, optimize
+from dask.base import DaskMethodsMixin, collections_to_expr, compute, optimize, persist, unpack_collections
 from dask.core import flatten
 from dask.delayed import Delayed
 from dask.highlevelgraph import HighLevelGraph
 
 from recell.client.dask.internals import optimize_collection
 from recell.client.dask.layers.segments import DeferredLayer
-from recell.client.dask.unbound_reads import check_graph, list_unbound_collections
+from recell.client.dask.unbound_reads import (
+    FileWatch,
+    add_named_files,
+    check_graph,
+    find_readable_path,
+    list_unbound_collections,
+    segment_watches,
+)
+from recell.client.dask.waiting import wait_for_futures
 from recell.client.pickled_inputs import PickledInputs
 from recell.client.recorded_inputs import LoadedInputs
 from recell.formats.context_variables import use_value
+from recell.formats.errors import InputChangedError
 from recell.libraries.patching import patch_function
 
 _Inputs = LoadedInputs | PickledInputs
@@ -41,7 +51,8 @@ _is_checking = contextvars.ContextVar("is_checking", default=False)
 
 def bind_collections(objects: Iterable[Any], inputs: LoadedInputs) -> None:
     """Raise InputChangedError, now or at a computation, if one of `objects` may read a changed file."""
-    collections = list_unbound_collections(objects)
+    if collections := list_unbound_collections(objects):
+        add_named_files(collections, inputs)
     paths = inputs.list_changed_files() if collections else []
     with use_value(_is_checking, True):
         for collection in collections:
@@ -77,7 +88,10 @@ def _install_hook() -> None:
     for name in ("Bag.to_dataframe", "Bag.to_delayed", "Item.to_delayed"):
         patch_function("dask.bag.core", name, _bind_converted, is_optional=True)
     patch_function("dask.array.core", "Array.to_delayed", _bind_converted, is_optional=True)
-    patch_function("dask.base", "unpack_collections", _bind_optimized_collections, is_optional=True)
+    patch_function("dask.base", "unpack_collections", _wrap_repacking, is_optional=True)
+    patch_function("dask.delayed", "unpack_collections", _bind_arguments, is_optional=True)
+    for name in ("Client.compute", "Client.persist"):
+        patch_function("distributed.client", name, _watch_client_call, is_optional=True)
     patch_function(_FRAME_MODULE, "FrameBase.__reduce_ex__", _reduce_with_inputs, is_optional=True)
     patch_function("dask.highlevelgraph", "HighLevelGraph.__reduce_ex__", _reduce_with_inputs)
 
@@ -96,10 +110,24 @@ def _bind_converted(original: Any, /, *args: Any, **kwargs: Any) -> Any:
     return result
 
 
-def _bind_optimized_collections(original: Any, /, *args: Any, **kwargs: Any) -> Any:
-    """Wrap a step of `dask.optimize`, because the caller may have imported that function before the load."""
+def _bind_arguments(original: Any, value: Any, /, *args: Any, **kwargs: Any) -> Any:
+    """A delayed call holds optimized copies of the collections among its arguments."""
+    task, copies = original(value, *args, **kwargs)
+    if collections := [item for item in copies if isinstance(item, Delayed) and item is not value]:
+        for source in unpack_collections(value)[0]:
+            if not any(source is item for item in collections):
+                _copy_checks(source, collections)
+    return task, copies
+
+
+def _wrap_repacking(original: Any, /, *args: Any, **kwargs: Any) -> Any:
+    """Wrap the last step of `compute`, `persist` and `optimize`, which may be imported before the load."""
     sources, repack = original(*args, **kwargs)
-    if sys._getframe(2).f_code is not inspect.unwrap(optimize).__code__:
+    caller = sys._getframe(2).f_code
+    if sources and caller in (inspect.unwrap(compute).__code__, inspect.unwrap(persist).__code__):
+        check_results = _watch_computation(sources, _wait_for_blocks)
+        return sources, lambda results: repack(check_results(results))
+    if caller is not inspect.unwrap(optimize).__code__:
         return sources, repack
 
     def repack_copies(copies: list[Any]) -> Any:
@@ -108,6 +136,56 @@ def _bind_optimized_collections(original: Any, /, *args: Any, **kwargs: Any) -> 
         return repack(copies)
 
     return sources, repack_copies
+
+
+def _watch_computation(sources: list[Any], wait: Callable[[Any], object]) -> Callable[[Any], Any]:
+    """Return a function that returns its results, unless an input of `sources` was written since this call.
+
+    If there are such inputs, it first calls `wait` with the results, which may hold futures.
+    """
+    expression = collections_to_expr(sources)
+    checks = _find_checks(expression).values()
+    watches = {inputs: FileWatch(inputs.list_files()) for inputs in {inputs for inputs, _ in checks}}
+    segments = {layer.segment for layer in _list_deferred_layers(expression)}
+    for segment in segments:
+        if segment in segment_watches and isinstance(segment.binding, LoadedInputs):
+            segment_watches[segment] = FileWatch(segment.binding.list_files())
+
+    def check_results(results: Any) -> Any:
+        layer_watches = {
+            segment: segment_watches[segment] for segment in segments if segment in segment_watches
+        }
+        if watches or layer_watches:
+            wait(results)
+        written_paths = {inputs: watch.list_written_files() for inputs, watch in watches.items()}
+        with use_value(_is_checking, True):
+            for inputs, build_graph in checks:
+                check_graph(build_graph, written_paths[inputs])
+        for segment, watch in layer_watches.items():
+            if path := find_readable_path(segment, watch.list_written_files()):
+                raise InputChangedError(path)
+        return results
+
+    return check_results
+
+
+def _wait_for_blocks(results: Iterable[Any]) -> None:
+    """Computed values may be large containers, which need no search for futures."""
+    wait_for_futures([item for item in results if not isinstance(item, dict | list | set | tuple)])
+
+
+def _watch_client_call(original: Any, client: Any, /, *args: Any, **kwargs: Any) -> Any:
+    """Wrap `compute` or `persist` of a `distributed.Client`. An asynchronous one must not block."""
+    sources = unpack_collections(args, kwargs.get("collections"))[0]
+    if not sources or client.asynchronous:
+        return original(client, *args, **kwargs)
+    module = sys.modules["distributed.client"]
+
+    def wait_for_results(results: Any) -> None:
+        for future in module.futures_of(results):
+            future.exception()
+
+    return _watch_computation(sources, wait_for_results)(original(client, *args, **kwargs))
 
 
 def _copy_checks(source: Any, copies: Iterable[Any]) -> None:

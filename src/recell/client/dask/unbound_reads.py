@@ -5,13 +5,18 @@ or a user function does not, and nothing shows which files it will open. It may 
 other files that the checkpoint's Dask cells read are as recorded.
 """
 
+import functools
+import gc
 import os
+import weakref
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 from dask._task_spec import Task
 from dask.base import DaskMethodsMixin
 from dask.highlevelgraph import MaterializedLayer
+from fsspec.core import OpenFile
+from fsspec.implementations.local import LocalFileSystem
 
 from recell.client.dask.array_functions import is_numeric_constant
 from recell.client.dask.graph.array_files import locate_container
@@ -22,8 +27,29 @@ from recell.client.dask.layers.segments import LayerRecord, SavedLayer, Segment
 from recell.client.recorded_inputs import LoadedInputs, refuse_file
 from recell.fingerprint.input_binding import bind_inputs
 from recell.formats.errors import InputChangedError
+from recell.tracing.files.states import get_status
 from recell.tracing.locations.paths import is_covered, iterate_ancestors
 from recell.tracing.scope import suspend_tracing
+
+
+class FileWatch:
+    """Detects the writes to `paths` since its construction, also one that restores the content."""
+
+    def __init__(self, paths: Iterable[str]) -> None:
+        self._stamps = {path: _read_stamp(path) for path in paths}
+
+    def list_written_files(self) -> list[str]:
+        return [path for path, stamp in self._stamps.items() if _read_stamp(path) != stamp]
+
+
+# For each segment whose tasks were allowed to read files by path.
+segment_watches: weakref.WeakKeyDictionary[Segment, FileWatch] = weakref.WeakKeyDictionary()
+
+
+def _read_stamp(path: str) -> tuple[int, ...]:
+    with suspend_tracing():
+        status = get_status(path)
+    return (status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns) if status else ()
 
 
 def list_unbound_collections(objects: Iterable[Any]) -> list[Any]:
@@ -31,6 +57,28 @@ def list_unbound_collections(objects: Iterable[Any]) -> list[Any]:
     return [
         item for item in objects if issubclass(type(item), DaskMethodsMixin) and not _has_saved_layers(item)
     ]
+
+
+def add_named_files(collections: list[Any], inputs: LoadedInputs) -> None:
+    """Tell `inputs` which files the loaded `collections` name. Dask's readers of text hold an `OpenFile`."""
+    visited: dict[int, Any] = {}
+    level = collections
+    while level:
+        new = {id(item): item for item in level if id(item) not in visited and _is_graph_data(item)}
+        visited |= new
+        level = gc.get_referents(*new.values())
+    files = (item for item in visited.values() if issubclass(type(item), OpenFile))
+    inputs.add_named_files(
+        [item.path for item in files if isinstance(item.fs, LocalFileSystem) and "r" in item.mode],
+        (item for item in visited.values() if type(item) is str),
+    )
+
+
+def _is_graph_data(value: object) -> bool:
+    """Definitions and the objects of other packages may lead to the whole heap."""
+    return (cls := type(value)) in (dict, functools.partial, list, str, tuple) or (
+        get_defining_package(cls) in ("dask", "fsspec", "toolz") and not issubclass(cls, type)
+    )
 
 
 def check_graph(build_graph: Callable[[], tuple[Any, list[Any]]], paths: list[str]) -> None:
@@ -64,14 +112,20 @@ def check_layer(layer: SavedLayer, changed_paths: dict[Segment, str]) -> None:
         map(_may_read_files, _iterate_objects(segment, layer.record))
     ):
         if (path := changed_paths.get(segment)) is None:  # Another thread may clear `changed_paths`.
-            members = (*segment.ancestors, segment)
-            pairs = ((member, record) for member in members for record in member.index.all_records.values())
+            if segment not in segment_watches:
+                segment_watches[segment] = FileWatch(inputs.list_files())
             paths = inputs.list_changed_files()
-            objects = [item for pair in pairs for item in _iterate_objects(*pair)] if paths else []
-            is_numeric = all(map(is_numeric_constant, objects))
-            path = changed_paths[segment] = "" if is_numeric else _find_unbound_path(paths, objects)
+            path = changed_paths[segment] = find_readable_path(segment, paths)
         if path:
             raise InputChangedError(path)
+
+
+def find_readable_path(segment: Segment, paths: list[str]) -> str:
+    """Return the first of the changed `paths` that the tasks of `segment` may read unchecked, or ""."""
+    members = (*segment.ancestors, segment)
+    pairs = ((member, record) for member in members for record in member.index.all_records.values())
+    objects = [item for pair in pairs for item in _iterate_objects(*pair)] if paths else []
+    return "" if all(map(is_numeric_constant, objects)) else _find_unbound_path(paths, objects)
 
 
 def guard_tasks(layer: SavedLayer, tasks: Any, changed_paths: dict[Segment, str]) -> Any:

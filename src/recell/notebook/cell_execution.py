@@ -156,7 +156,9 @@ class CellExecution:
         if self._runtime.libraries.has_used_unaudited_package():
             self.tracker.read_variables(self._state.list_library_classes())
         self._runtime.libraries.stop_listening(commits_changes=not self._source.is_empty)
-        self._runtime.libraries.internal_writes.end_cell()
+        namespace = self._runtime.shell.namespace
+        read_values = [namespace.get(name) for name in list(self.tracker.reads)]
+        self._runtime.libraries.internal_writes.end_cell(read_values)
         self.tracker.uncalled_plugins = self._plugin_calls.find_uncalled_plugins()
 
     def list_library_subjects(self) -> list[Subject]:

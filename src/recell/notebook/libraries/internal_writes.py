@@ -10,6 +10,7 @@ to all of them, but it first has to reach them, and each way of doing so is obse
 - A call may return a cached instance, so cache entries are compared in the attributes that the code assigns.
 - A variable that holds such a part is not saved (see `list_held_objects`), and the part stays observed.
 - A function may return a cached object with native state, so naming such a function counts as a change.
+  So does reading a variable that holds it.
 
 Each difference is a seen change, although that of a cache may be the library's own work. Running while a
 standard stream is replaced is a suspected change (see replay/lineage.py).
@@ -19,6 +20,7 @@ import contextlib
 import gc
 import itertools
 import operator
+import posix
 import sys
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
@@ -33,11 +35,17 @@ from recell.fingerprint.shell_streams import STREAM_NAMES, get_shell_stream, she
 from recell.libraries.import_hooks import call_after_import
 from recell.libraries.option_stores import OPTION_STORES
 from recell.libraries.packages import ENGINE_PACKAGES
-from recell.notebook.libraries.library_functions import has_native_state, list_caller_names, list_dispatchers
+from recell.notebook.libraries.library_functions import (
+    has_native_state,
+    list_caller_names,
+    list_dispatchers,
+    list_held_function_names,
+)
 from recell.tracing.library_state.containers import get_attribute_dict
 from recell.tracing.library_state.nodes import ATOM_TYPES
 from recell.tracing.library_state.owners import find_defining_package, get_class_package
 from recell.tracing.library_state.watch import LibraryWatch
+from recell.tracing.scope import suspend_tracing
 
 FUNCTION_EVENTS = ("object.__getattr__", "object.__setattr__", "object.__delattr__")
 FUNCTION_FIELDS = ("__code__", "__defaults__", "__kwdefaults__")
@@ -75,6 +83,7 @@ class InternalWrites:
         self.suspected_packages: set[str] = set()
         shell_streams.update({name: get_shell_stream(name) for name in STREAM_NAMES})
         self._reported_packages: set[str] = set()
+        self._descriptors: dict[int, tuple[str, tuple[int, int]]] = {}
         self._replaced_streams: list[object] = []
         # The names that any cell may access, and those that the running one may.
         self._persistent_names, self._names = AttributeNames(), AttributeNames()
@@ -89,7 +98,7 @@ class InternalWrites:
 
     def begin_cell(self) -> None:
         self._names, self._initial_modules, self._snapshots = AttributeNames(), None, {}
-        self._reported_packages = set()
+        self._reported_packages, self._descriptors = set(), {}
         self._names.add_names(self._persistent_names)
         self._add_snapshot("streams", "sys", _list_streams, is_certain=True)
         self.take_snapshots()
@@ -102,6 +111,11 @@ class InternalWrites:
         """Is called before user code accesses one of the FUNCTION_FIELDS of `function`."""
         if not is_user_module(package := find_defining_package(function)):
             self._add_snapshot(function, package, partial(_read_function, function), is_certain=True)
+
+    def add_descriptor(self, package: str, descriptor: int) -> None:
+        """Is called before `package` sets whether `descriptor` blocks. That lasts while it stays open."""
+        if identity := _identify_descriptor(descriptor):
+            self._descriptors.setdefault(descriptor, (package, identity))
 
     def add_code(self, code: CodeType, is_persistent: bool) -> None:
         """Is called before `code` runs. Its functions count in later cells too, as it does if persistent."""
@@ -165,7 +179,7 @@ class InternalWrites:
                 items = sys.modules.copy().items()
                 initial.update(item for item in items if previous.get(item[0], previous) is not item[1])
 
-    def end_cell(self) -> None:
+    def end_cell(self, read_values: list[Any]) -> None:
         """Is called before the cell's variables are saved, which changes caches too."""
         original_ids = set(map(id, [*shell_streams.values(), sys.__stdin__, sys.__stdout__, sys.__stderr__]))
         self._replaced_streams = [
@@ -176,7 +190,12 @@ class InternalWrites:
         for stream in self._replaced_streams:
             _remove_shell_attributes(stream)
         self.changed_packages = {item.package for item in self._snapshots.values() if item.has_changed()}
-        self.changed_packages |= self._reported_packages | self._find_exposed_caches()
+        self.changed_packages |= self._reported_packages | self._find_exposed_caches(read_values)
+        self.changed_packages.update(
+            package
+            for descriptor, (package, identity) in list(self._descriptors.items())
+            if _identify_descriptor(descriptor) == identity
+        )
         if self._has_assigned_modules():
             self.changed_packages.add("sys")
         # Any code may have read or written a replaced stream.
@@ -190,9 +209,9 @@ class InternalWrites:
         values = filter(is_mutable, OPTION_STORES[package].read_live_options().values())
         self._default_options[package] = [value for value in values if type(value) not in (dict, list, set)]
 
-    def _find_exposed_caches(self) -> set[str]:
-        """Return the packages with a cache of native objects that a function which the cell names calls."""
-        names = self._names.accessed | self._names.global_names
+    def _find_exposed_caches(self, read_values: list[Any]) -> set[str]:
+        """Return the packages with a cache of native objects that a named or read function calls."""
+        names = self._names.accessed | self._names.global_names | list_held_function_names(read_values)
         return {
             package
             for package, cache in list(self._watch.caches.values())
@@ -238,6 +257,15 @@ def _is_imported(name: str, modules: dict[str, Any]) -> bool:
     spec = get_attribute_dict(module).get("__spec__") if is_module else None
     # Only the import system sets `_initializing`.
     return spec is not None and spec.name == name and hasattr(spec, "_initializing")
+
+
+def _identify_descriptor(descriptor: int) -> tuple[int, int] | None:
+    try:
+        with suspend_tracing():
+            status = posix.fstat(descriptor)
+    except OSError:
+        return None
+    return status.st_dev, status.st_ino
 
 
 def _list_streams() -> list[Any]:

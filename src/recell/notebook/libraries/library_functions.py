@@ -1,10 +1,12 @@
 """The functions of audited libraries through which user code reaches state that the watch leaves out."""
 
 import functools
+import gc
 import sys
 from types import FunctionType
 from typing import Any
 
+from recell.fingerprint.function_caches import CACHED_FUNCTION_TYPE
 from recell.fingerprint.instance_state import find_content_reader, find_native_base
 from recell.fingerprint.registry import find_reducer
 from recell.formats.module_names import get_package
@@ -12,6 +14,9 @@ from recell.libraries.packages import ENGINE_PACKAGES, is_audited
 from recell.tracing.library_state.containers import get_attribute_dict
 
 _DISPATCHER_CODE = functools.singledispatch(len).__code__  # type: ignore[attr-defined]
+# Bounds of the search for functions in variables.
+_MAX_DEPTH = 4
+_MAX_CONTAINER_SIZE = 1000
 
 
 @functools.lru_cache(maxsize=1)
@@ -38,6 +43,22 @@ def list_caller_names(cache: Any) -> set[str]:
         if type(function := _unwrap_function(value)) is FunctionType
         and not names.isdisjoint(function.__code__.co_names)
     }
+
+
+def list_held_function_names(values: list[Any]) -> set[str]:
+    """Return the names of the functions among `values`, and in their small containers and partials."""
+    names: set[str] = set()
+    for _ in range(_MAX_DEPTH):
+        functions = (item for item in values if type(item) in (FunctionType, CACHED_FUNCTION_TYPE))
+        names.update(getattr(item, "__name__", "") for item in functions)
+        holders = {
+            id(item): item
+            for item in values
+            if type(item) is functools.partial
+            or (type(item) in (dict, list, set, tuple) and len(item) <= _MAX_CONTAINER_SIZE)
+        }
+        values = gc.get_referents(*holders.values())[: 10 * _MAX_CONTAINER_SIZE]
+    return names
 
 
 def has_native_state(value: object) -> bool:

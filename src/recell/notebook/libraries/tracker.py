@@ -121,6 +121,7 @@ class LibraryTracker:
         observe_entry_points(record_plugins)
         for name in _DESCRIPTOR_WRITERS:
             wrap_function("os", name, self._write_descriptor)
+        wrap_function("os", "set_blocking", self._set_blocking)
         for module_name, name in _DATASET_WRITERS:
             wrap_function(module_name, name, self._open_dataset)
         self.watch.add_probe("IPython", read_standard_library_settings)
@@ -258,6 +259,12 @@ class LibraryTracker:
             if arguments and not is_user_module(caller) and _is_unnamed_file(arguments[0]):
                 self.internal_writes.report_change(caller)
         return original(*arguments)
+
+    def _set_blocking(self, original: Function, descriptor: int, is_blocking: bool, /) -> Any:
+        caller = get_package(dict.get(sys._getframe(2).f_globals, "__name__"))
+        if not (is_audited(caller) or is_user_module(caller) or self._library_imports):
+            self.internal_writes.add_descriptor(caller, descriptor)
+        return original(descriptor, is_blocking)
 
     def _open_dataset(self, original: Function, /, *arguments: Any, **keywords: Any) -> Any:
         """GDAL keeps the files below /vsimem/ in its own memory, and makes no system call for them."""

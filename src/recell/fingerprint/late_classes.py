@@ -57,7 +57,14 @@ def _execute_with_pending_enums(execute_module: Callable[[ModuleType], None], mo
         if cls.__module__ != module.__name__ or has_class_cell or not _has_constant_members(cls):
             return cls
         copies = (item for item in list(_pending_classes) if item.__qualname__ == cls.__qualname__)
-        return next((item for item in copies if _is_equal_enum(item, cls)), cls)
+        # The methods may name their own class, which its statement has yet to bind.
+        is_unbound = cls.__qualname__ not in vars(module)
+        vars(module).setdefault(cls.__qualname__, cls)
+        try:
+            return next((item for item in copies if _is_equal_enum(item, cls)), cls)
+        finally:
+            if is_unbound:
+                del vars(module)[cls.__qualname__]
 
     type.__setattr__(enum.EnumType, "__new__", staticmethod(create_enum))
     try:
@@ -78,10 +85,11 @@ def _has_constant_members(cls: Any) -> bool:
 
 
 def _is_equal_enum(copy: object, cls: object) -> bool:
-    """Return whether `copy` can stand for `cls`. It cannot if its methods read variables."""
+    """Return whether `copy` can stand for `cls`. It cannot if its methods read other variables than it."""
     with contextlib.suppress(SerializationError):
         saved, live = (encode_value(item, EncodingContext(is_digest_only=True)) for item in (copy, cls))
-        return not saved.findings.global_values and saved.compute_digest() == live.compute_digest()
+        reads_variables = any(value is not copy for value in saved.findings.global_values.values())
+        return not reads_variables and saved.compute_digest() == live.compute_digest()
     return False
 
 

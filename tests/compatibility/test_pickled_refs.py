@@ -54,7 +54,6 @@ def test_gc_keeps_the_value_of_a_pickled_ref(collected_project, expression):
     check_ref_value(collected_project, expression)
 
 
-@IS_NOT_SCANNED
 def test_export_includes_the_value_of_a_pickled_ref(collected_project, create_cluster, tmp_path):
     collected_project.run_command("export", NOTEBOOK_NAME, tmp_path / "bundle")
     partner = create_fixture_project(tmp_path / "partner", create_cluster(stores=1, workers=0))

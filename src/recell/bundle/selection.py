@@ -32,7 +32,12 @@ from recell.bundle.variable_disclosure import VariableDisclosure
 from recell.client.dask.summaries.records import SUMMARY_TABLE_NAME
 from recell.cluster.catalog_messages import Run
 from recell.cluster.imports import wait_for_task_entries
-from recell.cluster.reachability import find_missing_contents, load_task_tables, load_unlinked_contents
+from recell.cluster.reachability import (
+    find_missing_contents,
+    load_pickled_contents,
+    load_task_tables,
+    load_unlinked_contents,
+)
 from recell.cluster.store_client import StoreClient
 from recell.cluster.variants import lookup_variants
 from recell.fingerprint.environment import PYTHON, PYTHON_VERSION
@@ -172,6 +177,7 @@ class Selection:
                 "wait until it is durable; otherwise run the notebook again"
             )
         unlinked = await load_unlinked_contents(contents, checkpoint.cells)
+        unlinked += await load_pickled_contents(contents, checkpoint.cells)
         sizes, missing = await self.staging.walk_contents(unlinked, self.blob_sizes)
         self.blob_sizes |= {digest: sizes[digest] for digest in sorted(sizes.keys() - missing)}
         tables = await load_task_tables(contents, self._exclusions.task_trees)

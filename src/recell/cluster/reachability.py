@@ -5,7 +5,7 @@ from collections.abc import Iterable, Sequence
 from recell.cluster.content_client import ContentClient
 from recell.cluster.imports import exclude_attached
 from recell.cluster.store_client import StoreClient
-from recell.formats.cell_links import find_unlinked_contents
+from recell.formats.cell_links import find_pickled_contents, find_unlinked_contents, list_legacy_variables
 from recell.formats.content import Content, get_digest, get_roots
 from recell.formats.digest import Digest, split_digests
 from recell.formats.entry import Entry
@@ -69,3 +69,12 @@ async def load_unlinked_contents(contents: ContentClient, cells: Iterable[Entry]
     """Return what `find_unlinked_contents` finds in the records of `cells`."""
     records = await contents.get([cell.result for cell in cells])
     return [content for frames in records for content in find_unlinked_contents(frames)]
+
+
+async def load_pickled_contents(contents: ContentClient, cells: Iterable[Entry]) -> list[Content]:
+    """Return what `find_pickled_contents` finds in the variables that `cells` saved before release 0.3.0."""
+    found: list[Content] = []
+    for record_frames in await contents.get([cell.result for cell in cells]):
+        for frames in await contents.get(list_legacy_variables(record_frames)):
+            found += find_pickled_contents(frames[0])
+    return found

@@ -233,8 +233,7 @@ class Traversal:
         if mark[:1] == marks.CELL_RECORD:
             yield from make_blob_marks(marks.OPTIONAL_BLOB, find_unlinked_contents(frames))
             for variables in list_legacy_variables(frames):
-                if get_size(variables) <= BATCH_BYTES:  # Every cycle reads them.
-                    yield marks.make_content_mark(marks.LEGACY_VARIABLES, variables)
+                yield marks.make_content_mark(marks.LEGACY_VARIABLES, variables)
             return
         if mark[:1] == marks.LEGACY_VARIABLES:
             yield from make_blob_marks(marks.OPTIONAL_BLOB, find_pickled_contents(frames[0]))

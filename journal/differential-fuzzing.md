@@ -104,7 +104,7 @@ Stopping at a fixed time favours quick notebooks: Jupyter has a fifth of the see
 silent for more than 23 s. The inputs were few and on a local disk, and each cluster had 3 store nodes, so neither campaign used a speculative edit or a proxy queue.
 
 In seed 70129, the cell also calls `DataFrame.query`, which reads every variable, and the Dask arrays end up in one group with a connection. The replay's graphs
-differ from the saved ones, which is accepted only if the group can be loaded instead. `known_kernel_refuses_replay_of_grouped_graph.py` shows that refusal.
+differ from the saved ones, which is accepted only if the group can be loaded instead. `tests/known_bugs/scripts/notebook/kernel_refuses_replay_of_grouped_graph.py` shows that refusal.
 No fix was built. Keeping the replayed graph would give it other keys than the saved values that derive from it, and putting the saved graph into the replayed
 array would cut its links to the group's other arrays.
 

@@ -10,7 +10,7 @@
 
 **Test.** `test_cell_with_await_is_replayed` and `test_replay_leaves_no_object_of_closed_loop` in `tests/notebook/test_replays_beside_threads.py`.
 
-**Left.** An object that keeps the private loop would be unusable, so that replay is still refused (`known_kernel_refuses_concurrent_replay.py --loop`).
+**Left.** An object that keeps the private loop would be unusable, so that replay is still refused (`tests/known_bugs/scripts/notebook/kernel_refuses_concurrent_replay.py --loop`).
 
 **Cost.** Each such replay creates an event loop; not measured.
 

@@ -14,7 +14,7 @@ files that the checkpoint's Dask cells read are unchanged, apart from those that
 checked when it needs such a block, and other collections when they load. A value with a graph is refused if one of its
 local modules was edited.
 
-**Test.** `tests/dask_integration/test_bound_inputs.py`, and the N7 scripts in `tests/known_bugs/fixed.txt`.
+**Test.** `tests/dask_integration/test_bound_inputs.py`, and `tests/dask_integration/regressions/checkpoint_lazy_value_*.py`.
 
 **Cost.** A change to an unrelated file that a Dask cell read also refuses a dataframe, or an unsaved block of a user
 function.

@@ -9,6 +9,6 @@
 **Why it is open.** No attempt is recorded. Native state cannot be compared, so skipping the replay could lose a change that the cell made. [Expensive
 replays](../expensive-replays.md) has the design.
 
-**Test.** `known/known_edit_replays_expensive_polars_cell.py` and `known/known_edit_replays_expensive_rasterio_cell.py`, expected to fail.
+**Test.** `tests/known_bugs/scripts/notebook/edit_replays_expensive_polars_cell.py` and `tests/known_bugs/scripts/notebook/edit_replays_expensive_rasterio_cell.py`, expected to fail.
 
 **Cost.** There is no fix.

@@ -8,6 +8,6 @@
 
 **Why it is open.** No attempt is recorded. Such an object has no digest, so a read cannot be told from a mutation.
 
-**Test.** `known/known_edit_replays_expensive_reader_of_unsaved_object.py`, expected to fail.
+**Test.** `tests/known_bugs/scripts/notebook/edit_replays_expensive_reader_of_unsaved_object.py`, expected to fail.
 
 **Cost.** There is no fix.

@@ -10,6 +10,6 @@ the client resubmits.
 
 **Why it is open.** It was found after the last fixes of this release. No attempt is recorded.
 
-**Test.** `history/failover_kills_shared_nested_task.py`, expected to fail.
+**Test.** `tests/known_bugs/scripts/execution/failover_kills_shared_nested_task.py`, expected to fail.
 
 **Cost.** There is no fix.

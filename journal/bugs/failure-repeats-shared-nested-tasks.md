@@ -13,6 +13,6 @@ content, and returned their fallback. The attempt was undone, because a wrong an
 
 **Possible fix.** A failure would carry its observed inputs, those of its failed nested tasks included, for each later call to check.
 
-**Test.** `history/failure_repeats_shared_nested_tasks.py` in `tests/known_bugs/scripts/`, expected to fail.
+**Test.** `tests/known_bugs/scripts/execution/failure_repeats_shared_nested_tasks.py`, expected to fail.
 
 **Cost.** There is no fix yet, so the repeated tasks remain the price of that rule.

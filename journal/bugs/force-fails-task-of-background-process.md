@@ -10,6 +10,6 @@ for those tasks.
 
 **Why it is open.** It was found after the last fixes of this release. No attempt is recorded.
 
-**Test.** `history/force_fails_task_of_background_process.py`, also with `--flat`, expected to fail.
+**Test.** `tests/known_bugs/scripts/invalidation/force_fails_task_of_background_process.py`, also with `--flat`, expected to fail.
 
 **Cost.** There is no fix.

@@ -15,7 +15,7 @@ A replay never starts outside the cell's thread.
 `tests/notebook/test_replays_beside_threads.py`.
 
 **Cost.** The globals of a function that is named but never called are loaded, or replayed, too. If another thread makes an unpredicted read,
-`recell run` goes back and a kernel refuses (`known_kernel_refuses_concurrent_replay.py --lookup`).
+`recell run` goes back and a kernel refuses (`tests/known_bugs/scripts/notebook/kernel_refuses_concurrent_replay.py --lookup`).
 
 **Left.** A read by a computed name, or only in the argument of a magic, still replays in mid-cell.
 

@@ -10,6 +10,6 @@
 one only locates a file. The present proof follows single paths through locals. It would have to follow iterators through generators, loops and
 notebook variables, and a mistake would restore another directory's result.
 
-**Test.** `contracts/glob_below_resolved_path_reruns_in_copy.py`, expected to fail.
+**Test.** `tests/known_bugs/scripts/reruns/glob_below_resolved_path_reruns_in_copy.py`, expected to fail.
 
 **Cost.** There is no fix.

@@ -11,6 +11,6 @@ Without the guard, the cell has to be replayed. 0.2.0 did that, and also replaye
 **Fix.** None was attempted. Keeping the lineage would assume that both branches leave those libraries in one state. Some of them, such as polars,
 keep state in native code, so that cannot be checked.
 
-**Test.** `known/known_guarded_write_reruns_library_users.py` in `tests/known_bugs/scripts/`, also with `--unguarded`, expected to fail. Its control, with only core libraries, keeps its reuse.
+**Test.** `tests/known_bugs/scripts/reruns/guarded_write_reruns_library_users.py`, also with `--unguarded`, expected to fail. Its control, with only core libraries, keeps its reuse.
 
 **Cost.** There is no fix yet.

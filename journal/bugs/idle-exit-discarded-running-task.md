@@ -10,6 +10,6 @@
 script then held every slot for ever, so later runs hung until `recell cluster down`. The cluster cannot tell a stuck task from a long one, and
 the hang is worse than the rerun, so the change was undone.
 
-**Test.** `history/idle_exit_discards_running_task.py` is expected to fail. `tests/execution/regressions/stuck_task_prevents_idle_exit.py` guards against the hang.
+**Test.** `tests/known_bugs/scripts/execution/idle_exit_discards_running_task.py` is expected to fail. `tests/execution/regressions/stuck_task_prevents_idle_exit.py` guards against the hang.
 
 **Cost.** There is no fix.

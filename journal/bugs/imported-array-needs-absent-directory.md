@@ -13,4 +13,4 @@ pure built-ins and listed numpy functions. It cannot reach a file.
 
 **Cost.** None.
 
-**Left.** Any other function is still refused (`bundles/imported_array_needs_absent_directory.py --library`).
+**Left.** Any other function is still refused (`tests/known_bugs/scripts/bundle/imported_array_needs_absent_directory.py --library`).

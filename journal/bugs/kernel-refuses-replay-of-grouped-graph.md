@@ -10,6 +10,6 @@
 **Not fixed.** No fix was built. Keeping the replayed graph would give it other keys than the saved values that derive from it. Putting the saved graph into the
 replayed array would cut its links to the group's other arrays.
 
-**Test.** `known/known_kernel_refuses_replay_of_grouped_graph.py`, which is expected to fail.
+**Test.** `tests/known_bugs/scripts/notebook/kernel_refuses_replay_of_grouped_graph.py`, which is expected to fail.
 
 **Cost.** There is no fix.

@@ -9,6 +9,6 @@
 
 **Fix.** None was attempted. If the submission were allowed, a task could read the real file in place of the staged one.
 
-**Test.** `known/known_kernel_refuses_replay_of_tasks_after_write.py`, which is expected to fail.
+**Test.** `tests/known_bugs/scripts/notebook/kernel_refuses_replay_of_tasks_after_write.py`, which is expected to fail.
 
 **Cost.** There is no fix yet.

@@ -12,7 +12,7 @@
 setting, and ignoring it again would give stale results.
 
 **Test.** `dependency_of_an_audited_package_reads_a_modification_time` in `tests/reruns/cases/metadata.toml`.
-`known/library_inputs_prevent_reuse_at_partner.py --api-key` is expected to fail.
+`tests/known_bugs/scripts/bundle/library_inputs_prevent_reuse_at_partner.py --api-key` is expected to fail.
 
 **Cost.** The times that such a dependency compares are no inputs.
 

@@ -11,7 +11,7 @@ is part of the identity only if the task's code uses the set's name other than w
 
 **Test.** `test_task_gets_the_order_of_a_set_in_a_library` and the test after it, in `tests/execution/test_task_imports.py`.
 
-**Cost.** Such a task of a script is not reused under another hash seed, even if it sorts the set (`tasks/library_set_prevents_script_reuse.py`).
+**Cost.** Such a task of a script is not reused under another hash seed, even if it sorts the set (`tests/known_bugs/scripts/execution/library_set_prevents_script_reuse.py`).
 
 **Still open.** Strings that a script adds in place. The library's set must stay the same built-in object, whose order follows the hashes of the task's process.
 `test_task_gets_the_order_of_strings_that_a_script_added_to_a_library` is expected to fail.

@@ -11,7 +11,7 @@
 **Fix.** Reads of variables during imports are recorded. A task that changes one and only then imports that package fails
 with an error that names both, and saves nothing.
 
-**Still open.** Plain Python gives a result. `known/known_task_misses_library_change.py --library-variable` is expected to
+**Still open.** Plain Python gives a result. `tests/known_bugs/scripts/execution/task_misses_library_change.py --library-variable` is expected to
 fail.
 
 **Test.** `test_task_fails_if_a_library_sets_a_variable_for_a_preloaded_import` in

@@ -11,6 +11,6 @@ included. The next run executes them. A flagged entry no longer hides the new re
 
 **Still open.** The run that finds the loss fails. Recomputing at once would keep every call's arguments in memory.
 
-**Test.** `test_next_run_recomputes_a_lost_linked_result`. `history/lost_linked_result_is_never_recomputed.py` is expected to fail on its first run, also with `--file`.
+**Test.** `test_next_run_recomputes_a_lost_linked_result`. `tests/known_bugs/scripts/execution/lost_linked_result_is_never_recomputed.py` is expected to fail on its first run, also with `--file`.
 
 **Cost.** A session holds the fingerprints and result references of 10,000 calls.

@@ -14,6 +14,6 @@ it.
 edits (`test_expensive_use_without_a_seen_change_is_neither_replayed_nor_invalidated`). Ignoring the names fixed the second,
 but an edited plot then replayed all earlier plots (`use_of_cached_fonts_replays_no_earlier_plot`). Both were undone.
 
-**Test.** `known/known_indirect_state_is_missed.py`, with `--descriptor-flags` or `--cache-entry`, which is expected to fail.
+**Test.** `tests/known_bugs/scripts/reruns/indirect_state_is_missed.py`, with `--descriptor-flags` or `--cache-entry`, which is expected to fail.
 
 **Cost.** There is no fix yet. Both attempts cost reuse after ordinary edits.

@@ -14,5 +14,5 @@ the full listing, because a search is recognized by system calls that user code 
 **Cost.** None is known. A new directory or module beside the notebook still executes the cell.
 
 **Still open.** With scikit-learn, `importlib.metadata` lists the directory too, and system calls do not distinguish that from a listing by user code
-(`jupyter/new_file_reruns_sklearn_cell.py` in `tests/known_bugs/scripts/`). Narrowing every listing of that directory in a pool's process would restore
+(`tests/known_bugs/scripts/reruns/new_file_reruns_sklearn_cell.py`). Narrowing every listing of that directory in a pool's process would restore
 a stale result for a parallel function that globs `*.csv`, so it was not tried.

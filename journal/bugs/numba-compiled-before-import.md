@@ -17,6 +17,6 @@ Neither was built.
 **Failed attempt.** A prototype compiled the function again and compared the LLVM code, without serial numbers and addresses, to refuse only changed ones.
 It found the change in all four trial functions, but also reported one for an unchanged `(value * WEIGHTS).sum()`, so it would refuse right programs.
 
-**Test.** `known/known_copied_value_behaves_differently.py --numba`, which is expected to fail.
+**Test.** `tests/known_bugs/scripts/reruns/copied_value_behaves_differently.py --numba`, which is expected to fail.
 
 **Cost.** There is no fix yet.

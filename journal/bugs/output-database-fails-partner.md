@@ -10,7 +10,7 @@ that file, even after `--with-inputs`.
 **Failed attempt.** `--with-inputs` included the file's present content. It was undone, because a partner's run then
 [updated a real input twice](included-input-was-updated-twice.md).
 
-**Test.** `bundles/output_database_fails_partner.py`, also with `--prune` and `--without-inputs`, expected to fail.
+**Test.** `tests/known_bugs/scripts/bundle/output_database_fails_partner.py`, also with `--prune` and `--without-inputs`, expected to fail.
 
 **Left.** The exported run opens, reads and writes an existing file whether it
 drops the table or extends it. Only a record of the creation tells the two apart, and no checkpoint holds one. Keeping that record outside

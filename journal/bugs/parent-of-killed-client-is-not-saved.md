@@ -11,6 +11,6 @@ no real file.
 run's write or deletion. If it continued without publishing, it and its later nested tasks would act on missing files. Both risk a
 wrong answer to save a rerun. A fix needs a private view of the files that nested tasks share across workers.
 
-**Test.** `history/parent_of_killed_client_is_not_saved.py` in `tests/known_bugs/scripts/`, expected to fail.
+**Test.** `tests/known_bugs/scripts/execution/parent_of_killed_client_is_not_saved.py`, expected to fail.
 
 **Cost.** There is no fix yet, so the parent executes once more.

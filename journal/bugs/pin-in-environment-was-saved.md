@@ -35,4 +35,4 @@ An observation of libraries also has one digest of all variables together, as a 
 
 So recognizing a decoded PIN would not protect it in the store either: its hash falls to at most 10^10 guesses. docs/security.md states the limit.
 
-**Open case.** A seed that a cell copies from a file: `known/known_edit_reruns_unaffected_cell.py --seed`, which is expected to fail.
+**Open case.** A seed that a cell copies from a file: `tests/known_bugs/scripts/reruns/edit_reruns_unaffected_cell.py --seed`, which is expected to fail.

@@ -13,6 +13,6 @@ import of a top-level package.
 The independent test of that change then got a stale answer: while a thread imported `scipy.stats`, a cell's assignment to
 `scipy.constants.g` counted as initial state. That is worse than the rerun, so the change was undone.
 
-**Test.** `jupyter/plugin_import_reruns_dask_users.py` is expected to fail. `tests/reruns/regressions/patch_during_thread_import_is_missed.py` guards against the stale answer.
+**Test.** `tests/known_bugs/scripts/reruns/plugin_import_reruns_dask_users.py` is expected to fail. `tests/reruns/regressions/patch_during_thread_import_is_missed.py` guards against the stale answer.
 
 **Cost.** There is no fix.

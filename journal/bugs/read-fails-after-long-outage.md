@@ -9,6 +9,6 @@
 **Why it is open.** No fix is possible: no protocol gives an answer without a holder. A miss would give a saved task a second result, against P3 and
 P4. An endless wait returns neither outcome, and hides a cluster that is gone.
 
-**Test.** `history/known_promise_has_exception.py --outage`, expected to fail.
+**Test.** `tests/known_bugs/scripts/cluster/promise_has_exception.py --outage`, expected to fail.
 
 **Cost.** There is no fix.

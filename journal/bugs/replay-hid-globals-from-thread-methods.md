@@ -12,7 +12,7 @@ the replayed cell uses a conflicting variable, and assigns it first, the replay 
 **Test.** `test_method_of_thread_keeps_its_globals`, `test_replay_does_not_undo_assignment_of_thread` and `test_replay_does_not_assign_global_of_thread`
 in `tests/notebook/test_replays_beside_threads.py`. The last two expected a refusal before.
 
-**Left.** The refusal remains if the cell read an earlier value, or names the variable in a function (`known_kernel_refuses_concurrent_replay.py --read`).
+**Left.** The refusal remains if the cell read an earlier value, or names the variable in a function (`tests/known_bugs/scripts/notebook/kernel_refuses_concurrent_replay.py --read`).
 
 **Cost.** The search before a replay also covers the notebook's classes, so more variables can conflict; not measured.
 

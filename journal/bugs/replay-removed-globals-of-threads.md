@@ -14,7 +14,7 @@ would change one. When the state advances, `activate_state` leaves such globals 
 
 **Test.** `test_thread_keeps_its_globals_during_replay` and `test_replay_does_not_assign_global_of_thread` in `tests/notebook/test_replays_beside_threads.py`.
 
-**Cost.** On a conflict, `recell run` goes back and a kernel refuses (`known_kernel_refuses_concurrent_replay.py --conflict`).
+**Cost.** On a conflict, `recell run` goes back and a kernel refuses (`tests/known_bugs/scripts/notebook/kernel_refuses_concurrent_replay.py --conflict`).
 
 **Left.** During a replay, a thread still saw that cell's settings, and lacked globals that it looked up by a computed name.
 Later changes cover [settings](thread-saw-settings-of-replay.md) and [lookups](replay-hid-globals-from-thread-methods.md).

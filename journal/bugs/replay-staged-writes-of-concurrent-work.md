@@ -12,6 +12,6 @@ programs, unless they name an output. Beside a busy thread, a pool or new progra
 **Test.** `test_replay_beside_thread_discards_only_its_own_files`, `test_replay_keeps_file_of_program_from_earlier_cell` and
 `test_program_of_replay_beside_thread_overwrites_no_later_file` in `tests/notebook/test_replays_beside_threads.py`.
 
-**Left.** The refusal remains in the middle of a cell (`known_kernel_refuses_replay_beside_thread.py`), and for a cell that removed files or ran tasks.
+**Left.** The refusal remains in the middle of a cell (`tests/known_bugs/scripts/notebook/kernel_refuses_replay_beside_thread.py`), and for a cell that removed files or ran tasks.
 
 **Cost.** Beside a busy thread, a pool's or new program's write to one of the cell's outputs fails during the replay.

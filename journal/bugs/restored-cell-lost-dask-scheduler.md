@@ -18,4 +18,4 @@ A second Run All in one kernel now executes the cell that selects the scheduler,
 without their inputs. The independent test of this fix found that. `dask.config.set` reads the previous value, which it keeps in order
 to undo the change, and the cells above do run with another scheduler the second time. No fix was built: dropping the read would not help
 those cells, and the object that `set` returns does depend on it. This fix stays, because the old bug was a wrong answer.
-`bundles/scheduler_setting_fails_second_run_all.py` shows the cost, also with `--later`, and is expected to fail.
+`tests/known_bugs/scripts/bundle/scheduler_setting_fails_second_run_all.py` shows the cost, also with `--later`, and is expected to fail.

@@ -15,6 +15,6 @@
 **Cost.** One copy in such cells. A large array inside a container still raises the error, because copying every array
 would double the peak memory of a load.
 
-**Open case.** The array in a container: `known/known_copied_value_behaves_differently.py --resize`, which is expected to fail.
+**Open case.** The array in a container: `tests/known_bugs/scripts/reruns/copied_value_behaves_differently.py --resize`, which is expected to fail.
 
 **Attempts.** None is recorded for what remains open.

@@ -13,5 +13,5 @@
 **Cost.** A retry that is queued for longer than that starts the nested task again.
 
 **Still open.** The independent test of this fix showed that cost: a healthy nested task holds every slot for that long, and the retry then
-times out. `history/queued_retry_loses_nested_tasks.py` is expected to fail. No fix was attempted. A worker cannot tell that task from an
+times out. `tests/known_bugs/scripts/execution/queued_retry_loses_nested_tasks.py` is expected to fail. No fix was attempted. A worker cannot tell that task from an
 endless one, so removing the timer restores the hang. With three workers the same program also fails, after one execution of the nested task.

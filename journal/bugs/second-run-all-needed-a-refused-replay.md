@@ -16,7 +16,7 @@ after the error. The others are postponed for this one cell, if its earlier exec
 **Cost.** The skipped execution's unseen changes to a library happen once, as in a fresh run, and not twice, as in ipykernel.
 
 **Left.** The error remains after a seen change, if a later restored cell has an unsaved object that depends on the execution, and in another cell that uses the library.
-`bundles/second_run_all_fails_partner.py` now passes its import cell and fails in the next. That cell depends on the state of rasterio that its own first execution
+`tests/known_bugs/scripts/bundle/second_run_all_fails_partner.py` now passes its import cell and fails in the next. That cell depends on the state of rasterio that its own first execution
 left, so it is not restored again, and its input is absent. Restoring it would assume that a library that cannot be inspected keeps no state.
 
 **Attempts.** None is recorded for what remains open, beyond the fix above.

@@ -11,6 +11,6 @@ and publishing its files ends it.
 so would be saved without the URL's version. A sound fix must record the URL on each cache hit and keep the cache out of the
 task's outputs, which was too wide a change to test before the release.
 
-**Test.** `tests/known_bugs/scripts/jupyter/fsspec_read_prevents_reuse.py --simplecache`, expected to fail.
+**Test.** `tests/known_bugs/scripts/tracing/fsspec_read_prevents_reuse.py --simplecache`, expected to fail.
 
 **Cost.** There is no fix.

@@ -13,6 +13,6 @@ calls failed with `EINTR` and left their programs running. None failed without t
 
 Exempting SIGTERM, or background programs, was not tried: it would save the truncated output of `model & wait` after an operator or a memory watchdog ended `model`.
 
-**Test.** `tasks/stopped_background_program_prevents_reuse.py`, which is expected to fail.
+**Test.** `tests/known_bugs/scripts/tracing/stopped_background_program_prevents_reuse.py`, which is expected to fail.
 
 **Cost.** There is no fix yet, so such work runs every time.

@@ -9,6 +9,6 @@
 **Fix.** None was attempted. The subprocess would need a channel to the worker. Refusing its calls would break the programs
 that work because a slot is free.
 
-**Test.** `history/subprocess_of_parent_task_deadlocks_workers.py`, expected to fail.
+**Test.** `tests/known_bugs/scripts/execution/subprocess_of_parent_task_deadlocks_workers.py`, expected to fail.
 
 **Cost.** There is no fix.

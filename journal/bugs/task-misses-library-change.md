@@ -17,7 +17,7 @@ globals. In a script, `import recell` starts the watch.
 call leave the same entry, and sending both was tried: it fixed the case, but a map ran again after any call of the library in the
 client (`patched_task_is_reused_after_a_cache_grows`), so it was undone. Also not sent are
 other instances, changes to the standard library, and changes before a script's `import recell`.
-`known/known_task_misses_library_change.py --private-entry` is expected to fail.
+`tests/known_bugs/scripts/execution/task_misses_library_change.py --private-entry` is expected to fail.
 
 **Test.** `task_adopts_added_entries` and the cases after it in `tests/reruns/cases/settings.toml`, and
 `tests/client/test_script_settings.py`.

@@ -14,6 +14,6 @@ The missing parent is [still open](reused-write-created-its-parent.md).
 
 **Cost.** A task that links an input outside `TMPDIR` runs every time, and on the private worker under a service account.
 
-**Open case.** The rerun of a task that links an input: `known/known_edit_reruns_unaffected_cell.py --hard-link`, which is expected to fail.
+**Open case.** The rerun of a task that links an input: `tests/known_bugs/scripts/reruns/edit_reruns_unaffected_cell.py --hard-link`, which is expected to fail.
 
 **Attempts.** None is recorded for what remains open.

@@ -12,7 +12,7 @@
 
 **Cost.** The counters and caches of such a package are part of its tasks' identity. A repeated setup with a global flag and unsendable state now fails, where the heuristic could give the right result.
 
-**Open case.** A setup whose state cannot be sent: `known/known_task_state_differs_from_plain_call.py --withheld-flag`, which is expected to fail.
+**Open case.** A setup whose state cannot be sent: `tests/known_bugs/scripts/execution/task_state_differs_from_plain_call.py --withheld-flag`, which is expected to fail.
 
 **Failed attempt.** Sending instances with the flag fixed a setup whose flag is one of the library's own objects. A new object that cannot be serialized
 was left out, and the task then silently had the item twice (546 for 273). It was undone.

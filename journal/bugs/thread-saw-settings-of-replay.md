@@ -12,4 +12,4 @@ A view of `os.environ` per thread would not cover native code, programs or the w
 
 **Test.** `test_replay_does_not_change_settings_of_thread` and `test_replay_does_not_change_settings_of_thread_temporarily` in `tests/notebook/test_replays_beside_threads.py`.
 
-**Cost.** A kernel refuses even if the thread never reads the setting (`known_kernel_refuses_concurrent_replay.py --settings`).
+**Cost.** A kernel refuses even if the thread never reads the setting (`tests/known_bugs/scripts/notebook/kernel_refuses_concurrent_replay.py --settings`).

@@ -10,6 +10,6 @@
 lineage covers a whole library, and no record shows which of its attributes a cell used. Ignoring the difference would also ignore a patch that
 changes values.
 
-**Test.** `jupyter/tqdm_pandas_prevents_reuse_between_clients.py`, expected to fail.
+**Test.** `tests/known_bugs/scripts/notebook/tqdm_pandas_prevents_reuse_between_clients.py`, expected to fail.
 
 **Cost.** There is no fix.

@@ -17,7 +17,7 @@ counter is a known cache. Omitting the table of a set of numbers that is only te
 **Cost.** A task that computes the name of such a method, or gets its caller as an argument, raises AttributeError. A method
 that a task does get must fit into a message with its globals.
 
-**Open case.** A task that computes the name of an added method: `known/known_task_state_differs_from_plain_call.py --computed-method`, which is expected to fail.
+**Open case.** A task that computes the name of an added method: `tests/known_bugs/scripts/execution/task_state_differs_from_plain_call.py --computed-method`, which is expected to fail.
 
 **Failed attempt.** Sending every added method to code that calls `getattr` fixed `--computed-method`. But a map of `getattr(series, name)()` over `min` and `max`
 then ran again after a threshold edit in an unrelated method. It was undone.

@@ -11,7 +11,7 @@ A record lacks a library's call of `os.getcwd`, so such a call refuses the repla
 
 **Test.** `test_replay_keeps_settings_that_its_cell_did_not_use` in `tests/notebook/test_replays_beside_threads.py`.
 
-**Still open.** A cell that did use the setting is refused (`known_kernel_refuses_concurrent_replay.py --settings`). Otherwise, the thread could write to the wrong directory.
+**Still open.** A cell that did use the setting is refused (`tests/known_bugs/scripts/notebook/kernel_refuses_concurrent_replay.py --settings`). Otherwise, the thread could write to the wrong directory.
 
 **Cost.** Beside a thread, a replay in another working directory is refused if a library calls `os.getcwd`.
 

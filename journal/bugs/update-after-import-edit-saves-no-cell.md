@@ -9,6 +9,6 @@
 **Why it is open.** No fix was attempted. Accepting any cell that imports the module would be unsound: its record lacks the files and variables that
 the import read, and its change to the library. The edit may also set a variable that the import reads, so the discarded record cannot be copied.
 
-**Test.** `jupyter/update_after_import_edit_saves_no_cell.py`, expected to fail.
+**Test.** `tests/known_bugs/scripts/reruns/update_after_import_edit_saves_no_cell.py`, expected to fail.
 
 **Cost.** There is no fix.

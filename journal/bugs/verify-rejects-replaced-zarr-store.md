@@ -11,6 +11,6 @@ are equal.
 `_hash_layer` adds the name of a layer with a user function, because only that name separates two layers that may draw other samples or hold other
 functions.
 
-**Test.** `known/known_verify_rejects_touched_zarr_store.py`, expected to fail.
+**Test.** `tests/known_bugs/scripts/verification/verify_rejects_touched_zarr_store.py`, expected to fail.
 
 **Cost.** There is no fix.

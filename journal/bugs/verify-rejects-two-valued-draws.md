@@ -9,6 +9,6 @@
 **Why it is open.** No fix was attempted. A stale item shows the same, so no number of repetitions separates them. A fix must record the entropy that
 the cell drew, and replay it.
 
-**Test.** `known/known_verify_rejects_two_valued_draws.py`, expected to fail.
+**Test.** `tests/known_bugs/scripts/verification/verify_rejects_two_valued_draws.py`, expected to fail.
 
 **Cost.** There is no fix.

@@ -12,6 +12,6 @@ failed the author's own edits, so the change was undone. A fix must also give a 
 
 **Rejected.** The same rule for every replaced file, because a variable may still have the old version open.
 
-**Tests.** `bundles/zarr_append_fails_unedited_partner_run.py` and `tests/bundle/test_zarr_appends.py`, expected to fail.
+**Tests.** `tests/known_bugs/scripts/bundle/zarr_append_fails_unedited_partner_run.py` and `tests/bundle/test_zarr_appends.py`, expected to fail.
 
 **Cost.** There is no fix.

@@ -8,8 +8,7 @@ Control: the dataset is loaded into memory when it is opened.
 """
 
 # cases: --replace
-# requires: rioxarray
-# Without the optional libraries, this is an open bug: see tests/reruns/cases/open_handles.toml.
+# marks: full_environment
 
 import sys
 

@@ -18,10 +18,10 @@ KERNEL_CLASSES = {
 STAGES = {
     "notebook.jupyter.kernel:RecellKernel.get_interactive_engine": "engine_start",
     "notebook.jupyter.interactive_engine:InteractiveEngine.begin_request": "lookup",
-    "notebook.executor:Executor.begin_cell": "begin",
+    "notebook.cell_recorder:CellRecorder.begin_cell": "begin",
     "notebook.jupyter.interactive_engine:InteractiveEngine.enter_idle_state": "idle_state",
     "notebook.jupyter.interactive_engine:InteractiveEngine.finish_request": "capture",
-    "notebook.executor:Executor.stop_cell": "stop",
+    "notebook.cell_recorder:CellRecorder.stop_cell": "stop",
     "tracing.library_state.watch:LibraryWatch.add_packages": "library_state",
     "tracing.library_state.watch:LibraryWatch.find_changes": "library_state",
     "notebook.libraries.cell_libraries:CellLibraries._find_library_usage": "library_versions",
@@ -31,7 +31,7 @@ STAGES = {
     "fingerprint.adapters.xarray_cache:CachedData.__init__": "lazy_arrays",
     "tracing.files.digests:FileDigests.get_versions": "hash_files",
     "tracing.outputs.effects:save_effects": "save_files",
-    "notebook.engine:Engine.store_cell": "save_cell",
+    "notebook.cell_sequence:CellSequence.store_cell": "save_cell",
 }
 
 

@@ -21,7 +21,7 @@ from recell.formats.content import Payload, pack_links
 from recell.formats.entry import Entry
 from recell.formats.errors import ContentMissingError
 from recell.notebook.cell_index import SavedCell
-from recell.notebook.engine import Step
+from recell.notebook.cell_sequence import Step
 from recell.notebook.jupyter import kernel_checkpoints
 from recell.notebook.records import CellRecord
 from recell.notebook.state import Origin, State

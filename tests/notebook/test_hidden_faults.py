@@ -222,7 +222,7 @@ def test_interrupt_waits_for_a_deferred_import(project):
 def test_cell_that_catches_the_failure_of_a_load_is_not_saved(project):
     reader = "try: count = len(globals()['row' + 's'])\nexcept Exception: count = 0\nprint(count)"
     project.run(cells := ["rows = [1, 2]"])
-    target = "notebook.runtime:Runtime.take_replayed_values"
+    target = "notebook.interpreter_state:InterpreterState.take_replayed_values"
     with open_faulty_kernel(project, target, "if faults.trigger(): raise ClusterUnavailableError") as kernel:
         run_cells(kernel, project, cells)
         inject_fault(project)
@@ -239,7 +239,7 @@ def test_fault_during_the_upload_keeps_the_variables_of_a_cell_with_running_task
     request.addfinalizer(path.unlink)
     cell = f"def block():\n    while os.path.exists({str(path)!r}): time.sleep(0.05)\n"
     cell += "rows = [1, 2]\nref = recell.task(block).submit()"
-    with open_faulty_kernel(project, "notebook.executor:Executor.save_values", statement) as kernel:
+    with open_faulty_kernel(project, "notebook.cell_recorder:CellRecorder.save_values", statement) as kernel:
         inject_fault(project)
         assert run_cells(kernel, project, [IMPORTS, cell, "rows"])[2].text == "[1, 2]"
 

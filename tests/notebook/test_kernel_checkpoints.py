@@ -278,7 +278,7 @@ def test_cell_that_could_not_be_saved_is_not_replayed_to_other_values(project):
     sources = ["import recell", "level = open('level.txt').read()"]
     outage = (
         "def store_cell(cell):\n    raise recell.RecellError('outage')\n"
-        "get_ipython().kernel.get_interactive_engine().engine.store_cell = store_cell\ndel store_cell"
+        "get_ipython().kernel.get_interactive_engine().sequence.store_cell = store_cell\ndel store_cell"
     )
     project.write_file("level.txt", "1")
     with open_kernel(project) as kernel:

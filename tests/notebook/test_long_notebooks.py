@@ -7,10 +7,10 @@ from unittest import mock
 import pytest
 
 from recell.notebook.cell_index import create_unindexed_cell
+from recell.notebook.cell_sequence import Step
 from recell.notebook.cell_source import CellSource
 from recell.notebook.dependencies import resolve_reads
 from recell.notebook.document import Document
-from recell.notebook.engine import Step
 from recell.notebook.jupyter.execution_order import describe_outdated_inputs
 from recell.notebook.jupyter.notebook_order import NotebookOrder
 from recell.notebook.records import CellRecord, Group, Read, ReadKind, Variable

@@ -17,6 +17,7 @@ from recell.formats.trace import FileEffect, Observation, ObservationKind, View,
 from recell.formats.volatility import VolatileKind, VolatileReason, sort_reasons
 from recell.notebook.cell_source import CELL_VERSION, CellSource
 from recell.notebook.dependencies import resolve_reads
+from recell.notebook.interpreter_state import InterpreterState
 from recell.notebook.interrupts import record_interrupts
 from recell.notebook.libraries.cell_libraries import CellLibraries
 from recell.notebook.libraries.changes import LibraryChanges
@@ -33,7 +34,6 @@ from recell.notebook.replay.lineage import MAX_CHEAP_DURATION
 from recell.notebook.replay.nested_reads import predict_nested_reads
 from recell.notebook.replay.stopwatch import preparation_time
 from recell.notebook.replay.temporary_names import take_drawn_names, take_kept_root
-from recell.notebook.runtime import Runtime
 from recell.notebook.state import State
 from recell.notebook.variables.access_tracker import AccessTracker
 from recell.notebook.variables.capture import VariableChanges
@@ -74,69 +74,74 @@ class CellCapture:
 class CellExecution:
     """Starts observing a process that is synchronized with `state`, until `stop_observing`."""
 
-    def __init__(self, runtime: Runtime, state: State, source: CellSource) -> None:
-        self._runtime, self._state, self._source = runtime, state, source
+    def __init__(self, interpreter: InterpreterState, state: State, source: CellSource) -> None:
+        self._interpreter, self._state, self._source = interpreter, state, source
         record_interrupts()
         read_names = source.predict_reads()
         predicted_names = state.find_global_closure(read_names, source.predict_names()[1] - read_names)
-        runtime.replayer.deferred_failures.clear()
+        interpreter.replayer.deferred_failures.clear()
         state.wait_until_saved(predicted_names)
-        if runtime.replayer.has_pending_changes(state):
-            runtime.replayer.replay_cells(
-                state, settings=runtime.libraries.list_lineages(expand_library_imports(source.list_imports()))
+        if interpreter.replayer.has_pending_changes(state):
+            interpreter.replayer.replay_cells(
+                state,
+                settings=interpreter.libraries.list_lineages(expand_library_imports(source.list_imports())),
             )
-        runtime.variables.load_variables(predicted_names | state.list_library_classes())
+        interpreter.variables.load_variables(predicted_names | state.list_library_classes())
         self._prepare_nested_reads()
-        runtime.process_settings.take_snapshot()
-        runtime.assigned_environment.clear()
-        runtime.modules.record_initial_data()
-        runtime.modules.loaded_names.clear()
-        runtime.modules.reloaded_names.clear()
-        self.tracker = AccessTracker(runtime.variables)
+        interpreter.process_settings.take_snapshot()
+        interpreter.assigned_environment.clear()
+        interpreter.modules.record_initial_data()
+        interpreter.modules.loaded_names.clear()
+        interpreter.modules.reloaded_names.clear()
+        self.tracker = AccessTracker(interpreter.variables)
         self._duration = 0.0
         self._plugin_calls = PluginCalls()
-        self._changes = LibraryChanges(runtime.libraries.objects, runtime.shell.namespace.globals)
-        runtime.running_cell = None if source.is_empty else InterruptedCell(runtime.shell, self._changes)
-        self._imports = CellImports(state, runtime.libraries, self._changes, runtime.process_settings)
-        runtime.on_assignment = self._imports.record_assignment
-        runtime.libraries.start_listening(self._changes)
-        runtime.libraries.internal_writes.begin_cell()
-        runtime.libraries.has_written_descriptor = False
-        runtime.lazy_arrays.begin_cell()
+        self._changes = LibraryChanges(interpreter.libraries.objects, interpreter.shell.namespace.globals)
+        interpreter.running_cell = (
+            None if source.is_empty else InterruptedCell(interpreter.shell, self._changes)
+        )
+        self._imports = CellImports(state, interpreter.libraries, self._changes, interpreter.process_settings)
+        interpreter.on_assignment = self._imports.record_assignment
+        interpreter.libraries.start_listening(self._changes)
+        interpreter.libraries.internal_writes.begin_cell()
+        interpreter.libraries.has_written_descriptor = False
+        interpreter.lazy_arrays.begin_cell()
         self._observed_imports: set[str] = set()
         clear_dataframe_caches()
         held_leases.take_volatile_reasons()
-        self.tracker.read_variables(runtime.background_work.exposed_names)
+        self.tracker.read_variables(interpreter.background_work.exposed_names)
         take_imports()
         take_unseeded_draws()
         take_drawn_names()
         take_kept_root()
         self._earlier_fault_count = len(fault_reasons)
         self.faults: list[VolatileReason] = []
-        runtime.shell.namespace.set_listener(self.tracker)
+        interpreter.shell.namespace.set_listener(self.tracker)
         self._start_time = preparation_time.read_clock()
 
     def _prepare_nested_reads(self) -> None:
         """Replay for the cell's own functions. A failure matters only if the cell then reads the variable."""
-        runtime, state, replayer = self._runtime, self._state, self._runtime.replayer
+        interpreter, state, replayer = self._interpreter, self._state, self._interpreter.replayer
         unconditional_names, conditional_names = predict_nested_reads(self._source, state)
         if unconditional_names:
             state.wait_until_saved(unconditional_names)
             with replayer.defer_failure():
-                runtime.variables.load_variables(unconditional_names)
+                interpreter.variables.load_variables(unconditional_names)
         for name in sorted(filter(state.bindings.__contains__, conditional_names)):
             binding = state.bindings[name]
             modules = {module for item in binding.group.variables.values() for module in item.modules}
-            settings = runtime.libraries.list_lineages(modules) if replayer.has_pending_changes(state) else ()
+            settings = (
+                interpreter.libraries.list_lineages(modules) if replayer.has_pending_changes(state) else ()
+            )
             if replayer.needs_cheap_replay(state, binding, settings):
                 with replayer.defer_failure():
-                    runtime.variables.load_variables([name])
+                    interpreter.variables.load_variables([name])
 
     def prepare_statement(self, statement: ast.stmt) -> AbstractContextManager[None]:
-        return self._runtime.freezer.prepare_statement(statement)
+        return self._interpreter.freezer.prepare_statement(statement)
 
     def finish_statement(self) -> None:
-        self._runtime.modules.record_initial_data()
+        self._interpreter.modules.record_initial_data()
         self._imports.record_imports(self.tracker.outer_imports)
 
     def measure_cost(self, has_pending_tasks: bool) -> None:
@@ -145,43 +150,45 @@ class CellExecution:
 
     def stop_observing(self) -> None:
         self.faults = list(dict.fromkeys(fault_reasons[self._earlier_fault_count :]))
-        self._runtime.running_cell = None
-        self._runtime.replayer.deferred_failures.clear()
-        self._runtime.shell.namespace.remove_traps()
-        self._runtime.shell.namespace.set_listener(self._runtime.shell.passive_listener)
+        self._interpreter.running_cell = None
+        self._interpreter.replayer.deferred_failures.clear()
+        self._interpreter.shell.namespace.remove_traps()
+        self._interpreter.shell.namespace.set_listener(self._interpreter.shell.passive_listener)
         if "get_ipython" in self.tracker.reads:
-            self._runtime.libraries.watch_modules(["IPython"])
+            self._interpreter.libraries.watch_modules(["IPython"])
         if not {"__import__", "import_module"}.isdisjoint(self.tracker.reads | self.tracker.attributes):
-            self._runtime.libraries.watch_modules(["sys"])
-        if self._runtime.libraries.has_used_unaudited_package():
+            self._interpreter.libraries.watch_modules(["sys"])
+        if self._interpreter.libraries.has_used_unaudited_package():
             self.tracker.read_variables(self._state.list_library_classes())
-        self._runtime.libraries.stop_listening(commits_changes=not self._source.is_empty)
-        namespace = self._runtime.shell.namespace
+        self._interpreter.libraries.stop_listening(commits_changes=not self._source.is_empty)
+        namespace = self._interpreter.shell.namespace
         read_values = [namespace.get(name) for name in list(self.tracker.reads)]
-        self._runtime.libraries.internal_writes.end_cell(read_values)
+        self._interpreter.libraries.internal_writes.end_cell(read_values)
         self.tracker.uncalled_plugins = self._plugin_calls.find_uncalled_plugins()
 
     def list_library_subjects(self) -> list[Subject]:
         """As `CellLibraries.list_subjects`, for the stopped cell before its capture."""
         return CellLibraries(
-            self._runtime, self.tracker, self._changes, self._imports, set(), self._observed_imports
+            self._interpreter, self.tracker, self._changes, self._imports, set(), self._observed_imports
         ).list_subjects()
 
     def has_accessed_state(self) -> bool:
         return (
             any(map(is_tracked_name, self.tracker.reads | self.tracker.writes))
             or bool(
-                self._runtime.modules.reloaded_names or self._changes.patches or self._changes.list_packages()
+                self._interpreter.modules.reloaded_names
+                or self._changes.patches
+                or self._changes.list_packages()
             )
             or bool(self.tracker.imports)
-            or self._runtime.variables.has_rebound_names()
+            or self._interpreter.variables.has_rebound_names()
         )
 
     def capture_cell(
         self, messages: list[Message], log: AccessLog | None, view: View, digests: FileDigests
     ) -> CellCapture:
         """Describe the cell, which produced `messages` and made the accesses in `log` under `view`."""
-        runtime, tracker = self._runtime, self.tracker
+        interpreter, tracker = self._interpreter, self.tracker
         record = CellRecord(
             self._source.digest, volatile_reasons=self._find_volatile_reasons(), cell_version=CELL_VERSION
         )
@@ -191,24 +198,26 @@ class CellExecution:
         )
         record.temporary_names = take_drawn_names()
         record.has_result = any(message.type == "execute_result" for message in messages)
-        runtime.modules.record_initial_data()
-        self._imports.record_imports([*tracker.outer_imports, *runtime.modules.loaded_names])
+        interpreter.modules.record_initial_data()
+        self._imports.record_imports([*tracker.outer_imports, *interpreter.modules.loaded_names])
         if self._source.is_empty:
             self._changes.commit_changes()
         # A job that is not listed has ended, so the variables that are captured next have its changes.
-        background_work = runtime.background_work
+        background_work = interpreter.background_work
         for job in (jobs := background_work.list_jobs()):
             tracker.read_variables(job.global_names)
-            runtime.libraries.watch.mark_opaque(map(get_package, job.modules))
+            interpreter.libraries.watch.mark_opaque(map(get_package, job.modules))
         if log is not None:
             # One batch can be checked by the workers. Lazily opened datasets would ask file by file.
             get_file_states([item.subject for item in log.inputs if item.kind == ObservationKind.FILE])
 
         reads = {Read(ReadKind.SETTING, STARTUP_CODE)}
         libraries = CellLibraries(
-            runtime, tracker, self._changes, self._imports, reads, self._observed_imports
+            interpreter, tracker, self._changes, self._imports, reads, self._observed_imports
         )
-        variables = CellVariables(runtime, tracker, reads, libraries.unsaved_changes.append).capture_changes(
+        variables = CellVariables(
+            interpreter, tracker, reads, libraries.unsaved_changes.append
+        ).capture_changes(
             record, libraries.local_modules | background_work.local_modules, libraries.detect_plots(messages)
         )
         record.volatile_reasons += map(
@@ -240,14 +249,14 @@ class CellExecution:
         variables.trees += capture_library_objects(
             record,
             self._state,
-            runtime.libraries.objects,
+            interpreter.libraries.objects,
             self._changes.list_changed_nodes(),
-            runtime.shell.namespace.globals,
+            interpreter.shell.namespace.globals,
         )
         if record.used_libraries and MAX_CHEAP_DURATION <= self._duration < MAX_SPECULATIVE_DURATION:
             record.is_replayed_early = any(group.has_errors() for group in record.groups)
         record.dependencies = resolve_reads(self._state, sorted(reads))
-        redact_variables = runtime.process_settings.redact_variables
+        redact_variables = interpreter.process_settings.redact_variables
         with use_value(cell_inputs, inputs):
             record.imports = [
                 replace(item, environment=redact_variables(item.environment, self._source.text))
@@ -260,8 +269,10 @@ class CellExecution:
         ]
         record.volatile_reasons += [
             VolatileReason(f"used module {name}, whose import gave other data in this process")
-            for name in runtime.modules.list_changed_modules(libraries.local_modules, self._state.settings)
-            if name not in runtime.modules.reloaded_names
+            for name in interpreter.modules.list_changed_modules(
+                libraries.local_modules, self._state.settings
+            )
+            if name not in interpreter.modules.reloaded_names
         ]
         record.volatile_reasons += [*map(VolatileReason, libraries.unsaved_changes), *sort_reasons(reasons)]
         return CellCapture(record, variables, trace, messages, self._state)
@@ -281,8 +292,8 @@ class CellExecution:
         view: View,
     ) -> set[VolatileReason]:
         """Add to `trace` what the cell used without a traced access. Return all of its volatile reasons."""
-        values = [*self._runtime.variables.list_callables(), *variables.values.values()]
-        observations, reasons = self._runtime.modules.inherit_cached_inputs(
+        values = [*self._interpreter.variables.list_callables(), *variables.values.values()]
+        observations, reasons = self._interpreter.modules.inherit_cached_inputs(
             libraries.local_modules,
             values,
             trace.observations,
@@ -333,7 +344,7 @@ class CellExecution:
 
     def _find_volatile_reasons(self) -> list[VolatileReason]:
         reasons = list(map(VolatileReason, held_leases.take_volatile_reasons()))
-        if reloaded_names := self._runtime.modules.reloaded_names:
+        if reloaded_names := self._interpreter.modules.reloaded_names:
             reasons.append(VolatileReason(f"reloaded module {', '.join(reloaded_names)}"))
             variables = self._state.get_variables()
             names = {

@@ -11,84 +11,86 @@ from recell.formats.errors import InvalidInputError
 from recell.formats.trace import ObservationKind
 from recell.formats.volatility import format_reasons
 from recell.notebook.cell_index import SavedCell
+from recell.notebook.cell_sequence import CellSequence, Step
 from recell.notebook.cell_source import CellSource
 from recell.notebook.checkpoints import StoredCheckpoint, find_checkpoint
 from recell.notebook.dependencies import describe_changes, join_phrases
-from recell.notebook.engine import Engine, Step
 from recell.notebook.records import CONTINUED_CHECKPOINT, ContinuationRecord
 from recell.notebook.state import State
 
 
 class Continuation:
-    """Restarts `engine` for the `cells` of `checkpoint` up to `last_index`, by default for all of them."""
+    """Restarts `sequence` for the `cells` of `checkpoint` up to `last_index`, by default for all of them."""
 
-    def __init__(self, engine: Engine, checkpoint: StoredCheckpoint, last_index: int | None) -> None:
+    def __init__(self, sequence: CellSequence, checkpoint: StoredCheckpoint, last_index: int | None) -> None:
         from recell.client.recorded_inputs import CheckpointInputs
 
         checkpoint.report_early_release()
         self.cells = checkpoint.list_cells(last_index)
         self.record = ContinuationRecord(checkpoint.revision, len(self.cells) + 1)
-        self._engine, session = engine, engine.session
+        self._sequence, session = sequence, sequence.session
         if checkpoint.run.namespace:
             session.use_namespace(checkpoint.run.namespace)
         entries = [cell.entry for _, cell in self.cells]
-        self._earlier_binding, self._earlier_state = get_binding(), engine.initial_state
+        self._earlier_binding, self._earlier_state = get_binding(), sequence.initial_state
         cells = [(cell.entry, cell.record.volatile_reasons) for _, cell in self.cells]
         set_process_binding(CheckpointInputs(session, checkpoint.run, cells))
         identity = hash_parts(*(entry.result + entry.variant for entry in entries))
-        engine.initial_state = State(settings=self._earlier_state.settings | {CONTINUED_CHECKPOINT: identity})
-        engine.truncate_steps(0)
+        sequence.initial_state = State(
+            settings=self._earlier_state.settings | {CONTINUED_CHECKPOINT: identity}
+        )
+        sequence.truncate_steps(0)
 
     def take_next_cell(self, present_source: CellSource | None = None) -> tuple[Step, str]:
         """Append the next cell, and also return how it differs from a fresh run of `present_source`."""
-        engine = self._engine
-        index = len(engine.steps) + 1
+        sequence = self._sequence
+        index = len(sequence.steps) + 1
         source, cell = self.cells[index - 1]
         is_edited = present_source is not None and CellSource(source).digest != present_source.syntax_digest
         differences = self._describe_differences(cell, is_edited)
         if differences:
             self.record.differences[index] = differences
-        engine.files.claim_directories(cell)
-        step = engine.adopt_cell(index, source, cell)
+        sequence.files.claim_directories(cell)
+        step = sequence.adopt_cell(index, source, cell)
         step.is_unchecked = True
         return step, differences
 
     def close(self) -> None:
-        """Return the engine to an empty state, from which it gives the results of a fresh run again."""
+        """Return the sequence to an empty state, from which it gives the results of a fresh run again."""
         set_process_binding(self._earlier_binding)
-        self._engine.initial_state = self._earlier_state
-        self._engine.truncate_steps(0)
+        self._sequence.initial_state = self._earlier_state
+        self._sequence.truncate_steps(0)
 
     def _describe_differences(self, cell: SavedCell, is_edited: bool) -> str:
-        engine = self._engine
+        sequence = self._sequence
         phrases = ["edited source"] if is_edited else []
         dependencies = (item for item in cell.record.dependencies if item.read.name != CONTINUED_CHECKPOINT)
-        if changes := describe_changes(engine.state, dependencies):
+        if changes := describe_changes(sequence.state, dependencies):
             phrases.append(join_phrases(changes))
-        inputs = engine.index.find_changed_inputs(cell.entry)
+        inputs = sequence.index.find_changed_inputs(cell.entry)
         # Thousands of changed files must not hide a changed library.
         for is_file in (False, True):
             if selected := [item for item in inputs if (item.kind is ObservationKind.FILE) == is_file]:
-                phrases.append(engine.describe_inputs(selected))
+                phrases.append(sequence.describe_inputs(selected))
         return ", ".join(phrases + format_reasons(cell.record.volatile_reasons))
 
 
-def select_checkpoint(engine: Engine, revision: str | None, first_index: int) -> StoredCheckpoint:
+def select_checkpoint(sequence: CellSequence, revision: str | None, first_index: int) -> StoredCheckpoint:
     """Return the checkpoint `revision`, or else the notebook's last one.
 
     If that was itself continued at or after the cell `first_index`, the result is the one that it came from,
     which also has the saved blocks that only its own later cells computed.
     """
     if revision is not None:
-        return find_checkpoint(engine.session, revision)
-    if (checkpoint := engine.previous_checkpoint) is None:
+        return find_checkpoint(sequence.session, revision)
+    if (checkpoint := sequence.previous_checkpoint) is None:
         raise InvalidInputError(
             "--from-cell needs a checkpoint, and this notebook has none; pass --checkpoint with a name from "
             "`recell list`"
         )
     if (origin := checkpoint.notebook.continuation) and first_index <= origin.first_index:
         try:
-            return find_checkpoint(engine.session, origin.checkpoint)
+            return find_checkpoint(sequence.session, origin.checkpoint)
         except NotebookNotFoundError:
             pass
     return checkpoint

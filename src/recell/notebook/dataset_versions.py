@@ -14,7 +14,7 @@ from recell.formats.module_names import get_package
 from recell.formats.records import load_record
 from recell.formats.trace import EffectKind, Effects, ObservationKind
 from recell.formats.volatility import VolatileKind
-from recell.notebook.engine import Engine
+from recell.notebook.cell_sequence import CellSequence
 from recell.notebook.replay.errors import DatasetVersionError
 from recell.notebook.state import Binding
 from recell.tracing.locations.paths import PathMapper, format_subject
@@ -22,7 +22,7 @@ from recell.tracing.recording.access_log import AccessLog
 
 
 def find_version_error(
-    engine: Engine,
+    sequence: CellSequence,
     read_names: Iterable[str],
     opened_versions: set[tuple[str, bytes]],
     tasks: TaskLog,
@@ -34,11 +34,11 @@ def find_version_error(
     """
     if not (opened_versions or tasks.batches):
         return None
-    for binding in dict.fromkeys(filter(None, map(engine.state.bindings.get, read_names))):
+    for binding in dict.fromkeys(filter(None, map(sequence.state.bindings.get, read_names))):
         lineage = _list_lazy_lineage(binding)
         origins = list(dict.fromkeys(item.origin for item in lineage if item not in live_bindings))
-        if origins and (digests := _load_opened_digests(engine, lineage)):
-            for subject, state in _iterate_read_versions(engine, digests, opened_versions, tasks):
+        if origins and (digests := _load_opened_digests(sequence, lineage)):
+            for subject, state in _iterate_read_versions(sequence, digests, opened_versions, tasks):
                 if state != digests.get(subject, state):
                     return DatasetVersionError(
                         f"{format_subject(subject)} has changed since its dataset was opened", origins
@@ -46,19 +46,19 @@ def find_version_error(
     return None
 
 
-def mark_replaced_inputs(engine: Engine, read_names: Iterable[str], log: AccessLog) -> None:
+def mark_replaced_inputs(sequence: CellSequence, read_names: Iterable[str], log: AccessLog) -> None:
     """Make the cell of `log` volatile if it replaced an input that a dataset among `read_names` has open.
 
     Restoring it would replace that file before the dataset has opened it, and no cell could put it back.
     """
-    bindings = filter(None, map(engine.state.bindings.get, read_names if log.writes else ()))
+    bindings = filter(None, map(sequence.state.bindings.get, read_names if log.writes else ()))
     lineage = {item for binding in set(bindings) for item in _list_lazy_lineage(binding)}
     if not (subjects := {subject for item in lineage for subject in _list_marked_files(item)}):
         return
-    mapper, written_paths = PathMapper(engine.session.get_view()), {item.path for item in log.writes}
+    mapper, written_paths = PathMapper(sequence.session.get_view()), {item.path for item in log.writes}
     if paths := {path: item for item in subjects if (path := mapper.to_path(item) or "") in written_paths}:
         for path in sorted(
-            paths.keys() - engine.files.get_outputs(step.cell for step in engine.steps).keys()
+            paths.keys() - sequence.files.get_outputs(step.cell for step in sequence.steps).keys()
         ):
             log.mark_volatile(format_subject(paths[path]), VolatileKind.CHANGED_INPUT)
 
@@ -80,16 +80,16 @@ def _list_marked_files(binding: Binding) -> list[str]:
     return [key.removeprefix(DATASET_FILE_PREFIX) for key in keys if key.startswith(DATASET_FILE_PREFIX)]
 
 
-def _load_opened_digests(engine: Engine, lineage: list[Binding]) -> dict[str, bytes]:
+def _load_opened_digests(sequence: CellSequence, lineage: list[Binding]) -> dict[str, bytes]:
     """Return, by subject, the digest of each file of the unclosed datasets in `lineage`."""
     opened: dict[str, bytes] = {}
     for binding in lineage:
-        step = engine.steps[binding.origin.position]
+        step = sequence.steps[binding.origin.position]
         if step.is_unchecked or not (subjects := _list_marked_files(binding)):
             continue
-        observations = engine.index.load_observations(step.cell.entry)
+        observations = sequence.index.load_observations(step.cell.entry)
         digests = {item.subject: item.state for item in observations if item.kind is ObservationKind.FILE}
-        for effect in load_record(engine.session.store, step.cell.entry.effects, Effects).files:
+        for effect in load_record(sequence.session.store, step.cell.entry.effects, Effects).files:
             if effect.kind is EffectKind.WRITE:
                 digests[effect.path] = get_digest(effect.content)
         variables = binding.group.variables.values()
@@ -101,7 +101,7 @@ def _load_opened_digests(engine: Engine, lineage: list[Binding]) -> dict[str, by
 
 
 def _iterate_read_versions(
-    engine: Engine, subjects: Iterable[str], opened_versions: set[tuple[str, bytes]], tasks: TaskLog
+    sequence: CellSequence, subjects: Iterable[str], opened_versions: set[tuple[str, bytes]], tasks: TaskLog
 ) -> Iterator[tuple[str, bytes]]:
     """Yield the subject and state of each file that the cell or its tasks read, at least of `subjects`."""
     yield from opened_versions.copy()  # Other threads may add to these sets.
@@ -109,7 +109,7 @@ def _iterate_read_versions(
         observations = batch.observations.copy()
         yield from ((item.subject, item.state) for item in observations if item.kind is ObservationKind.FILE)
     # A failed task reports no observations. An import has its own check of absent files.
-    if any(batch.errors for batch in tasks.batches) and not engine.session.assumptions:
-        mapper = PathMapper(engine.session.get_view())
+    if any(batch.errors for batch in tasks.batches) and not sequence.session.assumptions:
+        mapper = PathMapper(sequence.session.get_view())
         paths = {subject: path for subject in subjects if (path := mapper.to_path(subject))}
         yield from zip(paths, get_file_states(list(paths.values())), strict=True)

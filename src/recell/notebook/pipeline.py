@@ -7,15 +7,15 @@ from typing import TYPE_CHECKING
 from recell.client.session import Session
 from recell.formats.cached_property import cached_property
 from recell.notebook.cell_index import Miss
+from recell.notebook.cell_sequence import CellSequence, Step, explain_execution
 from recell.notebook.cell_source import CellSource
-from recell.notebook.engine import Engine, Step, explain_execution
 from recell.notebook.events import EventSink
 from recell.notebook.report import CellReport
 from recell.notebook.reporting.guarded_files import GuardedFiles
 
 if TYPE_CHECKING:
     from recell.notebook.cell_execution import CellCapture
-    from recell.notebook.executor import Executor, RunningCell
+    from recell.notebook.cell_recorder import CellRecorder, RunningCell
     from recell.notebook.ipython.tracked_shell import TrackedShell
     from recell.tracing.seccomp.launcher import Supervisor
 
@@ -25,9 +25,9 @@ ShellFactory = Callable[[], tuple["TrackedShell", "Supervisor | None"]]
 class CellPipeline:
     """Resolves each cell of the notebook `name` to a step. There is one pipeline per process.
 
-    After a miss of `resolve_cell`, the caller has its shell run the cell between `executor.begin_cell` and
-    `executor.capture_cell`, and passes the capture to `save_cell`. `emit` receives every notice and replay.
-    `start_shell` is called when `executor` is first used, so that restoring imports neither IPython nor the
+    After a miss of `resolve_cell`, the caller has its shell run the cell between `recorder.begin_cell` and
+    `recorder.capture_cell`, and passes the capture to `save_cell`. `emit` receives every notice and replay.
+    `start_shell` is called when `recorder` is first used, so that restoring imports neither IPython nor the
     serializer. An `is_interactive` pipeline cannot continue in a new process, and shows live widgets.
     """
 
@@ -40,21 +40,21 @@ class CellPipeline:
         start_shell: ShellFactory | None = None,
         is_interactive: bool = False,
     ) -> None:
-        self.engine = Engine(session, name, namespace, emit, is_interactive)
+        self.sequence = CellSequence(session, name, namespace, emit, is_interactive)
         self._start_shell = start_shell
-        self._guarded_files = GuardedFiles(self.engine)
+        self._guarded_files = GuardedFiles(self.sequence)
 
     @cached_property
-    def executor(self) -> "Executor":
+    def recorder(self) -> "CellRecorder":
         assert self._start_shell is not None, "a pipeline without `start_shell` only looks cells up"
         shell, supervisor = self._start_shell()
-        from recell.notebook.executor import Executor
+        from recell.notebook.cell_recorder import CellRecorder
 
-        return Executor(self.engine, shell, supervisor)
+        return CellRecorder(self.sequence, shell, supervisor)
 
     @property
-    def has_executor(self) -> bool:
-        return "executor" in vars(self)
+    def has_recorder(self) -> bool:
+        return "recorder" in vars(self)
 
     def resolve_cell(
         self,
@@ -69,29 +69,29 @@ class CellPipeline:
         The lookup runs in `lookup_context`. After a miss, it is repeated if `update_state` returns True.
         """
         with lookup_context:
-            outcome = self.engine.restore_cell(index, source, cell_id)
+            outcome = self.sequence.restore_cell(index, source, cell_id)
         if isinstance(outcome, Miss) and update_state():
-            outcome = self.engine.restore_cell(index, source)
+            outcome = self.sequence.restore_cell(index, source)
         if isinstance(outcome, Miss) and outcome.rebase_candidate:
-            with self.executor.runtime.shell.capture_streams():
-                outcome = self.executor.rebase_cell(index, source, outcome)
+            with self.recorder.interpreter.shell.capture_streams():
+                outcome = self.recorder.rebase_cell(index, source, outcome)
         return outcome
 
     def explain_miss(self, source: CellSource, miss: Miss) -> str:
         """Return why `source` executes. Before the first execution, also suggest an import that has it."""
-        if not any(step.reason for step in self.engine.steps):
-            self.engine.suggest_import(source)
-        return self.engine.explain_miss(source, miss)
+        if not any(step.reason for step in self.sequence.steps):
+            self.sequence.suggest_import(source)
+        return self.sequence.explain_miss(source, miss)
 
     def save_cell(self, index: int, source: str, capture: "CellCapture", cell: "RunningCell | None") -> Step:
         """Wait for the tasks of `cell`, store `capture`, and append the execution that was saved first."""
-        saved_cell = self.engine.store_cell(self.executor.build_cell(capture, cell))
-        return self.executor.append_cell(index, source, capture, saved_cell)
+        saved_cell = self.sequence.store_cell(self.recorder.build_cell(capture, cell))
+        return self.recorder.append_cell(index, source, capture, saved_cell)
 
     def check_files(self, step: Step) -> None:
         """Emit a notice for each intermediate file that `step` kept although its inputs have changed."""
         for notice in self._guarded_files.check_step(step):
-            self.engine.emit_notice(notice)
+            self.sequence.emit_notice(notice)
 
 
 def report_restoration(report: CellReport, step: Step) -> None:

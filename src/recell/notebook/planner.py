@@ -8,9 +8,9 @@ import msgspec
 from recell.formats.records import load_record
 from recell.formats.trace import Effects, Observation, ObservationKind
 from recell.notebook.cell_index import Miss, SavedCell, create_unindexed_cell
+from recell.notebook.cell_sequence import CellSequence
 from recell.notebook.cell_source import CellSource
 from recell.notebook.dependencies import describe_changes, join_phrases
-from recell.notebook.engine import Engine
 from recell.notebook.records import CellRecord, Dependency, ReadKind, split_part_name
 from recell.notebook.state import State
 from recell.tracing.files.states import ABSENT
@@ -44,7 +44,7 @@ class PlannedCell(msgspec.Struct):
     missing_inputs: list[str] = []
 
 
-def plan_cells(engine: Engine, texts: list[str]) -> list[PlannedCell]:
+def plan_cells(sequence: CellSequence, texts: list[str]) -> list[PlannedCell]:
     """Return the plan for the code cells `texts`.
 
     A cell that will execute is assumed to bind what it bound in the last checkpoint, and what its
@@ -52,34 +52,34 @@ def plan_cells(engine: Engine, texts: list[str]) -> list[PlannedCell]:
     uncertain.
     """
     sources = [CellSource(text) for text in texts]
-    engine.index.prefetch_read_sets([source.digest for source in sources])
-    previous_cells = engine.list_previous_cells()
+    sequence.index.prefetch_read_sets([source.digest for source in sources])
+    previous_cells = sequence.list_previous_cells()
     writers: dict[str, int] = {}
     plan = []
-    for index, source in enumerate(map(engine.identify_source, sources), 1):
+    for index, source in enumerate(map(sequence.identify_source, sources), 1):
         cell = create_unindexed_cell(CellRecord(source.digest))
-        outcome = cell if source.is_empty else engine.index.find_cell(source.digest, engine.state)
+        outcome = cell if source.is_empty else sequence.index.find_cell(source.digest, sequence.state)
         if source.is_forced and not source.is_empty:
             outcome = Miss(reason="forced")
         elif isinstance(outcome, Miss) and outcome.rebase_candidate:
             outcome = _drop_inherited_variables(outcome.rebase_candidate)
         written_names: set[str] = set()
         if isinstance(outcome, Miss):
-            planned = _plan_miss(engine, index, source, outcome, writers)
+            planned = _plan_miss(sequence, index, source, outcome, writers)
             cell = _guess_previous_cell(previous_cells, sources, index) or cell
             read_names, written_names = source.predict_names()
             if all(item.record.code != source.digest for item in previous_cells):
-                written_names |= _list_mutable_names(engine.state, read_names)
+                written_names |= _list_mutable_names(sequence.state, read_names)
         else:
             cell = outcome
-            reason = _describe_uncertainty(_list_inputs(engine, cell, bool(writers)), writers)
+            reason = _describe_uncertainty(_list_inputs(sequence, cell, bool(writers)), writers)
             planned = PlannedCell(index, "uncertain" if reason else "restore", reason)
         if cell.entry.duration:
             planned.duration_s = cell.entry.duration
         if planned.status != "restore":
-            planned.missing_inputs = _list_missing_inputs(engine, cell)
-        paths = {item.path for item in load_record(engine.session.store, cell.entry.effects, Effects).files}
-        engine.index.pending_paths |= paths
+            planned.missing_inputs = _list_missing_inputs(sequence, cell)
+        paths = {item.path for item in load_record(sequence.session.store, cell.entry.effects, Effects).files}
+        sequence.index.pending_paths |= paths
         settings = (name.partition("/")[0] for name in cell.record.settings)
         for name in {*written_names, *cell.record.list_written_names(), *settings, *paths}:
             if planned.status == "restore":
@@ -87,10 +87,10 @@ def plan_cells(engine: Engine, texts: list[str]) -> list[PlannedCell]:
             else:
                 writers[name] = index
         with contextlib.suppress(FileNotFoundError):  # The cell may enter a directory that it creates.
-            engine.append_step(index, source.text, cell, [])
+            sequence.append_step(index, source.text, cell, [])
         plan.append(planned)
-    engine.truncate_steps(0)
-    engine.index.pending_paths.clear()
+    sequence.truncate_steps(0)
+    sequence.index.pending_paths.clear()
     return plan
 
 
@@ -104,12 +104,14 @@ def _list_mutable_names(state: State, read_names: set[str]) -> set[str]:
     }
 
 
-def _list_missing_inputs(engine: Engine, cell: SavedCell) -> list[str]:
-    observations = load_record(engine.session.store, cell.entry.observations, list[Observation])
-    validator = engine.session.create_validator()
+def _list_missing_inputs(sequence: CellSequence, cell: SavedCell) -> list[str]:
+    observations = load_record(sequence.session.store, cell.entry.observations, list[Observation])
+    validator = sequence.session.create_validator()
     changes = validator.find_changes(item for item in observations if item.kind is ObservationKind.FILE)
     absent = [item for item in validator.observe_again(changes) if item.state == ABSENT]
-    subjects = {item.subject for item in (*absent, *validator.used_assumptions)} - engine.index.pending_paths
+    subjects = {
+        item.subject for item in (*absent, *validator.used_assumptions)
+    } - sequence.index.pending_paths
     return sorted(map(format_subject, subjects))
 
 
@@ -121,14 +123,14 @@ def _drop_inherited_variables(cell: SavedCell) -> SavedCell:
 
 
 def _plan_miss(
-    engine: Engine, index: int, source: CellSource, miss: Miss, writers: dict[str, int]
+    sequence: CellSequence, index: int, source: CellSource, miss: Miss, writers: dict[str, int]
 ) -> PlannedCell:
     for example in [] if miss.changed_inputs else miss.examples:
         reason = _describe_uncertainty(list(map(_get_input_name, example)), writers)
         certain_dependencies = [item for item in example if _get_input_name(item) not in writers]
-        if reason and not describe_changes(engine.state, certain_dependencies):
+        if reason and not describe_changes(sequence.state, certain_dependencies):
             return PlannedCell(index, "uncertain", reason)
-    return PlannedCell(index, "execute", engine.explain_miss(source, miss))
+    return PlannedCell(index, "execute", sequence.explain_miss(source, miss))
 
 
 def _guess_previous_cell(
@@ -146,12 +148,12 @@ def _get_input_name(dependency: Dependency) -> str:
     return split_part_name(name)[0] if kind is ReadKind.PART else name
 
 
-def _list_inputs(engine: Engine, cell: SavedCell, includes_files: bool) -> list[str]:
+def _list_inputs(sequence: CellSequence, cell: SavedCell, includes_files: bool) -> list[str]:
     names = list(map(_get_input_name, cell.record.dependencies))
     if includes_files:
         names += [
             item.subject
-            for item in load_record(engine.session.store, cell.entry.observations, list[Observation])
+            for item in load_record(sequence.session.store, cell.entry.observations, list[Observation])
         ]
     return names
 

@@ -11,18 +11,20 @@ from collections.abc import Callable, Iterable
 from recell.formats.entry import LINK, SELECTOR, EntryKind, make_key
 from recell.formats.errors import ContentMissingError
 from recell.formats.records import load_record
+from recell.notebook.cell_sequence import CellSequence
 from recell.notebook.cell_source import CellSource
-from recell.notebook.engine import Engine
 from recell.notebook.records import CellRecord
 from recell.notebook.state import Origin, State
 
 
-def predict_state(engine: Engine, sources: Iterable[CellSource], is_finished: Callable[[], bool]) -> State:
+def predict_state(
+    sequence: CellSequence, sources: Iterable[CellSource], is_finished: Callable[[], bool]
+) -> State:
     """Apply the latest saved execution of each of `sources`, until one has none or `is_finished()`."""
-    state, session = engine.state, engine.session
+    state, session = sequence.state, sequence.session
     with contextlib.suppress(ContentMissingError):
         for source in (item for item in sources if not item.is_empty):
-            read_sets = [] if is_finished() else engine.index.resolve_read_sets(source.digest, state)
+            read_sets = [] if is_finished() else sequence.index.resolve_read_sets(source.digest, state)
             keys = [make_key(EntryKind.CELL, item.fingerprint, session.namespace) for item in read_sets]
             entry_lists = session.store.lookup(keys) if keys else []
             entries = [item for items in entry_lists for item in items if not item.flags & (SELECTOR | LINK)]

@@ -37,7 +37,7 @@ _MAX_EAGER_OPEN_COUNT = 16
 unlink_listeners: list[Callable[[set[str] | None], None]] = []
 # Each is called before xarray or another program may open a file for writing.
 write_listeners: list[Callable[[], None]] = []
-# The logical path and the state of each file that a deserialized manager opened. The executor clears it.
+# The logical path and the state of each file that a deserialized manager opened. CellRecorder clears it.
 opened_versions: set[tuple[str, bytes]] = set()
 _deserialized_managers: weakref.WeakSet[Any] = weakref.WeakSet()
 _loaded_managers = contextvars.ContextVar[list[Any]]("loaded_managers")

@@ -18,6 +18,7 @@ from recell.formats.errors import ContentMissingError, InvalidInputError
 from recell.formats.idle_work import use_idle_work
 from recell.notebook import events
 from recell.notebook.cell_index import LOST_RESULTS, Miss, create_unindexed_cell
+from recell.notebook.cell_sequence import Step
 from recell.notebook.cell_source import CellSource
 from recell.notebook.checkpoints import check_plain_name
 from recell.notebook.continuation import Continuation, select_checkpoint
@@ -25,7 +26,6 @@ from recell.notebook.controller.protocol import RunRequest
 from recell.notebook.date_readings import follow_notebook
 from recell.notebook.dependencies import join_phrases
 from recell.notebook.document import INJECTED_TAG, Document, has_tag
-from recell.notebook.engine import Step
 from recell.notebook.pipeline import CellPipeline, report_execution, report_restoration
 from recell.notebook.prediction import predict_state
 from recell.notebook.progress import ProgressPoller
@@ -47,11 +47,11 @@ if TYPE_CHECKING:
     from concurrent.futures import Future
 
     from recell.client.task_log import TaskLog
-    from recell.notebook.executor import Executor, RunningCell
+    from recell.notebook.cell_recorder import CellRecorder, RunningCell
     from recell.notebook.ipython.headless_shell import HeadlessShell
     from recell.tracing.seccomp.launcher import Supervisor
 
-# How often the run may go back to one cell because a value is lost or cannot be replayed.
+# How often the run may roll back to one cell because a value is lost or cannot be replayed.
 MAX_RESTARTS = 3
 
 
@@ -88,13 +88,13 @@ class NotebookRunner:
         self._lost_indexes: set[int] = set()
         self._new_codes: set[bytes] = set()
         self._pipeline = CellPipeline(session, name, document.namespace, emit, self._start_shell)
-        self._engine = self._pipeline.engine
+        self._sequence = self._pipeline.sequence
         follow_notebook(lambda: [[source.text for source in self._sources]])
-        self._engine.required_executions = self.progress.required_executions
-        self._engine.completed_work = self.progress.completed_work
+        self._sequence.required_executions = self.progress.required_executions
+        self._sequence.completed_work = self.progress.completed_work
         self._writer = CheckpointWriter(session, name)
         self._first_index, self._continuation = request.first_index, self._continue_checkpoint(request)
-        self._reruns = UneditedReruns(self._engine, self._sources, request.path, request.max_rerun)
+        self._reruns = UneditedReruns(self._sequence, self._sources, request.path, request.max_rerun)
         self._running_cells: list[tuple[str, float, TaskLog]] = []
         CellReporter(session.store, lambda: name, lambda: self._running_cells)
 
@@ -103,19 +103,19 @@ class NotebookRunner:
 
         Return the digest of that checkpoint in hexadecimal, or "" if the first cell failed.
         """
-        engine = self._engine
+        sequence = self._sequence
         self._emit(events.RunStarted(self._name))
         codes = [item.digest for item in self._sources if not item.is_empty]
-        self._new_codes = engine.index.prefetch_read_sets(codes)
+        self._new_codes = sequence.index.prefetch_read_sets(codes)
         if self._new_codes:
-            engine.index.on_wait = lambda: self._shell
+            sequence.index.on_wait = lambda: self._shell
         if self._continuation is None:
             self._reruns.check_plan()
-        engine.files.postpones_deletions = True
+        sequence.files.postpones_deletions = True
         try:
-            while len(engine.steps) < self._last_index and self._run_next_cell():
+            while len(sequence.steps) < self._last_index and self._run_next_cell():
                 _raise_if_interrupted()
-            engine.files.apply_deletions()
+            sequence.files.apply_deletions()
         except SystemExit:
             _raise_if_interrupted()
             raise
@@ -124,23 +124,23 @@ class NotebookRunner:
         if subjects := sorted(
             {
                 format_subject(re.sub("(?<!:)//", "/", get_assumed_subject(item)))
-                for item in engine.index.used_assumptions
+                for item in sequence.index.used_assumptions
             }
         ):
-            self._engine.emit_notice(
+            self._sequence.emit_notice(
                 f"Absent inputs were taken at their imported digests: {join_phrases(subjects)}"
             )
-        checkpoint = self._commit_checkpoint() if engine.steps or not self._sources else ""
-        if self._pipeline.has_executor:
-            self._executor.runtime.prepare_exit(engine.state)
+        checkpoint = self._commit_checkpoint() if sequence.steps or not self._sources else ""
+        if self._pipeline.has_recorder:
+            self._recorder.interpreter.prepare_exit(sequence.state)
         return checkpoint
 
     def get_import_duration(self) -> float:
-        return self._executor.runtime.imports.duration if self._pipeline.has_executor else 0.0
+        return self._recorder.interpreter.imports.duration if self._pipeline.has_recorder else 0.0
 
     def can_skip_finalizers(self) -> bool:
         """A failed or volatile cell may have left connections or subprocesses to finalizers."""
-        steps = self._engine.steps
+        steps = self._sequence.steps
         return len(steps) == self._last_index and not any(step.cell.record.volatile_reasons for step in steps)
 
     def _continue_checkpoint(self, request: RunRequest) -> Continuation | None:
@@ -151,8 +151,8 @@ class NotebookRunner:
         if request.first_index == 1:
             return None
         revision = self.progress.continued_checkpoint or request.checkpoint
-        checkpoint = select_checkpoint(self._engine, revision, request.first_index)
-        continuation = Continuation(self._engine, checkpoint, request.first_index - 1)
+        checkpoint = select_checkpoint(self._sequence, revision, request.first_index)
+        continuation = Continuation(self._sequence, checkpoint, request.first_index - 1)
         self._writer.continuation, self.progress.continued_checkpoint = (
             continuation.record,
             checkpoint.revision,
@@ -161,17 +161,19 @@ class NotebookRunner:
 
     def _run_next_cell(self) -> bool:
         """Return whether the run continues."""
-        index, start_time = len(self._engine.steps) + 1, time.monotonic()
+        index, start_time = len(self._sequence.steps) + 1, time.monotonic()
         self._emit(events.LookupStarted(index))
         self._poller.start_phase(index)
-        source = self._sources[index - 1] = self._engine.identify_source(self._sources[index - 1])
+        source = self._sources[index - 1] = self._sequence.identify_source(self._sources[index - 1])
         report = CellReport(index)
         step: Step | Miss
         if self._continuation and index < self._first_index:
             step, differences = self._continuation.take_next_cell(source)
             report.reason = differences and f"taken from the checkpoint despite: {differences}"
         elif source.is_empty:
-            self._engine.append_step(index, source.text, create_unindexed_cell(CellRecord(source.digest)), [])
+            self._sequence.append_step(
+                index, source.text, create_unindexed_cell(CellRecord(source.digest)), []
+            )
             self._emit(events.CellFinished(CellReport(index, "restored"), is_empty=True))
             return True
         else:
@@ -189,29 +191,29 @@ class NotebookRunner:
         else:
             report_restoration(report, step)
             if step.cell.record.has_unseeded_draws and self._has_parameters:
-                self._engine.emit_notice(
+                self._sequence.emit_notice(
                     f"Cell {index} keeps the unseeded random numbers of its first run, whatever the "
                     "parameters. For another sample, seed its generator from a parameter"
                 )
             self._emit(events.OutputsRecorded(index, step.messages, are_new=True))
         report.wall_s = time.monotonic() - start_time
         self._emit(events.CellFinished(report))
-        for last_step in self._engine.steps[index - 1 :]:
+        for last_step in self._sequence.steps[index - 1 :]:
             self._pipeline.check_files(last_step)
         return report.status != "failed"
 
     def _import_for_new_cells(self, is_finished: Callable[[], bool]) -> None:
         """The first cell that has never executed will execute, and probably those below it."""
-        remaining = self._sources[len(self._engine.steps) :]
+        remaining = self._sources[len(self._sequence.steps) :]
         if sources := list(itertools.dropwhile(lambda item: item.digest not in self._new_codes, remaining)):
-            state = predict_state(self._engine, remaining[: -len(sources)], is_finished)
-            executor = self._executor
+            state = predict_state(self._sequence, remaining[: -len(sources)], is_finished)
+            recorder = self._recorder
             with self._shell.capture_streams():
-                executor.import_libraries(sources, state, is_finished)
+                recorder.import_libraries(sources, state, is_finished)
 
     def _execute_cell(self, source: CellSource, report: CellReport) -> None:
-        executor = self._executor
-        self._engine.completed_work.prepare_execution(report.index)
+        recorder = self._recorder
+        self._sequence.completed_work.prepare_execution(report.index)
         cell, error = self._run_source(report.index)
         messages = self._shell.output_recorder.get_messages()
         self._emit(events.OutputsRecorded(report.index, messages))
@@ -225,7 +227,7 @@ class NotebookRunner:
             cell.report_tasks(report)
         if cell is None and is_expected and isinstance(error, SyntaxError):
             record = CellRecord(source.digest, volatile_reasons=[EXCEPTION_REASON])
-            step = self._engine.append_step(
+            step = self._sequence.append_step(
                 report.index, source.text, create_unindexed_cell(record), messages
             )
         else:
@@ -233,13 +235,13 @@ class NotebookRunner:
             if cell is not None and (
                 error is None
                 or is_expected
-                or executor.runtime.replayer.failure
+                or recorder.interpreter.replayer.failure
                 or isinstance(error, ContentMissingError)
             ):
                 # Capturing loads the holders of a mutated class, which may need a replay.
                 with contextlib.suppress(ReplayError):
-                    capture = executor.capture_cell(cell, error)
-            if failure := executor.take_replay_failure():
+                    capture = recorder.capture_cell(cell, error)
+            if failure := recorder.take_replay_failure():
                 error, is_expected = failure, False
             if cell is None or capture is None or (error is not None and not is_expected):
                 self._handle_failure(cell, error, report)
@@ -263,40 +265,40 @@ class NotebookRunner:
             self._running_cells = [(f"{index} of {len(self._sources)}", cell.start_time, cell.tasks)]
             self._poller.start_phase(index, cell.tasks)
 
-        cell, error = run_cell(self._shell, self._executor, self._sources, index, report_start)
+        cell, error = run_cell(self._shell, self._recorder, self._sources, index, report_start)
         self._running_cells = []
         for notice in cell.tasks.describe_unread_failures(has_raised=error is not None) if cell else ():
-            self._engine.emit_notice(f"In cell {index}, {notice}")
+            self._sequence.emit_notice(f"In cell {index}, {notice}")
         return cell, error
 
     def _handle_failure(
         self, cell: "RunningCell | None", error: BaseException | None, report: CellReport
     ) -> None:
-        """Report `error`. If it is due to lost values, go back to the cell that produces them instead."""
+        """Report `error`. If it is due to lost values, roll back to the cell that produces them instead."""
         if isinstance(error, KeyboardInterrupt):
             raise error
         if isinstance(error, ContentMissingError):
             if cell is not None:
-                self._executor.discard_cell(cell)
+                self._recorder.discard_cell(cell)
             index, counts = self._find_restart_index(error), self.progress.restart_counts
             counts[index] = counts.get(index, 0) + 1
             if index < self._first_index:
-                self._engine.emit_notice(
+                self._sequence.emit_notice(
                     f"Cell {index} has to execute. To allow that, pass --from-cell {index}"
                 )
-            elif changes := self._executor.list_unrepeatable_changes(
+            elif changes := self._recorder.list_unrepeatable_changes(
                 self._find_first_repeated_index(index), cell
             ):
-                self._engine.emit_notice(
+                self._sequence.emit_notice(
                     f"Cell {index} has to execute, but this run cannot go back to it, because "
                     f"{join_phrases(changes)}. Check those files and run the notebook again. That run "
                     "executes the cell in its turn, and makes those changes a second time"
                 )
-                self._executor.discard_required_cells()
+                self._recorder.discard_required_cells()
             elif counts[index] <= MAX_RESTARTS:
                 report.status = "skipped"
-                self._engine.emit_notice(f"{error}. The run continues from cell {index}")
-                self._return_to_cell(index)
+                self._sequence.emit_notice(f"{error}. The run continues from cell {index}")
+                self._restart_from_cell(index)
                 return
             self._preserve_temporary_files()
         self._error_name = type(error).__name__
@@ -306,49 +308,49 @@ class NotebookRunner:
                 self._emit(events.OutputProduced(message))
 
     def _find_restart_index(self, error: ContentMissingError) -> int:
-        step_count = len(self._engine.steps)
+        step_count = len(self._sequence.steps)
         if isinstance(error, ReplayError):
             return min([step_count, *(origin.position for origin in error.origins)]) + 1
-        position = self._engine.discard_lost_steps()
+        position = self._sequence.discard_lost_steps()
         index = (step_count if position is None else position) + 1
         self._lost_indexes.add(index)
         return index
 
     def _needs_new_process(self, index: int) -> bool:
         """Return whether the cells from `index` on have changed this process irreversibly."""
-        steps, runtime = self._engine.steps[index - 1 :], self._executor.runtime
-        state = steps[0].origin.state if steps else self._engine.state
+        steps, interpreter = self._sequence.steps[index - 1 :], self._recorder.interpreter
+        state = steps[0].origin.state if steps else self._sequence.state
         return bool(
             any(get_owner_module(name) for step in steps for name in step.cell.record.list_written_names())
-            or runtime.modules.list_unknown_modules(state)
-            or runtime.replayer.has_foreign_changes(state)
+            or interpreter.modules.list_unknown_modules(state)
+            or interpreter.replayer.has_foreign_changes(state)
         )
 
     def _find_first_repeated_index(self, index: int) -> int:
-        """Return the index of the first cell that may execute again if the run goes back to `index`."""
-        steps = self._engine.steps[: index - 1] if self._needs_new_process(index) else []
+        """Return the index of the first cell that may execute again if the run rolls back to `index`."""
+        steps = self._sequence.steps[: index - 1] if self._needs_new_process(index) else []
         return next((step.origin.index for step in steps if may_execute_again(step.cell.record)), index)
 
-    def _return_to_cell(self, index: int) -> None:
-        engine, needs_new_process = self._engine, self._needs_new_process(index)
-        engine.truncate_steps(index - 1)
-        engine.completed_work.discard_cells(index)
+    def _restart_from_cell(self, index: int) -> None:
+        sequence, needs_new_process = self._sequence, self._needs_new_process(index)
+        sequence.truncate_steps(index - 1)
+        sequence.completed_work.discard_cells(index)
         self.progress.shown_count = index - 1
         if needs_new_process:
-            for step in engine.steps:
-                engine.session.store.put_trees(step.cell.unsaved_trees)
-                engine.completed_work.add_cell(step.origin.index, step.cell)
+            for step in sequence.steps:
+                sequence.session.store.put_trees(step.cell.unsaved_trees)
+                sequence.completed_work.add_cell(step.origin.index, step.cell)
             self._writer.finish_commits()
             close_session()
             self._restart_process(self.progress.encode())
-        engine.files.reinstall_effects([step.cell for step in engine.steps])
+        sequence.files.reinstall_effects([step.cell for step in sequence.steps])
 
     def _preserve_temporary_files(self) -> None:
         """This process ends where a fresh run would continue, and might move a file's only copy back."""
         from recell.notebook.temporary_directories import preserve_directories
 
         for path in preserve_directories():
-            self._engine.emit_notice(f"The files of a temporary directory were kept in {path}")
+            self._sequence.emit_notice(f"The files of a temporary directory were kept in {path}")
 
     def _forward_message(self, message_type: str, content: dict[str, Any]) -> None:
         if message_type != "error":  # A traceback is shown once the failure is final.
@@ -359,7 +361,7 @@ class NotebookRunner:
 
     def _commit_steps(self) -> "Future[Content]":
         self._commit_time = time.monotonic()
-        steps = self._engine.steps
+        steps = self._sequence.steps
         outcomes = [("skipped", "")] * (len(self._sources) - len(steps))
         if len(steps) < self._last_index:
             outcomes[0] = ("failed", self._error_name) if self._error_name else ("unfinished", "")
@@ -372,7 +374,7 @@ class NotebookRunner:
 
         self._supervisor = Supervisor.start_if_supported()
         with pause_cyclic_gc():
-            import recell.notebook.executor  # noqa: F401
+            import recell.notebook.cell_recorder  # noqa: F401
             from recell.notebook.ipython.headless_shell import HeadlessShell
 
             return HeadlessShell.create(self._forward_message, self._spools)
@@ -385,12 +387,12 @@ class NotebookRunner:
 
     def _release_values(self) -> None:
         """Flush the files that the notebook's variables hold."""
-        if self._pipeline.has_executor:
-            self._executor.runtime.variables.activate_state(State())
+        if self._pipeline.has_recorder:
+            self._recorder.interpreter.variables.activate_state(State())
 
     @property
-    def _executor(self) -> "Executor":
-        return self._pipeline.executor
+    def _recorder(self) -> "CellRecorder":
+        return self._pipeline.recorder
 
 
 def _raise_if_interrupted() -> None:

@@ -3,7 +3,7 @@
 Trigger: the partner has run an own notebook with the same stochastic cell, and continues once from the imported
 checkpoint. The next plain run prints the author's sample instead of the partner's first saved one, without a notice.
 Cause: notebook/continuation.py, `Continuation.__init__`, calls `use_namespace`, so the commit carries the import's
-namespace. notebook/engine.py, `Engine.__init__`, then inherits it from the head on every later run.
+namespace. notebook/cell_sequence.py, `CellSequence.__init__`, then inherits it from the head on every later run.
 Control: the `--from-cell` run is left out.
 """
 

@@ -2,7 +2,7 @@
 
 Promise: docs/security.md: a partner who lacks the file restores the cell, and work that then reads the variable fails.
 Trigger: a cell sets SCENARIO from a text file, which `--with-inputs` omits. The partner edits a later shell command.
-Cause: the check for absent inputs in notebook/executor.py sees the variables that Python read, and not those that a
+Cause: the check for absent inputs in notebook/cell_recorder.py sees the variables that Python read, and not those that a
 cell's subprocess inherits.
 Control: the partner has the file.
 """

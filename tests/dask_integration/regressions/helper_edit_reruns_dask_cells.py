@@ -3,7 +3,7 @@
 Trigger: `apply_ufunc(utils.smooth, ..., dask="parallelized")` or `map_blocks(utils.smooth)`, then an edit of
     `utils.format_title`. The cell executes with "module utils changed". Its tasks are reused, but all of
     its work in the kernel is repeated. With --partner the inputs are absent, so the run fails.
-Cause: Dask's `tokenize` pickles and unpickles the function. notebook/runtime.py `handle_unpickling`
+Cause: Dask's `tokenize` pickles and unpickles the function. notebook/interpreter_state.py `handle_unpickling`
     reports that to `record_dynamic_import`, so the cell depends on the source of all of `utils`.
 Control: the same call on data in memory.
 """

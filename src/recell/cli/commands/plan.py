@@ -32,7 +32,7 @@ def command(notebook: str, name: str | None, parameters: tuple[tuple[str, str], 
     session, document, name = open_notebook(notebook, name, parameters)
     follow_notebook(lambda: [document.sources])
     pipeline = CellPipeline(session, name, document.namespace, _print_notice)
-    cells = plan_cells(pipeline.engine, document.sources)
+    cells = plan_cells(pipeline.sequence, document.sources)
     if as_json:
         print_json({"name": name, "cells": cells})
         return

@@ -1,11 +1,11 @@
-"""Running one cell in the headless shell, under the executor's observation."""
+"""Running one cell in the headless shell, under the observation of a CellRecorder."""
 
 from collections.abc import Callable, Sequence
 
 from recell.formats.errors import RecellError
 from recell.notebook.cell_execution import CellExecution
+from recell.notebook.cell_recorder import CellRecorder, RunningCell
 from recell.notebook.cell_source import CellSource
-from recell.notebook.executor import Executor, RunningCell
 from recell.notebook.ipython.headless_shell import HeadlessShell
 from recell.notebook.outputs import OutputRecorder
 from recell.notebook.widget_state import attach_widget_states
@@ -13,7 +13,7 @@ from recell.notebook.widget_state import attach_widget_states
 
 def run_cell(
     shell: HeadlessShell,
-    executor: Executor,
+    recorder: CellRecorder,
     sources: Sequence[CellSource],
     index: int,
     on_start: Callable[[RunningCell], None] = lambda cell: None,
@@ -30,7 +30,7 @@ def run_cell(
         nonlocal cell
         if preparation_error is not None:
             raise preparation_error
-        cell = executor.begin_cell(index, source, sources[index:])
+        cell = recorder.begin_cell(index, source, sources[index:])
         on_start(cell)
         return cell.execution
 
@@ -38,7 +38,7 @@ def run_cell(
     shell.output_recorder = OutputRecorder()
     with shell.capture_streams():
         try:  # The shell uses its settings and transformers before it calls `begin_cell`.
-            executor.prepare_process()
+            recorder.prepare_process()
         except RecellError as error:
             preparation_error = error
         shell.begin_cell = begin_cell
@@ -46,6 +46,6 @@ def run_cell(
             result = shell.run_cell(source.text, store_history=True)  # type: ignore[no-untyped-call]
         finally:
             if cell is not None:
-                executor.stop_cell(cell)
+                recorder.stop_cell(cell)
     attach_widget_states(shell.output_recorder.get_messages())
     return cell, result.error_before_exec or result.error_in_exec or shell.cell_error

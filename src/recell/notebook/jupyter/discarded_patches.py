@@ -12,7 +12,7 @@ from recell.formats.digest import hash_parts
 from recell.formats.module_names import get_package
 from recell.formats.volatility import VolatileReason
 from recell.libraries.packages import is_audited
-from recell.notebook.engine import Step
+from recell.notebook.cell_sequence import Step
 from recell.notebook.libraries.local_modules import expand_local_imports
 from recell.notebook.libraries.names import get_library
 from recell.notebook.libraries.tracker import LibraryTracker

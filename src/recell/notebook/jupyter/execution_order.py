@@ -3,8 +3,8 @@
 import math
 from collections.abc import Mapping, Sequence
 
+from recell.notebook.cell_sequence import Step
 from recell.notebook.dependencies import join_phrases
-from recell.notebook.engine import Step
 from recell.notebook.jupyter.notebook_order import NotebookOrder
 from recell.notebook.records import ReadKind, get_owner_module
 from recell.notebook.state import Origin

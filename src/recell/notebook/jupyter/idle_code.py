@@ -4,7 +4,7 @@ import contextlib
 import gc
 from collections.abc import Iterable, Iterator
 
-from recell.notebook.runtime import Runtime
+from recell.notebook.interpreter_state import InterpreterState
 from recell.notebook.variables.access_tracker import AccessTracker
 from recell.notebook.variables.capture import needs_retry
 from recell.notebook.variables.value_description import search_references
@@ -13,8 +13,8 @@ from recell.notebook.variables.value_description import search_references
 class IdleCode:
     """Collects the variables that such code may have changed, to hash them before the next cell."""
 
-    def __init__(self, runtime: Runtime) -> None:
-        self._runtime = runtime
+    def __init__(self, interpreter: InterpreterState) -> None:
+        self._interpreter = interpreter
         self._names: set[str] = set()
         self._has_run_callbacks = False
 
@@ -25,7 +25,7 @@ class IdleCode:
     @contextlib.contextmanager
     def observe_introspection(self, names: Iterable[str]) -> Iterator[None]:
         """Account for the properties that completion or inspection evaluates, starting from `names`."""
-        variables = self._runtime.variables
+        variables = self._interpreter.variables
         state, values = variables.state, variables.get_loaded_values()
         names = state.find_global_closure(names) & values.keys()
         # Hashing a value that cannot be saved would always count as a change.
@@ -46,11 +46,11 @@ class IdleCode:
         if not (self._names or self._has_run_callbacks):
             return
         state, loaded_names = (
-            self._runtime.variables.state,
-            self._runtime.variables.get_loaded_values().keys(),
+            self._interpreter.variables.state,
+            self._interpreter.variables.get_loaded_values().keys(),
         )
         if self._has_run_callbacks:
-            tracker.imports.update(self._runtime.modules.import_digests)
+            tracker.imports.update(self._interpreter.modules.import_digests)
         # Reading these would wait for the tasks of their cell, after which they are hashed anyway.
         bindings = ((name, state.bindings[name]) for name in loaded_names)
         pending_names = {

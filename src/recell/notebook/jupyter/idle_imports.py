@@ -8,9 +8,9 @@ from collections.abc import Callable
 from contextlib import AbstractContextManager
 
 from recell.formats.idle_work import use_idle_work
+from recell.notebook.cell_recorder import CellRecorder
+from recell.notebook.cell_sequence import CellSequence
 from recell.notebook.cell_source import CellSource
-from recell.notebook.engine import Engine
-from recell.notebook.executor import Executor
 from recell.notebook.prediction import predict_state
 
 # An import cannot be interrupted, so it would delay a check that takes fewer seconds than this.
@@ -20,7 +20,7 @@ _POLL_INTERVAL = 0.001
 
 
 def import_during_checks(
-    engine: Engine, executor: Executor, source: CellSource
+    sequence: CellSequence, recorder: CellRecorder, source: CellSource
 ) -> AbstractContextManager[None]:
     """Return the context for the lookup of `source`."""
 
@@ -30,9 +30,9 @@ def import_during_checks(
             if is_finished():
                 return
             time.sleep(_POLL_INTERVAL)
-        state = predict_state(engine, [source], is_finished)
+        state = predict_state(sequence, [source], is_finished)
         names = sorted(state.bindings, key=lambda name: -state.bindings[name].origin.position)
-        executor.import_libraries(
+        recorder.import_libraries(
             [CellSource(name) for name in names if name.isidentifier()], state, is_finished
         )
 

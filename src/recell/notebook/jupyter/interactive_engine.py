@@ -19,13 +19,13 @@ from recell.formats.errors import ContentMissingError, RecellError
 from recell.formats.volatility import VolatileReason
 from recell.notebook.cell_execution import CellCapture, CellExecution
 from recell.notebook.cell_index import Miss
+from recell.notebook.cell_recorder import RunningCell
+from recell.notebook.cell_sequence import Step
 from recell.notebook.cell_source import CellSource
 from recell.notebook.continuation import Continuation
 from recell.notebook.date_readings import follow_notebook
 from recell.notebook.document import Document
-from recell.notebook.engine import Step
 from recell.notebook.events import CellReplayed, Event, Notice
-from recell.notebook.executor import RunningCell
 from recell.notebook.interrupts import defer_first_interrupt, ignore_first_interrupt
 from recell.notebook.jupyter.checkpoint_names import choose_name
 from recell.notebook.jupyter.discarded_patches import DiscardedPatches
@@ -112,18 +112,18 @@ class InteractiveEngine:
             lambda: (shell, supervisor),
             is_interactive=True,
         )
-        self.engine = self._pipeline.engine
-        self.engine.initial_state = State(settings=startup_code.settings)
-        self.executor = self._pipeline.executor
+        self.sequence = self._pipeline.sequence
+        self.sequence.initial_state = State(settings=startup_code.settings)
+        self.recorder = self._pipeline.recorder
         self.checkpoints = KernelCheckpoints(session, self.name, self.notebook)
         self.order = NotebookOrder(session.store, notebook)
         self.continuation: Continuation | None = None
         self.background_cells: list[RunningCell] = []
-        self.idle_code = IdleCode(self.executor.runtime)
+        self.idle_code = IdleCode(self.recorder.interpreter)
         self._stopped_cells = weakref.WeakSet[RunningCell]()
-        self._races = LostRaces(self.engine)
-        self._stale_modules = StaleModules(self.executor.runtime, startup_code.module_names)
-        self._patches = DiscardedPatches(self.executor.runtime.libraries)
+        self._races = LostRaces(self.sequence)
+        self._stale_modules = StaleModules(self.recorder.interpreter, startup_code.module_names)
+        self._patches = DiscardedPatches(self.recorder.interpreter.libraries)
         self._startup_variables = startup_code.variables
         self._shell = shell
         self._request: CellRequest | None = None
@@ -136,17 +136,17 @@ class InteractiveEngine:
 
     def begin_request(self, request: CellRequest) -> CellExecution | None:
         """Restore the cell and return None, or start observing its execution."""
-        engine, report, self._request = self.engine, request.report, request
+        sequence, report, self._request = self.sequence, request.report, request
         request.document = self.notebook.load_document()
-        engine.session.files.begin_period()
-        request.status_line.start_progress(engine.session.store.loop, lambda: self._notices)
-        self._retire_classes(request.source)
+        sequence.session.files.begin_period()
+        request.status_line.start_progress(sequence.session.store.loop, lambda: self._notices)
+        self._rekey_redefined_classes(request.source)
         self.leave_idle_state(has_new_settings=self._release_array_labels(request))
         request.source = self._identify_source(request)
         step = self._pipeline.resolve_cell(
             report.index,
             request.source,
-            import_during_checks(engine, self.executor, request.source),
+            import_during_checks(sequence, self.recorder, request.source),
             request.cell_id,
             self._races.adopt_winners,  # The lookup may have waited for a cell that lost a race.
         )
@@ -157,14 +157,14 @@ class InteractiveEngine:
             self._shell.replay_messages(step.messages, report.index)
             return None
         if not step.examples and not step.reason:
-            request.early_reads = EarlyReads(engine.state)
+            request.early_reads = EarlyReads(sequence.state)
         report.reason = self._pipeline.explain_miss(request.source, step)
-        engine.restored_readings.check_stamps()
+        sequence.restored_readings.check_stamps()
         executions = [
-            item.origin for item in engine.list_steps(request.source) if item.cell_id == request.cell_id
+            item.origin for item in sequence.list_steps(request.source) if item.cell_id == request.cell_id
         ]
-        exclude_refused_replays(engine, self.executor.runtime.replayer, executions)
-        request.running = self.executor.begin_cell(report.index, request.source)
+        exclude_refused_replays(sequence, self.recorder.interpreter.replayer, executions)
+        request.running = self.recorder.begin_cell(report.index, request.source)
         if self._unrecorded_index:  # It may have changed libraries in ways that the state lacks.
             mark_volatile(f"cell [{self._unrecorded_index}] could not be recorded; restart the kernel")
         request.status_line.tasks = request.running.tasks
@@ -177,56 +177,56 @@ class InteractiveEngine:
                 self._save_execution(request, request.running, error)
             elif request.step is not None:
                 report_restoration(request.report, request.step)
-            self.engine.required_executions.pop(request.source.digest, None)
-            if failure := self.executor.take_replay_failure():
+            self.sequence.required_executions.pop(request.source.digest, None)
+            if failure := self.recorder.take_replay_failure():
                 remedy = (
                     "Run that cell again, or use %recell update" if failure.origins else "Restart the kernel"
                 )
                 self._add_notice(f"{failure}. {remedy}.")
             elif (
                 isinstance(error, ContentMissingError)
-                and (position := self.engine.discard_lost_steps()) is not None
+                and (position := self.sequence.discard_lost_steps()) is not None
             ):
-                index = self.engine.steps[position].origin.index
+                index = self.sequence.steps[position].origin.index
                 self._add_notice(
                     f"Saved results of cell [{index}] were lost. Run it again, or use %recell update."
                 )
             if request.step is not None:
                 request.step.document, request.step.cell_id = request.document, request.cell_id
                 self._pipeline.check_files(request.step)
-                self._notices += describe_order_hazards(self.engine.steps, self.notebook.get_cell_indices())
-                self._notices += describe_outdated_inputs(self.engine.steps, self.order)
+                self._notices += describe_order_hazards(self.sequence.steps, self.notebook.get_cell_indices())
+                self._notices += describe_outdated_inputs(self.sequence.steps, self.order)
         except BaseException:
             if request.running is not None and request.step is None:
                 self._discard_execution(request.running)
             raise
         finally:
             self._request = None
-            self.executor.runtime.replayer.resume_replays()
+            self.recorder.interpreter.replayer.resume_replays()
             if request.running not in self.background_cells or request.running in self._stopped_cells:
                 self._show_status(request)
             self.enter_idle_state()
 
     def clear_steps(self) -> None:
         """Return to the state before the first cell."""
-        steps = list(self.engine.steps)
+        steps = list(self.sequence.steps)
         if self.continuation is not None:
             self.continuation.close()
             self.continuation = None
-        self.engine.truncate_steps(0)
+        self.sequence.truncate_steps(0)
         self._account_for_discarded(steps)
 
     def discard_last_step(self) -> None:
-        steps = self.engine.steps[-1:]
-        self.engine.truncate_steps(len(self.engine.steps) - 1)
+        steps = self.sequence.steps[-1:]
+        self.sequence.truncate_steps(len(self.sequence.steps) - 1)
         self._account_for_discarded(steps)
 
     def bind_startup_variables(self) -> None:
         """Make the variables of the startup code the first step, whose index is 0."""
         if self._startup_variables:
-            execution = self.executor.begin_idle_period()
+            execution = self.recorder.begin_idle_period()
             self._shell.user_ns.update(self._startup_variables)
-            if capture := self.executor.capture_idle_changes(execution, has_new_settings=False):
+            if capture := self.recorder.capture_idle_changes(execution, has_new_settings=False):
                 self._append_capture(0, "", capture, None)
 
     def leave_idle_state(self, has_new_settings: bool = False) -> None:
@@ -237,7 +237,7 @@ class InteractiveEngine:
             if execution is not None:
                 self.idle_code.report_reads(execution.tracker)
             if execution is not None and (
-                capture := self.executor.capture_idle_changes(execution, has_new_settings)
+                capture := self.recorder.capture_idle_changes(execution, has_new_settings)
             ):
                 self._append_capture(self._shell.execution_count - 1, "", capture, None)
         self._races.adopt_winners()
@@ -245,21 +245,21 @@ class InteractiveEngine:
     def enter_idle_state(self) -> None:
         self._commit_saved_steps()
         if self._idle_execution is None:
-            self._idle_execution = self.executor.begin_idle_period()
+            self._idle_execution = self.recorder.begin_idle_period()
 
     def _list_notebook_versions(self) -> list[list[str]]:
         """Return the sources of the saved notebook, and those that this kernel has received."""
         document, request = self.notebook.load_document(), self._request
-        received = [step.origin.source for step in self.engine.steps]
+        received = [step.origin.source for step in self.sequence.steps]
         return [document.sources if document else [], received + ([request.source.text] if request else [])]
 
     def _account_for_discarded(self, steps: list[Step]) -> None:
         self._patches.discard_steps(steps)
-        self._stale_modules.discard_steps(steps, self.engine.state)
+        self._stale_modules.discard_steps(steps, self.sequence.state)
 
     def _identify_source(self, request: CellRequest) -> CellSource:
         """An earlier execution belongs to another cell only if that cell may still have this source."""
-        digest, steps = request.source.syntax_digest, self.engine.steps
+        digest, steps = request.source.syntax_digest, self.sequence.steps
         saved_ids = list_equal_cells(request.document, digest) if request.document else []
         last_code = next((step.cell.record.code for step in reversed(steps) if step.origin.source), None)
 
@@ -274,19 +274,19 @@ class InteractiveEngine:
             # Without an id, a rerun cannot be distinguished from an equal cell, unless it is forced.
             return request.source.is_forced and step.cell.record.code == last_code
 
-        return self.engine.identify_source(request.source, is_same_cell)
+        return self.sequence.identify_source(request.source, is_same_cell)
 
     def _verify_local_imports(self, step: Step) -> Step | Miss:
         """Remove the restored `step`, so that its cell executes, if its imports cannot be repeated."""
-        runtime = self.executor.runtime
+        interpreter = self.recorder.interpreter
         try:
-            if has_pending_local_imports(step.origin, runtime.process_settings):
-                runtime.synchronize_process(step.state)
+            if has_pending_local_imports(step.origin, interpreter.process_settings):
+                interpreter.synchronize_process(step.state)
         except RepeatedImportError as error:
             if error.origins == [step.origin]:
-                self.executor.take_replay_failure()
-                self.engine.truncate_steps(step.origin.position)
-                runtime.modules.unload_modules(error.module_names)
+                self.recorder.take_replay_failure()
+                self.sequence.truncate_steps(step.origin.position)
+                interpreter.modules.unload_modules(error.module_names)
                 return Miss(reason=error.reason)
         except ContentMissingError:  # The first cell that executes handles it.
             pass
@@ -298,15 +298,15 @@ class InteractiveEngine:
         cells = dict.fromkeys([*waiting_cells, request.running if request else None])
         return [(f"[{cell.index}]", cell.start_time, cell.tasks) for cell in cells if cell]
 
-    def _retire_classes(self, source: CellSource) -> None:
+    def _rekey_redefined_classes(self, source: CellSource) -> None:
         """Set apart the classes that `source` defined before, and is about to define again.
 
         As in ipykernel, existing instances keep their class. They are saved again with another key for it,
         so that the new class has the key of a top-to-bottom run, and later cells can be restored.
         """
-        records = (step.cell.record for step in self.engine.list_steps(source))
+        records = (step.cell.record for step in self.sequence.list_steps(source))
         keys = {key for record in records for key in record.list_reads(ReadKind.EQUAL_CLASS)}
-        holders = {name for key in keys for name in self.engine.state.list_holders(key)}
+        holders = {name for key in keys for name in self.sequence.state.list_holders(key)}
         if holders and self._idle_execution is not None:
             self._idle_execution.tracker.read_variables(holders)
             self._idle_execution.tracker.writes |= holders
@@ -314,7 +314,7 @@ class InteractiveEngine:
 
     def _release_array_labels(self, request: CellRequest) -> bool:
         """Let a cell that runs again replace the arrays that it persisted, so later cells can be restored."""
-        steps = (step for step in reversed(self.engine.steps) if step.cell_id == request.cell_id)
+        steps = (step for step in reversed(self.sequence.steps) if step.cell_id == request.cell_id)
         step = (
             next(steps, None)
             if request.cell_id
@@ -323,16 +323,16 @@ class InteractiveEngine:
             else None
         )
         settings = step.cell.record.settings if step else {}
-        if step and settings and _replaces_results(request.source, step, self.engine.state):
+        if step and settings and _replaces_results(request.source, step, self.sequence.state):
             sample_counts.release_call_counts(step.origin.state.settings, settings)
         return bool(settings) and persisted_blocks.release_labels(settings) | sample_counts.release_marks(
             settings
         )
 
     def _save_execution(self, request: CellRequest, cell: RunningCell, error: BaseException | None) -> None:
-        is_finished = self.executor.stop_cell(cell, TASK_GRACE_PERIOD)
+        is_finished = self.recorder.stop_cell(cell, TASK_GRACE_PERIOD)
         error = error or self._shell.cell_error
-        early_reads = request.early_reads or EarlyReads(self.engine.state)
+        early_reads = request.early_reads or EarlyReads(self.sequence.state)
         is_finished = is_finished and early_reads.wait_for_producers(TASK_GRACE_PERIOD)
         with ignore_first_interrupt():
             self._record_execution(request, cell, error, early_reads, is_finished)
@@ -346,9 +346,9 @@ class InteractiveEngine:
         is_finished: bool,
     ) -> None:
         with forbid_waiting():
-            capture = self.executor.capture_cell(cell, error)
+            capture = self.recorder.capture_cell(cell, error)
         capture.record.volatile_reasons += self._stale_modules.list_volatile_reasons(
-            capture.record, self.engine.steps, capture.initial_state
+            capture.record, self.sequence.steps, capture.initial_state
         )
         self._patches.correct_record(capture.record, capture.initial_state)
         if early_reads.has_observed_progress():
@@ -366,7 +366,7 @@ class InteractiveEngine:
 
     def _discard_execution(self, cell: RunningCell) -> None:
         """Return the variables that `cell` accessed to their saved values, because its capture failed."""
-        self.executor.discard_cell(cell)
+        self.recorder.discard_cell(cell)
         self._unrecorded_index = cell.index
         self._add_notice("The cell could not be recorded, so its changes to variables were undone.")
 
@@ -384,19 +384,19 @@ class InteractiveEngine:
         self._add_notice(
             f"The cell was not saved: {str(error) or 'interrupted'}. Its values exist only in this kernel."
         )
-        return self.executor.append_cell(index, source, capture, self.executor.abandon_cell(capture))
+        return self.recorder.append_cell(index, source, capture, self.recorder.abandon_cell(capture))
 
     def _defer_saving(
         self, request: CellRequest, cell: RunningCell, capture: CellCapture, early_reads: EarlyReads
     ) -> Step:
         try:
-            provisional_cell = self.executor.save_values(capture)
+            provisional_cell = self.recorder.save_values(capture)
         except (RecellError, KeyboardInterrupt) as error:
             return self._append_unsaved_cell(cell.index, cell.source.text, capture, error)
-        step = self.executor.append_cell(cell.index, cell.source.text, capture, provisional_cell)
-        self.engine.session.task_output.withhold_output(cell.tasks.batches)
+        step = self.recorder.append_cell(cell.index, cell.source.text, capture, provisional_cell)
+        self.sequence.session.task_output.withhold_output(cell.tasks.batches)
         warning_filters = list(warnings.filters)
-        is_saved, lookup = threading.Event(), self.engine.index.lookups[cell.source.digest]
+        is_saved, lookup = threading.Event(), self.sequence.index.lookups[cell.source.digest]
 
         def wait_until_saved(group: Group) -> None:
             has_pending_tasks = any(batch.pending_count for batch in cell.tasks.batches)
@@ -421,10 +421,10 @@ class InteractiveEngine:
                 cell.tasks.wait()
                 request.status_line.publish_outputs(self._collect_task_output(cell, capture, warning_filters))
                 early_reads.complete_dependencies(capture.record)
-                self._races.save_step(step, self.executor.complete_cell(capture, cell), lookup)
+                self._races.save_step(step, self.recorder.complete_cell(capture, cell), lookup)
             except RecellError as error:
                 self._add_notice(f"Cell [{cell.index}] was not saved: {error}")
-                step.cell = self.executor.abandon_cell(capture)
+                step.cell = self.recorder.abandon_cell(capture)
             finally:
                 step.origin.wait_until_saved = None
                 is_saved.set()
@@ -446,15 +446,15 @@ class InteractiveEngine:
         self, cell: RunningCell, capture: CellCapture, filters: Sequence[Any]
     ) -> list[Message]:
         """Add to `capture`, and return, what the tasks of `cell` printed after it had returned."""
-        recorder, shown_lines = OutputRecorder(), set[str]()
-        for effects in self.engine.session.task_output.take_withheld_output(cell.tasks.batches):
+        outputs, shown_lines = OutputRecorder(), set[str]()
+        for effects in self.sequence.session.task_output.take_withheld_output(cell.tasks.batches):
             for name, text in (
                 ("stdout", effects.stdout),
                 ("stderr", format_stderr(effects.stderr, filters, shown_lines)),
             ):
                 if text:
-                    recorder.add_message("stream", {"name": name, "text": text})
-        capture.messages += (messages := recorder.get_messages())
+                    outputs.add_message("stream", {"name": name, "text": text})
+        capture.messages += (messages := outputs.get_messages())
         return messages
 
     def _show_status(self, request: CellRequest) -> None:
@@ -476,7 +476,11 @@ class InteractiveEngine:
 
     def _commit_saved_steps(self) -> None:
         with self._commit_lock:
-            if steps := self.engine.list_saved_steps() if self.background_cells else list(self.engine.steps):
+            if (
+                steps := self.sequence.list_saved_steps()
+                if self.background_cells
+                else list(self.sequence.steps)
+            ):
                 self.checkpoints.commit_steps(
                     steps, is_idle=not self.background_cells and self._request is None
                 )

@@ -222,11 +222,11 @@ class RecellKernel(IPythonKernel):
     def _load_named_variables(self, code: str) -> None:
         """Load the saved variables that `code` names. One that would need a cell to execute is left out."""
         if self._interactive is not None:
-            variables = self._interactive.executor.runtime.variables
+            variables = self._interactive.recorder.interpreter.variables
             bindings = variables.state.bindings
             names = bindings.keys() & _IDENTIFIER.findall(code)
             variables.load_variables(name for name in names if not bindings[name].group.has_errors())
 
     def _match_unloaded_names(self, text: str) -> list[str]:
-        names = self._interactive.engine.state.list_names() if self._interactive and text else []
+        names = self._interactive.sequence.state.list_names() if self._interactive and text else []
         return [name for name in names if name.startswith(text) and name not in self.shell.namespace]

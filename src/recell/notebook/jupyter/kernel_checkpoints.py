@@ -23,8 +23,8 @@ from recell.formats.errors import (
     StorageFullError,
 )
 from recell.formats.records import encode_record
+from recell.notebook.cell_sequence import Step
 from recell.notebook.document import Document
-from recell.notebook.engine import Step
 from recell.notebook.jupyter.checkpoint_names import choose_name, hash_location
 from recell.notebook.jupyter.notebook_order import NotebookOrder
 from recell.notebook.jupyter.saved_notebook import SavedNotebook

@@ -4,21 +4,21 @@ import collections
 import contextlib
 
 from recell.notebook.cell_index import Lookup, SavedCell
+from recell.notebook.cell_sequence import CellSequence, Step
 from recell.notebook.dependencies import resolve_reads
-from recell.notebook.engine import Engine, Step
 from recell.notebook.saving.cell_publication import CellPublication, UndecidedRaceError
 
 
 class LostRaces:
-    """The steps of `engine` whose cell another kernel may have saved first."""
+    """The steps of `sequence` whose cell another kernel may have saved first."""
 
-    def __init__(self, engine: Engine) -> None:
-        self._engine = engine
+    def __init__(self, sequence: CellSequence) -> None:
+        self._sequence = sequence
         self._races = collections.deque[tuple[Step, CellPublication]]()
 
     def save_step(self, step: Step, cell: SavedCell, lookup: Lookup) -> None:
         """Save `cell`, which executed after `lookup`, as that of `step`, on a background thread."""
-        publication = self._engine.prepare_save(cell, lookup)
+        publication = self._sequence.prepare_save(cell, lookup)
         with contextlib.suppress(UndecidedRaceError):
             if (winner := publication.save_cell(is_background=True)).record is cell.record:
                 step.cell = winner
@@ -28,27 +28,27 @@ class LostRaces:
 
     def adopt_winners(self) -> bool:
         """Decide the races, on the main thread between cells. Return whether the state changed."""
-        state = self._engine.state
+        state = self._sequence.state
         while self._races:
             step, publication = self._races.popleft()
             winner = publication.save_cell()
             if _describe_changes(winner) == _describe_changes(step.cell):
                 step.cell = winner
-            elif any(step is other for other in self._engine.steps):
+            elif any(step is other for other in self._sequence.steps):
                 self._replace_step(step, winner)
-        return self._engine.state is not state
+        return self._sequence.state is not state
 
     def _replace_step(self, step: Step, winner: SavedCell) -> None:
         """Restore `winner` as running its cell again would, unless that would discard later changes."""
-        engine, origin, names = self._engine, step.origin, winner.record.list_written_names()
+        sequence, origin, names = self._sequence, step.origin, winner.record.list_written_names()
         reads = [item.read for item in winner.record.dependencies]
-        is_current = resolve_reads(engine.state, reads) == resolve_reads(step.state, reads) and all(
-            engine.state.bindings.get(name) is step.state.bindings.get(name) for name in names
+        is_current = resolve_reads(sequence.state, reads) == resolve_reads(step.state, reads) and all(
+            sequence.state.bindings.get(name) is step.state.bindings.get(name) for name in names
         )
         if is_current:
-            adopted = engine.adopt_cell(origin.index, origin.source, winner)
+            adopted = sequence.adopt_cell(origin.index, origin.source, winner)
             adopted.document, adopted.cell_id = step.document, step.cell_id
-        engine.emit_notice(
+        sequence.emit_notice(
             f"Another kernel saved a different result of cell [{origin.index}] first. "
             f"{'It replaces the one of this kernel. ' * is_current}%recell update applies it to all cells."
         )

@@ -56,7 +56,7 @@ class RecellMagic:
     async def execute_line(self, line: str, allows_input: bool) -> None:
         interactive = self._kernel.get_interactive_engine()
         status_line = StatusLine(self._kernel.shell, is_enabled=False)
-        status_line.start_progress(interactive.engine.session.store.loop)
+        status_line.start_progress(interactive.sequence.session.store.loop)
         try:
             interactive.leave_idle_state()
             if (words := split_arguments(line)) == ["update"]:
@@ -96,12 +96,12 @@ class RecellMagic:
     async def _run_saved_notebook(self, interactive: InteractiveEngine, allows_input: bool) -> None:
         shell, notebook = self._kernel.shell, interactive.notebook
         cells = (notebook.load_document() or read_document(notebook.path)).code_cells
-        ordered_cells = interactive.order.list_cells(interactive.engine.steps)
+        ordered_cells = interactive.order.list_cells(interactive.sequence.steps)
         if {cell.is_saved for cell in ordered_cells if cell.step and cell.step.cell_id} == {False}:
             raise UsageError(
                 f"{notebook.path} has no cell that this kernel has run. Save the notebook first."
             )
-        previous_names = interactive.engine.state.list_names()
+        previous_names = interactive.sequence.state.list_names()
         restorations = [find_restore_arguments(cell["source"]) for cell in cells]
         interactive.clear_steps()
         interactive.bind_startup_variables()
@@ -116,7 +116,7 @@ class RecellMagic:
                     source, index, cell.get("id", ""), False, store_history=False, allow_stdin=allows_input
                 )
             if reply["status"] != "ok":
-                names = [name for name in previous_names if name not in interactive.engine.state.bindings]
+                names = [name for name in previous_names if name not in interactive.sequence.state.bindings]
                 loss = f", so the kernel no longer has {join_phrases(names, limit=20)}"
                 raise UsageError(f"Code cell {index} of the saved notebook failed{loss if names else ''}")
             print(f"[{index}/{len(cells)}] {report.describe()}", flush=True)
@@ -125,8 +125,8 @@ class RecellMagic:
 def _restore_checkpoint(
     interactive: InteractiveEngine, name: str, last_index: int | None, arguments: list[str]
 ) -> None:
-    engine = interactive.engine
-    checkpoint = find_checkpoint(engine.session, name)
+    sequence = interactive.sequence
+    checkpoint = find_checkpoint(sequence.session, name)
     variable_count = len(checkpoint.build_state(last_index).list_names())
     with defer_first_interrupt():
         try:
@@ -134,27 +134,27 @@ def _restore_checkpoint(
         except InterruptedError:  # The deferred signal ended a system call that waited for the supervisor.
             _replace_steps(interactive, checkpoint, last_index)
         interactive.order.restore_arguments = arguments
-        print(f"Restored {len(engine.steps)} cells and {variable_count} variables of {checkpoint.run.name}")
+        print(f"Restored {len(sequence.steps)} cells and {variable_count} variables of {checkpoint.run.name}")
 
 
 def _replace_steps(
     interactive: InteractiveEngine, checkpoint: StoredCheckpoint, last_index: int | None
 ) -> None:
     interactive.clear_steps()
-    interactive.continuation = continuation = Continuation(interactive.engine, checkpoint, last_index)
+    interactive.continuation = continuation = Continuation(interactive.sequence, checkpoint, last_index)
     for index, _ in enumerate(continuation.cells, 1):
         if differences := continuation.take_next_cell()[1]:
             print(f"Cell {index} is taken despite: {differences}")
 
 
 def _print_outdated_cells(interactive: InteractiveEngine) -> None:
-    problems = interactive.order.list_problems(interactive.engine.steps)
+    problems = interactive.order.list_problems(interactive.sequence.steps)
     lines = [f"Cell {index}: {problem}" for index, problem in problems.items()]
     print("\n".join(lines) or "Every cell is up to date")
 
 
 def _print_status(interactive: InteractiveEngine) -> None:
-    session, name = interactive.engine.session, interactive.checkpoints.get_name()
+    session, name = interactive.sequence.session, interactive.checkpoints.get_name()
     groups = session.store.run(fetch_running_tasks(session.store.client))
     own_groups = [group for group in groups if group.user in (session.user, "")]
     print(describe_running_work(interactive.reporter.list_statuses(), own_groups))
@@ -169,7 +169,7 @@ def _print_status(interactive: InteractiveEngine) -> None:
 
 
 def _undo_cell(interactive: InteractiveEngine) -> None:
-    steps = interactive.engine.steps
+    steps = interactive.sequence.steps
     if not steps:
         raise UsageError("There is no cell to undo")
     step = steps[-1]
@@ -180,7 +180,9 @@ def _undo_cell(interactive: InteractiveEngine) -> None:
 
 def _explain_cell(interactive: InteractiveEngine, index: int | None) -> None:
     steps = [
-        step for step in interactive.engine.steps if step.origin.source and index in (None, step.origin.index)
+        step
+        for step in interactive.sequence.steps
+        if step.origin.source and index in (None, step.origin.index)
     ]
     if not steps:
         raise UsageError(
@@ -188,4 +190,4 @@ def _explain_cell(interactive: InteractiveEngine, index: int | None) -> None:
         )
     step = steps[-1]
     print(f"Cell [{step.origin.index}] " + (f"executed: {step.reason}" if step.reason else "was restored"))
-    print("\n".join(describe_cell(interactive.engine.session.store, step.cell)))
+    print("\n".join(describe_cell(interactive.sequence.session.store, step.cell)))

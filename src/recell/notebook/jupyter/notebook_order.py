@@ -23,10 +23,10 @@ from recell.formats.content import ContentStore
 from recell.formats.digest import Digest
 from recell.formats.errors import InvalidInputError
 from recell.notebook.cell_index import create_unindexed_cell
+from recell.notebook.cell_sequence import Step
 from recell.notebook.cell_source import CellSource
 from recell.notebook.dependencies import describe_changes, join_phrases
 from recell.notebook.document import Document
-from recell.notebook.engine import Step
 from recell.notebook.jupyter.magic_cells import find_restore_arguments, is_magic_cell
 from recell.notebook.jupyter.rewritten_files import list_rewritten_inputs
 from recell.notebook.jupyter.saved_notebook import SavedNotebook

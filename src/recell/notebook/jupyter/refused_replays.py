@@ -4,7 +4,7 @@ A kernel's state keeps every execution, so a second Run All follows the restored
 """
 
 from recell.formats.errors import ContentMissingError
-from recell.notebook.engine import Engine
+from recell.notebook.cell_sequence import CellSequence
 from recell.notebook.records import CellRecord
 from recell.notebook.replay.decision import (
     find_dependent_origins,
@@ -19,20 +19,20 @@ from recell.notebook.replay.replayer import Replayer
 from recell.notebook.state import Origin
 
 
-def exclude_refused_replays(engine: Engine, replayer: Replayer, executions: list[Origin]) -> None:
+def exclude_refused_replays(sequence: CellSequence, replayer: Replayer, executions: list[Origin]) -> None:
     """Prepare `replayer` for a new execution of the cell whose earlier ones are `executions`.
 
     Only origins that cannot be replayed and were not seen to change a library are excluded. The new execution
     replaces those in `executions`. Others are postponed if the cell at most imports their libraries.
     """
     replayer.discard_refusals(executions)
-    state, progress = engine.state, replayer.get_progress()
+    state, progress = sequence.state, replayer.get_progress()
     if not (executions and replayer.has_pending_changes(state)):
         return
     is_independent = not any(item.list_inputs() for item in executions)
     origins = state.library_origins if is_independent else executions
     pending = [item for item in origins if not progress.has_library_changes(item)]
-    refused = [item for item in plan_replay(state, progress, origins=pending) if _is_refused(engine, item)]
+    refused = [item for item in plan_replay(state, progress, origins=pending) if _is_refused(sequence, item)]
     if not refused:
         return
     blocked = find_dependent_origins(state, progress, refused)
@@ -40,7 +40,7 @@ def exclude_refused_replays(engine: Engine, replayer: Replayer, executions: list
     for origin in executions:
         if origin in blocked and origin in pending and not _has_seen_effects(origin.record):
             # An unsaved object of a later cell cannot be verified, so its replay needs `origin`.
-            earlier_codes = {step.cell.record.code for step in engine.steps[: executions[0].position]}
+            earlier_codes = {step.cell.record.code for step in sequence.steps[: executions[0].position]}
             dependents = holders & find_dependent_origins(state, progress, [origin])
             if all(item.record.code in earlier_codes for item in dependents):
                 replayer.skip_replay(origin)
@@ -53,9 +53,9 @@ def exclude_refused_replays(engine: Engine, replayer: Replayer, executions: list
         replayer.postpone_replays(blocked)
 
 
-def _is_refused(engine: Engine, origin: Origin) -> bool:
+def _is_refused(sequence: CellSequence, origin: Origin) -> bool:
     try:
-        check_replay_files(engine, origin)
+        check_replay_files(sequence, origin)
     except ContentMissingError as error:  # The replay reports lost content, if it is needed.
         return isinstance(error, ReplayError)
     return False

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable
 from recell.formats.content import Content, ContentStore
 from recell.formats.records import load_record
 from recell.formats.trace import EffectKind, Effects, FileEffect, Observation, ObservationKind
-from recell.notebook.engine import Step
+from recell.notebook.cell_sequence import Step
 from recell.tracing.files.checks import group_by_directory
 from recell.tracing.files.states import select_listed_names
 from recell.tracing.locations.paths import is_covered, split_listing_subject, strip_selector

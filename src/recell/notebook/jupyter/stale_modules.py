@@ -9,10 +9,10 @@ from collections.abc import Iterable, Sequence
 
 from recell.formats.digest import Digest
 from recell.formats.volatility import VolatileReason
-from recell.notebook.engine import Step
+from recell.notebook.cell_sequence import Step
+from recell.notebook.interpreter_state import InterpreterState
 from recell.notebook.libraries.local_modules import find_import_closure
 from recell.notebook.records import CellRecord, ReadKind, get_owner_module
-from recell.notebook.runtime import Runtime
 from recell.notebook.state import State
 from recell.tracing.environment.library_graph import find_usage, list_libraries
 
@@ -20,8 +20,8 @@ from recell.tracing.environment.library_graph import find_usage, list_libraries
 class StaleModules:
     """`startup_names` are the local modules that were imported before the kernel observed anything."""
 
-    def __init__(self, runtime: Runtime, startup_names: Iterable[str]) -> None:
-        self._runtime = runtime
+    def __init__(self, interpreter: InterpreterState, startup_names: Iterable[str]) -> None:
+        self._interpreter = interpreter
         self._startup_names = set(startup_names)
         # The external variables that discarded cells wrote.
         self._written_names: set[str] = set()
@@ -30,7 +30,7 @@ class StaleModules:
 
     def discard_steps(self, steps: Sequence[Step], state: State) -> None:
         """Account for `steps`, which followed `state` and were removed."""
-        modules = self._runtime.modules
+        modules = self._interpreter.modules
         names = modules.list_unknown_modules(state)
         if state.cell_count:
             names &= {item.module for step in steps for item in step.cell.record.imports}
@@ -52,7 +52,7 @@ class StaleModules:
             for name in self._written_names - state.bindings.keys()
         }
         causes |= dict.fromkeys(
-            self._runtime.modules.edited_names,
+            self._interpreter.modules.edited_names,
             "was edited and reloaded; use %recell update or restart the kernel",
         )
         causes |= dict.fromkeys(self._startup_names, "IPython's startup code imported")
@@ -61,7 +61,7 @@ class StaleModules:
         for name, result in self._importers.items():
             if result not in results:
                 causes[name] = "a discarded cell imported; restart the kernel"
-                used_names.update({name} & self._runtime.libraries.patching_modules)
+                used_names.update({name} & self._interpreter.libraries.patching_modules)
         return [
             VolatileReason(f"can use module {name}, which {causes[name]}")
             for name in sorted(used_names & causes.keys())
@@ -69,12 +69,12 @@ class StaleModules:
 
     def _find_pinned_modules(self, names: set[str]) -> set[str]:
         """Return the modules that a second import would not replace, with those that they import."""
-        runtime = self._runtime
+        interpreter = self._interpreter
         return find_import_closure(
             {
-                *(name for name in names if runtime.modules.is_opaque(name.partition(".")[0])),
-                *runtime.libraries.patching_modules,
-                *runtime.background_work.local_modules,
+                *(name for name in names if interpreter.modules.is_opaque(name.partition(".")[0])),
+                *interpreter.libraries.patching_modules,
+                *interpreter.background_work.local_modules,
                 *find_usage(list_libraries()).local_modules,
                 *self._startup_names,
             }

@@ -7,7 +7,7 @@ if applying its records gives the kernel's state.
 import itertools
 from collections.abc import Sequence
 
-from recell.notebook.engine import Step
+from recell.notebook.cell_sequence import Step
 from recell.notebook.jupyter.notebook_order import OrderedCell
 from recell.notebook.records import Group
 from recell.notebook.state import IndexToken, Origin, State

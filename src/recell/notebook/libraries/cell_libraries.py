@@ -9,6 +9,7 @@ from recell.formats.digest import hash_parts
 from recell.formats.module_names import get_package
 from recell.formats.trace import Observation, ObservationKind, View
 from recell.libraries.packages import ENGINE_PACKAGES, is_audited
+from recell.notebook.interpreter_state import InterpreterState
 from recell.notebook.libraries.accessors import find_accessor_modules
 from recell.notebook.libraries.changes import LibraryChanges
 from recell.notebook.libraries.imports import CellImports
@@ -30,7 +31,6 @@ from recell.notebook.replay.lineage import (
     extend_lineages,
     get_state_setting,
 )
-from recell.notebook.runtime import Runtime
 from recell.notebook.variables.access_tracker import AccessTracker
 from recell.notebook.variables.capture import VariableChanges
 from recell.notebook.variables.live_variables import is_tracked_name
@@ -60,7 +60,7 @@ class CellLibraries:
 
     def __init__(
         self,
-        runtime: Runtime,
+        interpreter: InterpreterState,
         tracker: AccessTracker,
         changes: LibraryChanges,
         imports: CellImports,
@@ -68,7 +68,7 @@ class CellLibraries:
         observed_imports: set[str],
     ) -> None:
         """`observed_imports` collects the results of `take_imports` for all instances of one cell."""
-        self._runtime, self._state = runtime, runtime.variables.state
+        self._interpreter, self._state = interpreter, interpreter.variables.state
         self._tracker, self._changes, self._imports, self._reads = tracker, changes, imports, reads
         self.unsaved_changes: list[str] = []
         self._observed_imports = observed_imports
@@ -103,12 +103,12 @@ class CellLibraries:
 
     def capture_lineages(self, record: CellRecord) -> dict[str, bytes]:
         """Fill in how the cell of `record` may have changed libraries, and return their new settings."""
-        module_patches = self._runtime.modules.take_patches(self.local_modules)
+        module_patches = self._interpreter.modules.take_patches(self.local_modules)
         seen_changes, patches = self._changes.hash_changes(module_patches), self._changes.patches
         for name in (item.module for item in self._imports.imports if item.is_replayed):
             for library in {get_library(get_package(name)), *patches}:
                 seen_changes.setdefault(library, hash_parts(name.encode()))
-        written_packages = self._runtime.libraries.internal_writes.list_changed_packages(record.is_cheap)
+        written_packages = self._interpreter.libraries.internal_writes.list_changed_packages(record.is_cheap)
         seen_changes |= dict.fromkeys(map(get_library, written_packages), UNHASHED_CHANGE)
         usage = self._find_usage(record, seen_changes)
         read_settings, record.library_changes = classify_usage(usage, record.is_cheap)
@@ -135,7 +135,7 @@ class CellLibraries:
         """Return the cell's traced `observations`, with the inputs that it used through its libraries."""
         usage = self._find_library_usage(self.modules)
         packages = usage.packages.union(map(get_package, self.modules))
-        observations = self._runtime.library_caches.inherit_observations(packages, observations, view)
+        observations = self._interpreter.library_caches.inherit_observations(packages, observations, view)
         return [
             *observations,
             *self._capture_replaced_variables(view),
@@ -153,7 +153,7 @@ class CellLibraries:
             package, _, submodule = action.module.partition(".")
             if package in accessor_packages or submodule.rpartition(".")[2] in tracker.attributes:
                 self._reads.add(Read(ReadKind.IMPORT, action.module))
-        imported = {*tracker.imports, *self._runtime.modules.loaded_names, *accessor_modules}
+        imported = {*tracker.imports, *self._interpreter.modules.loaded_names, *accessor_modules}
         modules = set(imported)
         for variable in filter(None, map(self._state.get_variable, self._read_names)):
             modules.update(variable.modules)
@@ -161,7 +161,7 @@ class CellLibraries:
                 imported.update(variable.modules)
         imported |= self._find_library_usage(modules).local_modules
         closure = find_import_closure(imported)
-        search_path = self._runtime.process_settings.describe_search_path() if closure else ""
+        search_path = self._interpreter.process_settings.describe_search_path() if closure else ""
         self._reads.update(Read(ReadKind.LOCAL_MODULE, f"{name} {search_path}".rstrip()) for name in closure)
         return modules, closure
 
@@ -173,14 +173,14 @@ class CellLibraries:
         return find_usage(frozenset(modules | subpackages | self._observed_imports))
 
     def _find_usage(self, record: CellRecord, seen_changes: dict[str, bytes]) -> LibraryUsage:
-        libraries, used_modules = self._runtime.libraries, self._find_called_modules(record)
+        libraries, used_modules = self._interpreter.libraries, self._find_called_modules(record)
         imported_modules = self._observed_imports - self._tracker.imports
         opaque_packages = {
             package
             for package in libraries.find_packages_outside(
                 used_modules | imported_modules, is_audited, self._tracker.uncalled_plugins
             )
-            if libraries.watch.is_opaque(package) or self._runtime.modules.is_opaque(package)
+            if libraries.watch.is_opaque(package) or self._interpreter.modules.is_opaque(package)
         }
         record.used_libraries = libraries.list_untrusted_libraries(
             used_modules | self._tracker.plugin_packages, self._tracker.uncalled_plugins
@@ -232,27 +232,27 @@ class CellLibraries:
             self._reads.update(Read(ReadKind.SETTING, setting) for setting in settings)
 
     def _capture_process_settings(self, source: str, libraries: set[str]) -> dict[str, bytes]:
-        runtime = self._runtime
-        settings = runtime.process_settings.capture_changes(source, runtime.assigned_environment)
+        interpreter = self._interpreter
+        settings = interpreter.process_settings.capture_changes(source, interpreter.assigned_environment)
         read_settings = {BACKGROUND_WORK, UMASK, WORKING_DIRECTORY}
         read_settings |= self._state.settings.keys() & {CONTINUED_CHECKPOINT}
         if (
-            is_running := bool(runtime.background_work.descriptions)
+            is_running := bool(interpreter.background_work.descriptions)
         ) or BACKGROUND_WORK in self._state.settings:
             settings[BACKGROUND_WORK] = b"running" if is_running else b""
-        option_settings = runtime.library_options.capture_changes(source, self.unsaved_changes.append)
+        option_settings = interpreter.library_options.capture_changes(source, self.unsaved_changes.append)
         packages = self._find_library_usage(self.modules).packages | libraries
-        self._option_groups = runtime.library_options.list_used_groups(packages)
+        self._option_groups = interpreter.library_options.list_used_groups(packages)
         read_settings |= self._option_groups
         if MODULE_PATH in settings or ("sys" in libraries and "path" in self._tracker.attributes):
             read_settings.add(MODULE_PATH)
-        for item in runtime.accumulated_states:
+        for item in interpreter.accumulated_states:
             changes, read_names = item.capture_changes()
             settings |= changes
             read_settings.update(read_names)
-        for name in self._imported_modules & runtime.modules.import_digests.keys():
+        for name in self._imported_modules & interpreter.modules.import_digests.keys():
             read_settings.add(get_import_setting(name))
-            settings[get_import_setting(name)] = runtime.modules.import_digests[name]
+            settings[get_import_setting(name)] = interpreter.modules.import_digests[name]
         self._reads.update(Read(ReadKind.SETTING, name) for name in read_settings)
         return settings | option_settings
 

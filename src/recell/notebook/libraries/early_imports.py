@@ -12,9 +12,9 @@ from collections.abc import Callable, Iterator, Sequence
 
 from recell.client.callbacks import CALLBACK_THREAD_NAME
 from recell.notebook.cell_source import CellSource
+from recell.notebook.interpreter_state import InterpreterState
 from recell.notebook.libraries.tracker import RepeatedImports
 from recell.notebook.replay.stopwatch import preparation_time
-from recell.notebook.runtime import Runtime
 from recell.notebook.state import State
 from recell.tracing.environment.library_graph import pending_imports, take_imports
 from recell.tracing.options.monitor import ignore_accesses
@@ -24,22 +24,22 @@ from recell.tracing.scope import suspend_tracing
 class EarlyImports:
     """The imports for the variables of `state` that the cells `sources` name."""
 
-    def __init__(self, runtime: Runtime, state: State, sources: Sequence[CellSource]) -> None:
-        self._runtime, self._state, self._sources = runtime, state, sources
+    def __init__(self, interpreter: InterpreterState, state: State, sources: Sequence[CellSource]) -> None:
+        self._interpreter, self._state, self._sources = interpreter, state, sources
         self._warning_filters = warnings.filters
         self._may_import_in_cell = True
 
     def import_between_cells(self, is_finished: Callable[[], bool]) -> None:
-        with self._runtime.shell.mute_outputs():
+        with self._interpreter.shell.mute_outputs():
             for module_name in self._iterate_modules():
                 if is_finished():
                     return
-                self._runtime.imports.add_import(module_name)
-                self._runtime.imports.complete_imports([module_name])
+                self._interpreter.imports.add_import(module_name)
+                self._interpreter.imports.complete_imports([module_name])
 
     def import_in_cell(self, is_finished: Callable[[], bool]) -> None:
-        runtime = self._runtime
-        if not self._may_import_in_cell or runtime.variables.is_replay:
+        interpreter = self._interpreter
+        if not self._may_import_in_cell or interpreter.variables.is_replay:
             return
         with suspend_tracing(), preparation_time:
             self._may_import_in_cell = any(self._iterate_modules()) and self._is_cell_quiescent()
@@ -49,8 +49,8 @@ class EarlyImports:
             pending_imports.difference_update(cell_imports)
             try:
                 with (
-                    runtime.libraries.use_listener(RepeatedImports(runtime.libraries.objects)),
-                    runtime.shell.use_listener(runtime.shell.passive_listener),
+                    interpreter.libraries.use_listener(RepeatedImports(interpreter.libraries.objects)),
+                    interpreter.shell.use_listener(interpreter.shell.passive_listener),
                     ignore_accesses(),
                 ):
                     self.import_between_cells(is_finished)
@@ -62,15 +62,15 @@ class EarlyImports:
         for source in self._sources:
             names = self._state.find_global_closure(source.predict_names()[0])
             for variable in filter(None, map(self._state.get_variable, sorted(names))):
-                yield from filter(self._runtime.imports.is_pending, variable.modules)
+                yield from filter(self._interpreter.imports.is_pending, variable.modules)
 
     def _is_cell_quiescent(self) -> bool:
         """Return whether no other code of the cell can run, and no library is in a changed state."""
-        libraries = self._runtime.libraries
+        libraries = self._interpreter.libraries
         return not (
             warnings.filters is not self._warning_filters  # `catch_warnings` would drop an import's filters.
             or libraries.has_used_unaudited_package()
             or any(thread.name == CALLBACK_THREAD_NAME for thread in threading.enumerate())
-            or self._runtime.background_work.list_jobs()
+            or self._interpreter.background_work.list_jobs()
             or libraries.watch.find_changes()
         )

@@ -8,7 +8,7 @@ import contextlib
 import sys
 
 from recell.libraries.import_hooks import call_after_import
-from recell.notebook.engine import INLINE_BACKEND
+from recell.notebook.cell_sequence import INLINE_BACKEND
 from recell.tracing.library_state.containers import Items
 from recell.tracing.library_state.watch import LibraryWatch
 

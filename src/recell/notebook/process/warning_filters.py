@@ -25,7 +25,7 @@ WARNING_FILTERS = "warning filters"
 WARNING_ERRORS = "warnings that are errors"
 _SHELL_PACKAGES = ENGINE_PACKAGES - {"__main__"}
 _IMPORT_OPCODES = (dis.opmap["IMPORT_NAME"], dis.opmap["IMPORT_FROM"])
-_REPEATING_MODULES = ("recell.fingerprint.", "recell.notebook.runtime")
+_REPEATING_MODULES = ("recell.fingerprint.", "recell.notebook.interpreter_state")
 
 # An item of `warnings.filters`: action, message, category, module and line number.
 Filter = tuple[Any, ...]

@@ -1,4 +1,4 @@
-"""Keeping a run that goes back to an earlier cell from repeating the side effects of the cells above it.
+"""Keeping a run that rolls back to an earlier cell from repeating the side effects of the cells above it.
 
 The index does not list a cell that runs every time, so a new process would execute it again, and append to a
 file or send a request twice. The run therefore has that process restore its completed cells.

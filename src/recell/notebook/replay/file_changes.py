@@ -1,4 +1,4 @@
-"""Finds the file changes that prevent a run from going back to an earlier cell.
+"""Finds the file changes that prevent a run from rolling back to an earlier cell.
 
 Nothing is undone, so the cells that execute again find the files as their first executions left them. That
 equals a fresh run only if they updated no file in place, and all that they observed of files still holds.
@@ -12,7 +12,7 @@ from recell.client.task_log import TaskLog
 from recell.formats.records import load_record
 from recell.formats.trace import EffectKind, Effects, Observation, ObservationKind, View
 from recell.formats.volatility import IN_PLACE_KINDS, VolatileKind, VolatileReason
-from recell.notebook.engine import Engine
+from recell.notebook.cell_sequence import CellSequence
 from recell.notebook.temporary_directories import list_directory_paths
 from recell.tracing.locations.paths import PathMapper, format_subject, is_covered, strip_selector
 from recell.tracing.observations.assumptions import PATH_KINDS
@@ -29,44 +29,46 @@ class FileAccesses(NamedTuple):
     has_writes: bool
 
 
-def collect_accesses(engine: Engine, log: AccessLog, tasks: TaskLog, view: View) -> FileAccesses:
+def collect_accesses(sequence: CellSequence, log: AccessLog, tasks: TaskLog, view: View) -> FileAccesses:
     """Describe a cell that has stopped and will not become a step."""
-    engine.session.files.invalidate_all()
-    trace = resolve_trace(log, view, engine.session.digests)
+    sequence.session.files.invalidate_all()
+    trace = resolve_trace(log, view, sequence.session.digests)
     observations = set(trace.observations).union(*(batch.observations for batch in tasks.batches))
     return FileAccesses(
         trace.volatile_reasons + tasks.list_task_reasons(),
-        engine.session.create_validator().find_changes(filter(_is_file_observation, observations)),
+        sequence.session.create_validator().find_changes(filter(_is_file_observation, observations)),
         map(PathMapper(view).to_subject, log.logged_texts),
         bool(log.writes or tasks.written_files.list_changed_paths()),
     )
 
 
-def list_unrepeatable_changes(engine: Engine, first_index: int, failed: FileAccesses | None) -> list[str]:
+def list_unrepeatable_changes(
+    sequence: CellSequence, first_index: int, failed: FileAccesses | None
+) -> list[str]:
     """Describe what keeps the steps from `first_index` on, and the `failed` cell, from executing again."""
-    engine.session.files.invalidate_all()
-    view, descriptions = engine.session.get_view(), list[str]()
+    sequence.session.files.invalidate_all()
+    view, descriptions = sequence.session.get_view(), list[str]()
     mapper = PathMapper(view)
     has_writes = bool(failed and failed.has_writes) or any(
-        step.cell.entry.effects for step in engine.steps[first_index - 1 :]
+        step.cell.entry.effects for step in sequence.steps[first_index - 1 :]
     )
     # The outputs of earlier cells are installed or written again before a cell sees them.
     outputs: set[str] = set()
-    for step in engine.steps:
+    for step in sequence.steps:
         record, entry = step.cell.record, step.cell.entry
         if step.origin.index >= first_index:
             directories = list_directory_paths(record, view)  # The next execution creates new ones.
             outputs.update(_format_path(path, mapper) for path in directories)
-            changes = engine.index.find_changed_inputs(entry) if has_writes else []
+            changes = sequence.index.find_changed_inputs(entry) if has_writes else []
             accesses = FileAccesses(record.volatile_reasons, changes, record.logged_texts, has_writes)
             descriptions += _describe_changes(step.origin.index, accesses, outputs, mapper)
-        effects = load_record(engine.session.store, entry.effects, Effects).files
+        effects = load_record(sequence.session.store, entry.effects, Effects).files
         outputs.update(
             _format_path(item.path, mapper) for item in effects if item.kind is not EffectKind.MAKE_DIRECTORY
         )
     if failed:
         accesses = failed._replace(has_writes=has_writes)
-        descriptions += _describe_changes(len(engine.steps) + 1, accesses, outputs, mapper)
+        descriptions += _describe_changes(len(sequence.steps) + 1, accesses, outputs, mapper)
     return list(dict.fromkeys(descriptions))
 
 

@@ -19,8 +19,8 @@ from recell.client.task_log import TaskLog
 from recell.formats.records import load_record
 from recell.formats.task_tree import TaskTable
 from recell.formats.trace import EffectKind, Effects, Observation, ObservationKind
+from recell.notebook.cell_sequence import CellSequence, Step
 from recell.notebook.dependencies import join_phrases
-from recell.notebook.engine import Engine, Step
 from recell.notebook.process.background_work import BackgroundWork
 from recell.notebook.read_handles import add_handles
 from recell.notebook.replay.errors import ReplayError, UnavailableInputError
@@ -43,35 +43,39 @@ _FILE_KINDS = (ObservationKind.FILE, ObservationKind.PROBE, ObservationKind.LIST
 
 @contextlib.contextmanager
 def isolate_files(
-    engine: Engine, tracer: Tracer, background_work: BackgroundWork, has_submitted_tasks: bool, origin: Origin
+    sequence: CellSequence,
+    tracer: Tracer,
+    background_work: BackgroundWork,
+    has_submitted_tasks: bool,
+    origin: Origin,
 ) -> Iterator[None]:
     """Run the cell `origin` and its tasks so that they change no file. Raises ReplayError if they would.
 
     `has_submitted_tasks` describes the cell that the replay interrupts, if any.
     """
-    step, copies = engine.steps[origin.position], check_replay_files(engine, origin)
-    has_task_outputs = bool(origin.record.task_count and _list_written_paths(engine, step))
-    check_tasks = functools.partial(_check_recomputed_results, engine, engine.steps[origin.position])
-    with _discard_writes(engine, tracer, background_work, origin, on_tasks=check_tasks) as work:
+    step, copies = sequence.steps[origin.position], check_replay_files(sequence, origin)
+    has_task_outputs = bool(origin.record.task_count and _list_written_paths(sequence, step))
+    check_tasks = functools.partial(_check_recomputed_results, sequence, sequence.steps[origin.position])
+    with _discard_writes(sequence, tracer, background_work, origin, on_tasks=check_tasks) as work:
         if has_task_outputs and (work.has_changed_files or has_submitted_tasks):
             raise ReplayError("the running cell may have changed the files that its tasks wrote", [origin])
         for path, location in copies.items():
             _stage_copy(location, path, origin)
         yield
     if has_task_outputs:
-        engine.install_effects([step.cell])
+        sequence.install_effects([step.cell])
 
 
-def check_replay_files(engine: Engine, origin: Origin) -> dict[str, str]:
+def check_replay_files(sequence: CellSequence, origin: Origin) -> dict[str, str]:
     """Raise ReplayError if files prevent a replay of `origin`. Return the input copies to stage, by path."""
-    step, *later_steps = engine.steps[origin.position :]
-    if origin.index in engine.completed_work.updating_indexes:
+    step, *later_steps = sequence.steps[origin.position :]
+    if origin.index in sequence.completed_work.updating_indexes:
         raise ReplayError("it updates a file in place", [origin])
-    written_paths = _list_written_paths(engine, step)
+    written_paths = _list_written_paths(sequence, step)
     copies: dict[str, str] = {}
-    for change in engine.index.find_changed_inputs(step.cell.entry):
+    for change in sequence.index.find_changed_inputs(step.cell.entry):
         if change.kind is ObservationKind.FILE and not origin.record.task_count:  # Tasks read the real files.
-            path = PathMapper(engine.session.get_view()).to_path(change.subject)
+            path = PathMapper(sequence.session.get_view()).to_path(change.subject)
             if path and (location := input_copies.find_copy(path, change.state)):
                 copies[path] = location
                 continue
@@ -79,14 +83,14 @@ def check_replay_files(engine: Engine, origin: Origin) -> dict[str, str]:
         if change.kind in _FILE_KINDS and not is_own_output:
             error_type = UnavailableInputError if step.is_unchecked else ReplayError
             raise error_type(f"{format_subject(change.subject)} has changed since it ran", [origin])
-    observations = step.cell.entry.observations if engine.index.used_assumptions else b""
-    for item in load_record(engine.session.store, observations, list[Observation]):
-        if item in engine.index.used_assumptions:
+    observations = step.cell.entry.observations if sequence.index.used_assumptions else b""
+    for item in load_record(sequence.session.store, observations, list[Observation]):
+        if item in sequence.index.used_assumptions:
             raise UnavailableInputError(f"{format_subject(get_assumed_subject(item))} is absent", [origin])
-    _reject_updates(engine, step)
+    _reject_updates(sequence, step)
     # A reused task installs its saved files outside the staging area.
     has_task_outputs = bool(written_paths and origin.record.task_count)
-    may_be_replaced = bool(written_paths) and _may_have_written(engine, later_steps, written_paths)
+    may_be_replaced = bool(written_paths) and _may_have_written(sequence, later_steps, written_paths)
     if has_task_outputs and may_be_replaced:
         raise ReplayError("a later cell may have changed the files that its tasks wrote", [origin])
     return copies
@@ -94,23 +98,23 @@ def check_replay_files(engine: Engine, origin: Origin) -> dict[str, str]:
 
 @contextlib.contextmanager
 def isolate_imports(
-    engine: Engine, tracer: Tracer, background_work: BackgroundWork, origin: Origin
+    sequence: CellSequence, tracer: Tracer, background_work: BackgroundWork, origin: Origin
 ) -> Iterator[None]:
     """As `isolate_files`, for the imports of `origin`. Only the files that they read must be unchanged."""
-    step, inputs = engine.steps[origin.position], list[Observation]()
-    if origin.index in engine.completed_work.updating_indexes:
+    step, inputs = sequence.steps[origin.position], list[Observation]()
+    if origin.index in sequence.completed_work.updating_indexes:
         raise ReplayError("it updates a file in place", [origin])
-    _reject_updates(engine, step)
-    with _discard_writes(engine, tracer, background_work, origin, inputs.extend):
+    _reject_updates(sequence, step)
+    with _discard_writes(sequence, tracer, background_work, origin, inputs.extend):
         yield
-    mapper = PathMapper(capture_view(engine.session.directory))
+    mapper = PathMapper(capture_view(sequence.session.directory))
     subjects = {mapper.to_subject(item.subject) for item in inputs if item.kind is ObservationKind.FILE}
-    for change in () if step.is_unchecked else engine.index.find_changed_inputs(step.cell.entry):
+    for change in () if step.is_unchecked else sequence.index.find_changed_inputs(step.cell.entry):
         if change.kind is ObservationKind.FILE and change.subject in subjects:
             raise ReplayError(f"{format_subject(change.subject)} has changed since it ran", [origin])
 
 
-def _check_recomputed_results(engine: Engine, step: Step, tasks: TaskLog) -> None:
+def _check_recomputed_results(sequence: CellSequence, step: Step, tasks: TaskLog) -> None:
     """Raise ReplayError if an unsaved object may have other task results than in the saved execution.
 
     A replay executes the tasks that failed or were volatile again. It also executes those of a record without
@@ -124,7 +128,7 @@ def _check_recomputed_results(engine: Engine, step: Step, tasks: TaskLog) -> Non
         names.intersection_update(reason.task_names[0] for reason in reasons if reason.task_names)
     if not (names and any(group.has_errors() for group in record.groups)):
         return
-    tables = load_record(engine.session.store, step.cell.entry.tasks, list[TaskTable])
+    tables = load_record(sequence.session.store, step.cell.entry.tasks, list[TaskTable])
     for name in sorted(names):
         expected = [result for table in tables if table.name == name for result in table.results]
         results = [
@@ -148,17 +152,17 @@ def _stage_copy(location: str, path: str, origin: Origin) -> None:
     raise ReplayError(f"{path} has changed since it ran", [origin])
 
 
-def _reject_updates(engine: Engine, step: Step) -> None:
+def _reject_updates(sequence: CellSequence, step: Step) -> None:
     """Updates in place are not staged."""
-    if written_paths := _list_written_paths(engine, step):
-        for item in engine.index.load_observations(step.cell.entry):
+    if written_paths := _list_written_paths(sequence, step):
+        for item in sequence.index.load_observations(step.cell.entry):
             if item.kind is ObservationKind.FILE and item.subject in written_paths:
                 raise ReplayError(f"it may update {format_subject(item.subject)} in place", [step.origin])
 
 
 @contextlib.contextmanager
 def _discard_writes(
-    engine: Engine,
+    sequence: CellSequence,
     tracer: Tracer,
     background_work: BackgroundWork,
     origin: Origin,
@@ -166,7 +170,9 @@ def _discard_writes(
     on_tasks: Callable[[TaskLog], None] = lambda tasks: None,
 ) -> Iterator[PausedWork]:
     record, work, is_between_cells = origin.record, PausedWork(), tracing_state.view is None
-    has_written = _list_written_paths(engine, engine.steps[origin.position]) or record.temporary_directories
+    has_written = (
+        _list_written_paths(sequence, sequence.steps[origin.position]) or record.temporary_directories
+    )
     if has_written and tracer.transport is None:
         raise ReplayError("the files that it writes cannot be kept private", [origin])
     with contextlib.ExitStack() as stack:
@@ -181,36 +187,36 @@ def _discard_writes(
             writers += [f"the program {name}" for name in work.running_programs]
             # The observation of a running cell must not miss the calls of its threads.
             is_separable = has_written and is_between_cells and all(job.thread for job in busy_jobs)
-            if not writers or (is_separable and _writes_only_files(engine, origin)):
+            if not writers or (is_separable and _writes_only_files(sequence, origin)):
                 threads = [job.thread for job in jobs if job.thread and job.is_user_thread]
                 threads += [job.thread for job in busy_jobs if job.thread]
-                concurrent_work = _describe_concurrent_work(engine, origin, threads, bool(writers))
-                stack.enter_context(_stage_writes(engine, tracer, origin, on_inputs, concurrent_work))
+                concurrent_work = _describe_concurrent_work(sequence, origin, threads, bool(writers))
+                stack.enter_context(_stage_writes(sequence, tracer, origin, on_inputs, concurrent_work))
             elif has_written or record.volatile_reasons:
                 raise ReplayError(f"its files cannot be told from those of {join_phrases(writers)}", [origin])
             else:
                 pause.close()
-        with engine.session.record_tasks() as tasks:
+        with sequence.session.record_tasks() as tasks:
             yield work
         tasks.wait()
-        engine.session.print_task_output()
+        sequence.session.print_task_output()
         on_tasks(tasks)
 
 
-def _writes_only_files(engine: Engine, origin: Origin) -> bool:
+def _writes_only_files(sequence: CellSequence, origin: Origin) -> bool:
     """Return whether `origin` is known to remove no tree, which may now have the files of other work."""
-    record, entry = origin.record, engine.steps[origin.position].cell.entry
-    effects = load_record(engine.session.store, entry.effects, Effects).files
+    record, entry = origin.record, sequence.steps[origin.position].cell.entry
+    effects = load_record(sequence.session.store, entry.effects, Effects).files
     return not (record.volatile_reasons or record.task_count) and all(
         item.kind in (EffectKind.WRITE, EffectKind.MAKE_DIRECTORY) for item in effects
     )
 
 
 def _describe_concurrent_work(
-    engine: Engine, origin: Origin, threads: list[threading.Thread], has_busy_thread: bool
+    sequence: CellSequence, origin: Origin, threads: list[threading.Thread], has_busy_thread: bool
 ) -> ConcurrentWork:
-    view, entry = engine.session.get_view(), engine.steps[origin.position].cell.entry
-    effects = load_record(engine.session.store, entry.effects, Effects).files
+    view, entry = sequence.session.get_view(), sequence.steps[origin.position].cell.entry
+    effects = load_record(sequence.session.store, entry.effects, Effects).files
     subjects = (item.path for item in effects if item.kind is not EffectKind.MAKE_DIRECTORY)
     paths = [*map(PathMapper(view).to_path, subjects), *list_directory_paths(origin.record, view)]
     return ConcurrentWork(
@@ -223,7 +229,7 @@ def _describe_concurrent_work(
 
 @contextlib.contextmanager
 def _stage_writes(
-    engine: Engine,
+    sequence: CellSequence,
     tracer: Tracer,
     origin: Origin,
     on_inputs: Callable[[list[Observation]], None],
@@ -231,7 +237,7 @@ def _stage_writes(
 ) -> Iterator[None]:
     open_path = None
     try:
-        view = capture_view(engine.session.directory)
+        view = capture_view(sequence.session.directory)
         with tracer.observe(view, stage_writes=True, concurrent_work=concurrent_work), resume_tracing():
             add_note(NoteKind.KEEP_STAGED)
             yield
@@ -242,10 +248,10 @@ def _stage_writes(
         raise ReplayError("the files that it writes cannot be kept private", [origin])
     if open_path:
         raise ReplayError(f"it keeps {open_path} open, which it wrote", [origin])
-    add_handles(tracer.log, capture_view(engine.session.directory))
+    add_handles(tracer.log, capture_view(sequence.session.directory))
     on_inputs(tracer.log.inputs if tracer.log else [])
     # The saved execution found its own temporary directories empty.
-    directories = list_directory_paths(origin.record, engine.session.get_view())
+    directories = list_directory_paths(origin.record, sequence.session.get_view())
     for item in tracer.log.inputs if tracer.log and directories else ():
         if is_covered(item.subject, directories) and _has_found_entry(item, directories):
             raise ReplayError(f"a later cell has written to {item.subject}", [origin])
@@ -270,8 +276,8 @@ def _has_found_entry(item: Observation, directories: set[str]) -> bool:
     return os.path.lexists(item.subject)
 
 
-def _may_have_written(engine: Engine, steps: list[Step], paths: set[str]) -> bool:
-    written_paths = {path for step in steps for path in _list_written_paths(engine, step)}
+def _may_have_written(sequence: CellSequence, steps: list[Step], paths: set[str]) -> bool:
+    written_paths = {path for step in steps for path in _list_written_paths(sequence, step)}
     is_volatile = any(step.cell.record.volatile_reasons for step in steps)
     return (
         is_volatile
@@ -280,5 +286,5 @@ def _may_have_written(engine: Engine, steps: list[Step], paths: set[str]) -> boo
     )
 
 
-def _list_written_paths(engine: Engine, step: Step) -> set[str]:
-    return {item.path for item in load_record(engine.session.store, step.cell.entry.effects, Effects).files}
+def _list_written_paths(sequence: CellSequence, step: Step) -> set[str]:
+    return {item.path for item in load_record(sequence.session.store, step.cell.entry.effects, Effects).files}

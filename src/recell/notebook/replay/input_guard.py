@@ -15,12 +15,12 @@ from typing import Any
 
 from recell.formats.cached_property import cached_property
 from recell.formats.trace import ObservationKind
+from recell.notebook.cell_sequence import CellSequence
 from recell.notebook.cell_source import CellSource
-from recell.notebook.engine import Engine
+from recell.notebook.interpreter_state import InterpreterState
 from recell.notebook.replay.input_copies import input_copies
 from recell.notebook.replay.nested_reads import predict_nested_reads
 from recell.notebook.restored_datasets import unlink_listeners
-from recell.notebook.runtime import Runtime
 from recell.notebook.variables.access_tracker import AccessTracker
 from recell.tracing.hooks.audit_events import use_audit_handler
 from recell.tracing.locations.paths import PathMapper, iterate_ancestors
@@ -30,8 +30,19 @@ from recell.tracing.scope import is_recording, suspend_tracing
 class InputGuard:
     """Serves the cell `source`, which `tracker` observes and the constructing thread executes."""
 
-    def __init__(self, engine: Engine, runtime: Runtime, source: CellSource, tracker: AccessTracker) -> None:
-        self._engine, self._runtime, self._source, self._tracker = engine, runtime, source, tracker
+    def __init__(
+        self,
+        sequence: CellSequence,
+        interpreter: InterpreterState,
+        source: CellSource,
+        tracker: AccessTracker,
+    ) -> None:
+        self._sequence, self._interpreter, self._source, self._tracker = (
+            sequence,
+            interpreter,
+            source,
+            tracker,
+        )
         self._thread_id = threading.get_ident()
 
     @contextlib.contextmanager
@@ -45,8 +56,10 @@ class InputGuard:
                 yield
         finally:
             unlink_listeners.remove(self._replay_readers)
-            for path, location in input_copies.release_copies(bool(self._runtime.replayer.failure)).items():
-                self._engine.session.notify(
+            for path, location in input_copies.release_copies(
+                bool(self._interpreter.replayer.failure)
+            ).items():
+                self._sequence.session.notify(
                     f"the cell replaced {path}; its previous content is in {location}"
                 )
 
@@ -57,7 +70,7 @@ class InputGuard:
                     self._replay_readers({os.path.realpath(os.fsdecode(path))})
 
     def _is_in_cell(self) -> bool:
-        listener = self._runtime.shell.namespace.listener
+        listener = self._interpreter.shell.namespace.listener
         return listener is self._tracker and threading.get_ident() == self._thread_id
 
     def _replay_readers(self, paths: set[str] | None) -> None:
@@ -66,8 +79,8 @@ class InputGuard:
             if path in self._names_by_tree:
                 input_copies.cancel_copies(path)
             for name in sorted(self._names_by_tree.pop(path, set()) - self._tracker.writes):
-                with self._runtime.replayer.defer_failure():
-                    self._runtime.variables.load_variables([name], self._tracker.writes)
+                with self._interpreter.replayer.defer_failure():
+                    self._interpreter.variables.load_variables([name], self._tracker.writes)
 
     @cached_property
     def _names_by_tree(self) -> dict[str, set[str]]:
@@ -81,12 +94,12 @@ class InputGuard:
     @cached_property
     def _names_by_path(self) -> dict[str, set[str]]:
         """The conditional reads, by the physical path of each input of their replays."""
-        engine, state = self._engine, self._runtime.variables.state
+        sequence, state = self._sequence, self._interpreter.variables.state
         names: dict[str, set[str]] = {}
         for name in predict_nested_reads(self._source, state)[1].intersection(state.bindings):
-            for origin in self._runtime.replayer.list_required_origins(state, state.bindings[name]):
-                mapper = PathMapper(engine.session.get_view())
-                for item in engine.index.load_observations(engine.steps[origin.position].cell.entry):
+            for origin in self._interpreter.replayer.list_required_origins(state, state.bindings[name]):
+                mapper = PathMapper(sequence.session.get_view())
+                for item in sequence.index.load_observations(sequence.steps[origin.position].cell.entry):
                     if item.kind is ObservationKind.FILE and (path := mapper.to_path(item.subject)):
                         names.setdefault(os.path.realpath(path), set()).add(name)
         return names

@@ -59,7 +59,7 @@ from recell.tracing.scope import suspend_tracing
 
 
 class Process(Protocol):
-    """The parts of the Runtime that a replay uses."""
+    """The parts of the InterpreterState that a replay uses."""
 
     shell: TrackedShell
     store: ContentStore

@@ -8,8 +8,8 @@ from recell.notebook.replay.completed_work import CompletedWork
 class RunProgress(msgspec.Struct):
     """What one cell process of a run passes to the next, through the controller.
 
-    `required_executions` and `completed_work` are the Engine's. The cells up to `shown_count` were reported.
-    `restart_counts` says, by index, how often the run went back to a cell.
+    `required_executions` and `completed_work` are the CellSequence's. The cells up to `shown_count` were
+    reported. `restart_counts` says, by index, how often the run rolled back to a cell.
     """
 
     required_executions: dict[bytes, str] = {}

@@ -17,8 +17,8 @@ from recell.formats.errors import ContentMissingError
 from recell.formats.records import load_record
 from recell.formats.trace import EffectKind, Effects, Observation, ObservationKind
 from recell.notebook.cell_index import SavedCell
+from recell.notebook.cell_sequence import CellSequence, Step
 from recell.notebook.dependencies import describe_changes, join_phrases
-from recell.notebook.engine import Engine, Step
 from recell.notebook.records import GuardedFile, ReadKind
 from recell.tracing.files.states import ABSENT
 from recell.tracing.locations.paths import format_subject, iterate_ancestors
@@ -30,10 +30,10 @@ _VALUE_KINDS = (ReadKind.VALUE, ReadKind.PART)
 
 
 class GuardedFiles:
-    """Sets `guarded_files` of the steps of `engine`."""
+    """Sets `guarded_files` of the steps of `sequence`."""
 
-    def __init__(self, engine: Engine) -> None:
-        self._engine = engine
+    def __init__(self, sequence: CellSequence) -> None:
+        self._sequence = sequence
 
     def check_step(self, step: Step) -> list[str]:
         """Return a notice for each guarded file that `step` keeps although its sources have changed."""
@@ -43,10 +43,10 @@ class GuardedFiles:
             return []
         notices = []
         for item in step.guarded_files:
-            changes = self._engine.session.create_validator().find_changes([item.content, *item.inputs])
+            changes = self._sequence.session.create_validator().find_changes([item.content, *item.inputs])
             causes = describe_changes(step.origin.state, item.dependencies)
             if item.content not in changes and (causes or changes):
-                causes += [self._engine.describe_inputs(changes)] if changes else []
+                causes += [self._sequence.describe_inputs(changes)] if changes else []
                 notices.append(
                     f"Cell {step.origin.index} keeps {format_subject(item.path)}, which is older than what "
                     f"it was made from ({join_phrases(causes)}). Delete it to have it written again"
@@ -60,21 +60,21 @@ class GuardedFiles:
             return []
 
     def _load_kept_files(self, step: Step) -> list[GuardedFile]:
-        checkpoint, entry, code = self._engine.previous_checkpoint, step.cell.entry, step.cell.record.code
+        checkpoint, entry, code = self._sequence.previous_checkpoint, step.cell.entry, step.cell.record.code
         if checkpoint is None:
             return []
         if entry in self._previous_entries:
             return [item for item in checkpoint.notebook.guarded_files if item.code == code]
         # An edited cell takes over the files of a source that no cell above it has.
-        earlier_codes = (other.cell.record.code for other in self._engine.steps[: step.origin.position])
+        earlier_codes = (other.cell.record.code for other in self._sequence.steps[: step.origin.position])
         taken_codes = set(earlier_codes) - {code} if self._previous_files else ()
         if not (files := [item for item in self._previous_files if item.code not in taken_codes]):
             return []
-        store = self._engine.session.store
+        store = self._sequence.session.store
         paths = _load_subjects(store, [step.cell], is_absent=False)
         if own_paths := {item.path for item in files if item.code == code} - paths:
             # The test for the file may be in an earlier cell.
-            earlier_cells = [other.cell for other in self._engine.steps[: step.origin.position]]
+            earlier_cells = [other.cell for other in self._sequence.steps[: step.origin.position]]
             own_paths &= _load_subjects(
                 store, _list_upstream_cells(step.cell, earlier_cells), is_absent=False
             )
@@ -83,16 +83,18 @@ class GuardedFiles:
 
     @cached_property
     def _previous_entries(self) -> set[Entry]:
-        checkpoint = self._engine.previous_checkpoint
+        checkpoint = self._sequence.previous_checkpoint
         return set(checkpoint.manifest.cells if checkpoint else ())
 
     @cached_property
     def _previous_files(self) -> list[GuardedFile]:
         """The guarded files that the last run kept or wrote, except in the cells that are restored by now."""
-        engine = self._engine
-        restored_entries = {step.cell.entry for step in engine.steps}
-        files = list(engine.previous_checkpoint.notebook.guarded_files if engine.previous_checkpoint else ())
-        store, cells = engine.session.store, list(engine.list_previous_cells())
+        sequence = self._sequence
+        restored_entries = {step.cell.entry for step in sequence.steps}
+        files = list(
+            sequence.previous_checkpoint.notebook.guarded_files if sequence.previous_checkpoint else ()
+        )
+        store, cells = sequence.session.store, list(sequence.list_previous_cells())
         for index, cell in enumerate(cells):
             if cell.entry.effects and cell.entry not in restored_entries:
                 guard_cells = _list_upstream_cells(cell, cells[:index])

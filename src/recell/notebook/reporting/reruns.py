@@ -6,9 +6,9 @@ import shlex
 from recell.formats.cached_property import cached_property
 from recell.formats.errors import RecellError
 from recell.notebook.cell_index import SavedCell
+from recell.notebook.cell_sequence import CellSequence
 from recell.notebook.cell_source import CellSource
 from recell.notebook.dependencies import join_phrases
-from recell.notebook.engine import Engine
 from recell.notebook.report import format_duration
 
 # A rerun of a cell that took fewer seconds than this is not announced.
@@ -22,8 +22,10 @@ class RerunLimitError(RecellError):
 class UneditedReruns:
     """Watches the cells of `sources` above the first one that the notebook's last checkpoint lacks."""
 
-    def __init__(self, engine: Engine, sources: list[CellSource], path: str, limit: float | None) -> None:
-        self._engine, self._sources, self._path, self._limit = engine, sources, path, limit
+    def __init__(
+        self, sequence: CellSequence, sources: list[CellSource], path: str, limit: float | None
+    ) -> None:
+        self._sequence, self._sources, self._path, self._limit = sequence, sources, path, limit
         self._reasons: dict[int, str] = {}
         self._is_announced = False
 
@@ -33,7 +35,7 @@ class UneditedReruns:
             from recell.notebook.planner import plan_cells
 
             plan = plan_cells(
-                self._engine, [source.text for source in self._sources[: len(self._saved_cells)]]
+                self._sequence, [source.text for source in self._sources[: len(self._saved_cells)]]
             )
             self._reasons |= {cell.index: cell.reason for cell in plan if cell.status == "execute"}
             self._check_limit()
@@ -52,7 +54,7 @@ class UneditedReruns:
             and not (cell.record.volatile_reasons or self._is_announced)
         ):
             self._is_announced = True
-            self._engine.emit_notice(
+            self._sequence.emit_notice(
                 f"Cell {index} was not edited but reruns ({reason}), which took {format_duration(duration)} "
                 f"last time. {self._describe_alternative()}"
             )
@@ -60,7 +62,7 @@ class UneditedReruns:
     @cached_property
     def _saved_cells(self) -> list[SavedCell | None]:
         """The last execution of each of those cells, or None for one without code."""
-        cells, checkpoint = self._engine.list_previous_cells(), self._engine.previous_checkpoint
+        cells, checkpoint = self._sequence.list_previous_cells(), self._sequence.previous_checkpoint
         by_source: dict[object, SavedCell] = {cell.record.code: cell for cell in cells}
         if checkpoint and cells and by_source.keys().isdisjoint(source.digest for source in self._sources):
             # Another version of Python or recell gives the same source another digest.
@@ -82,7 +84,7 @@ class UneditedReruns:
             )
 
     def _describe_alternative(self) -> str:
-        checkpoint = self._engine.previous_checkpoint
+        checkpoint = self._sequence.previous_checkpoint
         options = ["--checkpoint", checkpoint.revision] if checkpoint else []
         command = ["recell", "run", self._path, "--from-cell", str(len(self._saved_cells) + 1), *options]
         return f"To keep the saved results instead: {shlex.join(command)}"

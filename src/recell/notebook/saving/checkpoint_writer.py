@@ -14,7 +14,7 @@ from recell.formats.entry import Entry
 from recell.formats.merkle import build_tree
 from recell.formats.records import encode_record
 from recell.notebook.cell_index import SavedCell
-from recell.notebook.engine import Step
+from recell.notebook.cell_sequence import Step
 from recell.notebook.process.settings import use_search_path
 from recell.notebook.records import ContinuationRecord, NotebookSource, ReadKind
 from recell.tracing.scope import suspend_thread

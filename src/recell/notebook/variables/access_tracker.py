@@ -49,7 +49,7 @@ class PassiveListener:
         pass
 
 
-@final  # The hooks of runtime.py compare the exact type of the listener.
+@final  # The hooks of interpreter_state.py compare the exact type of the listener.
 class AccessTracker:
     """The namespace's listener during one cell. It loads each variable at its first read.
 

@@ -4,8 +4,8 @@ import sys
 from collections.abc import Callable
 from typing import Any
 
+from recell.notebook.interpreter_state import InterpreterState
 from recell.notebook.records import CellRecord, IndexLink, Read, ReadKind, get_owner_module
-from recell.notebook.runtime import Runtime
 from recell.notebook.temporary_directories import take_new_directories
 from recell.notebook.variables.access_tracker import AccessTracker
 from recell.notebook.variables.capture import HELD_BY_LIBRARY, VariableChanges, capture_variables
@@ -30,12 +30,12 @@ class CellVariables:
 
     def __init__(
         self,
-        runtime: Runtime,
+        interpreter: InterpreterState,
         tracker: AccessTracker,
         reads: set[Read],
         report_unsaved: Callable[[str], None],
     ) -> None:
-        self._runtime, self._state = runtime, runtime.variables.state
+        self._interpreter, self._state = interpreter, interpreter.variables.state
         self._tracker, self._reads, self._report_unsaved = tracker, reads, report_unsaved
 
     def capture_changes(
@@ -50,7 +50,7 @@ class CellVariables:
         self._add_holding_packages(changes)
         self._read_block_references(changes)
         source_names = [*sorted(tracker.reads), *sorted(changes.values.keys() - tracker.writes)]
-        indexes = self._runtime.variables.indexes.link_groups(
+        indexes = self._interpreter.variables.indexes.link_groups(
             changes.groups, changes.indexes, self._state, source_names
         )
         record.cached_arrays = self._capture_array_caches(indexes, changes)
@@ -63,7 +63,7 @@ class CellVariables:
         return changes
 
     def _distinguish_new_classes(self) -> None:
-        variables = self._runtime.variables
+        variables = self._interpreter.variables
         values = {
             name: variables.namespace.get(name) for name in filter(is_tracked_name, self._tracker.writes)
         }
@@ -75,7 +75,7 @@ class CellVariables:
         self._reads.update(
             Read(kind, f"{link.name} {link.position}")
             for kind in (ReadKind.INDEX_HOLDERS, ReadKind.ARRAY_CACHE)
-            for link, item in self._runtime.variables.indexes.iterate_indexes(
+            for link, item in self._interpreter.variables.indexes.iterate_indexes(
                 self._state, changes.mutated_names
             )
             if is_block_references(item.value) and self._state.hash_aliases(link.name)
@@ -87,7 +87,7 @@ class CellVariables:
         """Return the references of blocks among `indexes` that the cell's result adds to."""
         if not any(map(is_block_references, indexes.values())):
             return []
-        result: Any = self._runtime.shell.displayhook._
+        result: Any = self._interpreter.shell.displayhook._
         parts = search_references(result)[0] if type(result) in (dict, list, tuple) else {id(result): result}
         # A frame that is itself displayed adds no reference.
         objects = [
@@ -100,7 +100,7 @@ class CellVariables:
         """Make each use of an unsaved value a use of the libraries that hold a part of it."""
         for name, variable in (item for group in changes.groups for item in group.variables.items()):
             if variable.error:
-                packages = self._runtime.libraries.objects.find_holding_packages(changes.objects[name])
+                packages = self._interpreter.libraries.objects.find_holding_packages(changes.objects[name])
                 variable.modules = sorted(packages.union(variable.modules))
 
     def _rewrite_holders(self, holders: set[str]) -> bool:
@@ -113,7 +113,7 @@ class CellVariables:
     def _capture_variables(
         self, local_modules: set[str], uses_plots: bool, is_cheap: bool
     ) -> VariableChanges:
-        state, runtime, tracker = self._state, self._runtime, self._tracker
+        state, interpreter, tracker = self._state, self._interpreter, self._tracker
         external_values = collect_external_values(local_modules)
         owner_modules = {name for name in local_modules if name in sys.modules}
         if uses_plots:
@@ -123,18 +123,18 @@ class CellVariables:
         read_names = set(filter(is_tracked_name, tracker.reads))
         read_names |= {name for name in state.external_names if get_owner_module(name) in owner_modules}
         changes = capture_variables(
-            runtime.variables,
+            interpreter.variables,
             read_names,
             tracker.writes,
             external_values,
-            runtime.modules.initial_digests,
-            runtime.modules.initial_resources,
+            interpreter.modules.initial_digests,
+            interpreter.modules.initial_resources,
             self._list_held_objects(is_cheap),
         )
         if any(
             item.error == HELD_BY_LIBRARY for group in changes.groups for item in group.variables.values()
         ):
-            runtime.libraries.internal_writes.retain_names()
+            interpreter.libraries.internal_writes.retain_names()
         bound_names = sorted(read_names & state.bindings.keys())
         changed_names = changes.values.keys() | tracker.writes | changes.mutated_names
         selectors = tracker.parts.get_selectors(read_names - changed_names)
@@ -154,17 +154,17 @@ class CellVariables:
         return changes
 
     def _list_held_objects(self, is_cheap: bool) -> dict[int, object]:
-        runtime = self._runtime
+        interpreter = self._interpreter
         return (
-            runtime.libraries.internal_writes.list_held_objects(is_cheap)
-            | runtime.library_options.list_held_objects()
+            interpreter.libraries.internal_writes.list_held_objects(is_cheap)
+            | interpreter.library_options.list_held_objects()
         )
 
     def _capture_array_caches(
         self, indexes: dict[IndexLink, Any], changes: VariableChanges
     ) -> list[tuple[IndexLink, bytes]]:
         """Return the caches among `indexes` that the cell left filled. Depend on them if they mattered."""
-        monitor = self._runtime.lazy_arrays
+        monitor = self._interpreter.lazy_arrays
         caches = {link: index for link, index in indexes.items() if is_array_cache(index)}
         earlier = {link: cache for link, cache in caches.items() if link.is_earlier}
         saved_ids = changes.collect_object_ids(
@@ -191,7 +191,7 @@ class CellVariables:
         new_names = changes.values.keys() - changes.inherited_names
         held_ids = changes.collect_object_ids(new_names)
         array_uses = [use for name in new_names for use in changes.array_uses[name]]
-        for name, position, _ in self._runtime.variables.indexes.find_changed_indexes(
+        for name, position, _ in self._interpreter.variables.indexes.find_changed_indexes(
             self._state, self._tracker.reads | changes.values.keys(), held_ids, array_uses
         ):
             self._reads.add(Read(ReadKind.INDEX_HOLDERS, f"{name} {position}"))
@@ -202,7 +202,7 @@ class CellVariables:
         """Return the variables that may hold a class or function that the cell mutated."""
         if not changes.mutated_names:
             return set()
-        variables, live = self._state.get_variables(), self._runtime.variables
+        variables, live = self._state.get_variables(), self._interpreter.variables
         class_keys = live.classes.find_mutated_classes()
         holders = {name for key in class_keys for name in self._list_holders(key)}
         for name in sorted(changes.mutated_names & variables.keys()):

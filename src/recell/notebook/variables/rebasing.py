@@ -107,7 +107,7 @@ def rebase_record(
     return rebased, changes
 
 
-def is_worth_rebasing(record: CellRecord, duration: float) -> bool:
+def should_rebase(record: CellRecord, duration: float) -> bool:
     """Return whether loading the earlier groups of `record` is likely to take less than its `duration`."""
     return (
         sum(get_size(group.content) for group, _ in record.earlier_groups if group.content)

@@ -47,7 +47,7 @@ class FreshExecution:
         self._checkpoint = find_checkpoint(session, request.revision)
         run = self._checkpoint.run
         pipeline = CellPipeline(session, run.name, run.namespace, _print_notice, self._start_shell)
-        self._engine, self._executor = pipeline.engine, pipeline.executor
+        self._sequence, self._recorder = pipeline.sequence, pipeline.recorder
         start_tracer().observe(session.get_view())
         self._files = NotebookFiles(session)
         self._resolver = session.evaluator.resolver = SamplingResolver(session, self._files, request)
@@ -79,7 +79,7 @@ class FreshExecution:
     def _verify_cell(
         self, source: CellSource, saved: SavedCell, later_cells: list[SavedCell], result: CellVerification
     ) -> None:
-        executor = self._executor
+        recorder = self._recorder
         source_paths.add_source(source.text)
         hides_files = self._request.hides_guarded_files
         guarded_files = self._checkpoint.notebook.guarded_files if hides_files else []
@@ -93,7 +93,7 @@ class FreshExecution:
             },
         )
         self._resolver.begin_cell(saved, result)
-        cell, error = run_cell(self._shell, executor, self._sources, result.index)
+        cell, error = run_cell(self._shell, recorder, self._sources, result.index)
         description = f"{type(error).__name__}: {error}" if error and not saved.record.has_failed() else ""
         if cell and not saved.record.volatile_reasons and (failed_count := cell.tasks.get_counts().failed):
             description = description or f"{failed_count} failed tasks"
@@ -106,7 +106,7 @@ class FreshExecution:
         saved_messages = load_record(self._session.store, saved.record.outputs, list[Message])
         if cell is None:  # It has a syntax error, as it had in the checkpoint.
             return
-        capture, counts = executor.capture_cell(cell, error), cell.tasks.get_counts()
+        capture, counts = recorder.capture_cell(cell, error), cell.tasks.get_counts()
         result.task_count, result.executed_task_count = counts.submitted, counts.executed
         result.has_unseeded_draws |= capture.record.has_unseeded_draws
         fresh_groups = capture.record.groups
@@ -117,13 +117,13 @@ class FreshExecution:
         result.differences += compare_outputs(saved_messages, capture.messages, not counts.submitted)
         if hides_files:  # The cell took another branch than `saved`.
             result.differences = list(filter(self._files.is_guarded, result.differences))
-        executor.append_cell(result.index, source.text, capture, executor.save_values(capture))
+        recorder.append_cell(result.index, source.text, capture, recorder.save_values(capture))
 
     def _compare_variables(self, saved: CellRecord, fresh: CellRecord, result: CellVerification) -> None:
         """Add the differences to `result`, and give `fresh` the saved groups of those that can be loaded."""
         self._saved_state, fresh_state = (
             state.apply_record(record, Origin(result.index, "", state))
-            for state, record in ((self._saved_state, saved), (self._engine.state, fresh))
+            for state, record in ((self._saved_state, saved), (self._sequence.state, fresh))
         )
         differing_names = set()
         for name in dict.fromkeys(saved.list_written_names() + fresh.list_written_names()):

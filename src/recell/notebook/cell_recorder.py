@@ -33,10 +33,11 @@ from recell.formats.volatility import IN_PLACE_KINDS, VolatileKind, VolatileReas
 from recell.libraries.configuration_files import MATPLOTLIB_FILE_NAME
 from recell.notebook.cell_execution import CellCapture, CellExecution
 from recell.notebook.cell_index import Miss, SavedCell, build_reads_tree, create_unindexed_cell
+from recell.notebook.cell_sequence import CellSequence, Step
 from recell.notebook.cell_source import CellSource
 from recell.notebook.dataset_versions import find_version_error, mark_replaced_inputs
 from recell.notebook.dependencies import join_phrases
-from recell.notebook.engine import Engine, Step
+from recell.notebook.interpreter_state import InterpreterState
 from recell.notebook.invalid_files import CellFileChanges
 from recell.notebook.ipython.directory_history import DirectoryHistory
 from recell.notebook.ipython.output_history import find_history_holders, provide_output_history
@@ -59,13 +60,12 @@ from recell.notebook.replay.unused_settings import find_unused_settings
 from recell.notebook.report import CellReport, TaskGroupReport, TaskReport
 from recell.notebook.reporting.task_explanations import explain_task_groups
 from recell.notebook.restored_datasets import opened_versions
-from recell.notebook.runtime import Runtime
 from recell.notebook.saving.forced_execution import ForcedExecution, select_invalidation_markers
 from recell.notebook.state import Binding, Origin, State
 from recell.notebook.temporary_directories import record_exclusive_directories
 from recell.notebook.updated_inputs import record_existing_files
 from recell.notebook.variables.capture import retry_serialization
-from recell.notebook.variables.rebasing import is_worth_rebasing, rebase_record
+from recell.notebook.variables.rebasing import rebase_record, should_rebase
 from recell.notebook.variables.value_description import is_widget
 from recell.tracing.environment.variables import withheld_variables
 from recell.tracing.hooks.faults import INTERRUPTED
@@ -106,7 +106,7 @@ class RunningCell:
     forced_execution: ForcedExecution | None
     start_time: float = field(default_factory=time.monotonic)
     task_groups: list[TaskGroupReport] = field(default_factory=list)
-    log: AccessLog = field(default_factory=AccessLog)  # Is set by `Executor.capture_cell`.
+    log: AccessLog = field(default_factory=AccessLog)  # Is set by `CellRecorder.capture_cell`.
 
     def report_tasks(self, report: CellReport) -> None:
         counts = self.tasks.get_counts()
@@ -114,34 +114,36 @@ class RunningCell:
         report.task_groups = self.task_groups
 
 
-class Executor:
+class CellRecorder:
     """The stages of a cell's execution, around the shell's own: begin, stop, capture, build, append."""
 
-    def __init__(self, engine: Engine, shell: TrackedShell, supervisor: Supervisor | None) -> None:
-        self._engine = engine
-        self._session = session = engine.session
+    def __init__(self, sequence: CellSequence, shell: TrackedShell, supervisor: Supervisor | None) -> None:
+        self._sequence = sequence
+        self._session = session = sequence.session
         self._shell = shell
         export_force_id_path()  # A replay can start a process before any cell executes.
         self._running_tasks: list[TaskLog] = []
         self._live_bindings = weakref.WeakSet[Binding]()
-        shell.is_bound = lambda name: name in engine.state.bindings
+        shell.is_bound = lambda name: name in sequence.state.bindings
         integration.install()
-        install_hooks()  # The runtime's source loader must be outermost: a staging tracer skips inner ones.
+        install_hooks()  # The source loader must be outermost: a staging tracer skips inner ones.
         # The extension examines the files of all new modules, whichever cell happens to be running.
         wrap_function("IPython.extensions.autoreload", "ModuleReloader.filename_and_mtime", call_untraced)
-        self.runtime = Runtime(
+        self.interpreter = InterpreterState(
             shell,
             session.store,
             session.directory,
-            engine.process_settings,
+            sequence.process_settings,
             self._isolate_files,
             self._isolate_imports,
-            engine.emit,
-            engine.is_interactive,
+            sequence.emit,
+            sequence.is_interactive,
         )
-        self.runtime.find_unused_settings = lambda origin, names: find_unused_settings(engine, origin, names)
-        self.runtime.libraries.has_absent_inputs = lambda: bool(engine.index.used_assumptions)
-        self.runtime.accumulated_states.append(DirectoryHistory(shell, session.directory))
+        self.interpreter.find_unused_settings = lambda origin, names: find_unused_settings(
+            sequence, origin, names
+        )
+        self.interpreter.libraries.has_absent_inputs = lambda: bool(sequence.index.used_assumptions)
+        self.interpreter.accumulated_states.append(DirectoryHistory(shell, session.directory))
         start_unfiltered_thread()
         self._tracer = start_tracer(supervisor)
 
@@ -149,17 +151,17 @@ class Executor:
         self, sources: Sequence[CellSource], predicted_state: State, is_finished: Callable[[], bool]
     ) -> None:
         """Between cells, import what `sources` would need in `predicted_state`, until `is_finished()`."""
-        state = self._engine.state
-        if not any(map(self.runtime.replayer.needs_setup, state.library_origins)):
+        state = self._sequence.state
+        if not any(map(self.interpreter.replayer.needs_setup, state.library_origins)):
             with contextlib.suppress(ContentMissingError):  # The first cell that executes handles it.
-                self.runtime.synchronize_process(state)
-                EarlyImports(self.runtime, predicted_state, sources).import_between_cells(is_finished)
+                self.interpreter.synchronize_process(state)
+                EarlyImports(self.interpreter, predicted_state, sources).import_between_cells(is_finished)
 
     def prepare_process(self) -> None:
-        """Bring files, libraries and the shell to the engine's state."""
-        self._engine.files.apply_deletions()
-        self.runtime.synchronize_process(self._engine.state)
-        self.runtime.variables.load_variables(self._list_transformer_globals())
+        """Bring files, libraries and the shell to the sequence's state."""
+        self._sequence.files.apply_deletions()
+        self.interpreter.synchronize_process(self._sequence.state)
+        self.interpreter.variables.load_variables(self._list_transformer_globals())
 
     def begin_cell(
         self, index: int, source: CellSource, later_sources: Sequence[CellSource] = ()
@@ -168,22 +170,22 @@ class Executor:
 
         Its waits for tasks are used for the deferred imports that the cells `later_sources` may need.
         """
-        markers = select_invalidation_markers(self._engine.index, self._engine.name, source)
+        markers = select_invalidation_markers(self._sequence.index, self._sequence.name, source)
         assumptions = self._session.assumptions
         assumptions.omitted_outputs.reused_paths.clear()
         assumptions.omitted_outputs.select_unwritten_reads = lambda observations: select_unwritten_reads(
-            assumptions, self._engine.state, observations
+            assumptions, self._sequence.state, observations
         )
         self.prepare_process()
         opened_versions.clear()
-        history_names = provide_output_history(self.runtime, self._engine.steps, source)
-        earlier_jobs = self.runtime.background_work.list_writers()
-        execution = CellExecution(self.runtime, self._engine.state, source)
+        history_names = provide_output_history(self.interpreter, self._sequence.steps, source)
+        earlier_jobs = self.interpreter.background_work.list_writers()
+        execution = CellExecution(self.interpreter, self._sequence.state, source)
         view = capture_view(self._session.directory)
         with contextlib.ExitStack() as scopes, contextlib.ExitStack() as file_scope:
             changes = file_scope.enter_context(CellFileChanges()) if self._session.assumptions else None
             scopes.callback(execution.stop_observing)
-            execution.tracker.read_variables(find_history_holders(self.runtime, history_names))
+            execution.tracker.read_variables(find_history_holders(self.interpreter, history_names))
             execution.tracker.read_variables(self._list_transformer_globals())
             tasks = scopes.enter_context(self._session.record_tasks())
             forced = None
@@ -193,9 +195,9 @@ class Executor:
             self._running_tasks.append(tasks)
             scopes.callback(self._running_tasks.remove, tasks)
             scopes.enter_context(self._tracer.observe(view))
-            guard = InputGuard(self._engine, self.runtime, source, execution.tracker)
+            guard = InputGuard(self._sequence, self.interpreter, source, execution.tracker)
             scopes.enter_context(guard.watch_writes())
-            imports = EarlyImports(self.runtime, self._engine.state, later_sources)
+            imports = EarlyImports(self.interpreter, self._sequence.state, later_sources)
             scopes.enter_context(use_idle_work(imports.import_in_cell))
             if history_names:
                 mark_volatile(
@@ -225,18 +227,20 @@ class Executor:
 
     def _check_dataset_versions(self, cell: RunningCell) -> None:
         """Fail the stopped `cell` if a restored dataset gave it the data of a replacing file."""
-        if self.runtime.replayer.failure or isinstance(self._shell.cell_error, KeyboardInterrupt):
+        if self.interpreter.replayer.failure or isinstance(self._shell.cell_error, KeyboardInterrupt):
             return
         names = cell.execution.tracker.reads
-        mark_replaced_inputs(self._engine, names, self._tracer.log or AccessLog())
-        if error := find_version_error(self._engine, names, opened_versions, cell.tasks, self._live_bindings):
-            self.runtime.replayer.failure = self._shell.cell_error = error
+        mark_replaced_inputs(self._sequence, names, self._tracer.log or AccessLog())
+        if error := find_version_error(
+            self._sequence, names, opened_versions, cell.tasks, self._live_bindings
+        ):
+            self.interpreter.replayer.failure = self._shell.cell_error = error
             self._shell.showtraceback((type(error), error, None), exception_only=True)
 
     def _stop_and_wait(self, cell: RunningCell, timeout: float | None) -> bool:
         with cell.scopes:
-            self.runtime.modules.import_reachable_modules()
-            cell.execution.tracker.read_variables(self.runtime.background_work.record_busy_jobs())
+            self.interpreter.modules.import_reachable_modules()
+            cell.execution.tracker.read_variables(self.interpreter.background_work.record_busy_jobs())
         if isinstance(self._shell.cell_error, KeyboardInterrupt) or INTERRUPTED in cell.execution.faults:
             cell.tasks.cancel()
         try:
@@ -292,7 +296,7 @@ class Executor:
         """Return what the stopped `cell` looked for, also through its failed tasks and earlier imports."""
         searches = [*log.inputs, *list_failed_requests(log), *iterate_failed_searches(cell.tasks.batches)]
         records = (
-            step.cell.record for step in self._engine.steps if step.cell.record.code == cell.source.digest
+            step.cell.record for step in self._sequence.steps if step.cell.record.code == cell.source.digest
         )
         # A kernel repeats the cell that loads the withheld variables.
         if withheld_variables and not any(list_unsaved_variables(item.settings.items()) for item in records):
@@ -308,9 +312,9 @@ class Executor:
     def capture_cell(self, cell: RunningCell, error: BaseException | None = None) -> CellCapture:
         """Describe the stopped `cell`, which raised `error` if one is given, and save its written files."""
         messages = self._shell.output_recorder.get_messages()
-        log, earlier_cells = self._tracer.log, (step.cell for step in self._engine.steps)
+        log, earlier_cells = self._tracer.log, (step.cell for step in self._sequence.steps)
         updates = convert_updates(
-            log, lambda: self._engine.files.get_outputs(earlier_cells), self._session.digests
+            log, lambda: self._sequence.files.get_outputs(earlier_cells), self._session.digests
         )
         capture = cell.execution.capture_cell(messages, log, cell.view, self._session.digests)
         add_updated_inputs(capture.trace, updates)
@@ -340,7 +344,7 @@ class Executor:
         )
         if error is not None or any(message.type == "error" for message in messages):
             capture.record.volatile_reasons.insert(0, EXCEPTION_REASON)
-        capture.record.volatile_reasons += self.runtime.replayer.list_volatile_reasons(capture.record)
+        capture.record.volatile_reasons += self.interpreter.replayer.list_volatile_reasons(capture.record)
         reasons = [
             item for item in capture.record.volatile_reasons if item.kind is not VolatileKind.UNSAVED_VARIABLE
         ]
@@ -348,8 +352,8 @@ class Executor:
             capture.record.volatile_reasons and not reasons and not cell.tasks.batches
         ):
             _identify_changes_by_inputs(capture)
-        self.runtime.replayer.add_execution(capture.initial_state, capture.record)
-        if failure := self.runtime.replayer.failure:
+        self.interpreter.replayer.add_execution(capture.initial_state, capture.record)
+        if failure := self.interpreter.replayer.failure:
             capture.record.volatile_reasons.append(VolatileReason(failure.reason))
         files = BatchedFiles(self._session.store, self._session.store.put_trees)
         record_exclusive_directories(capture.record, capture.trace.writes, cell.view)
@@ -366,11 +370,11 @@ class Executor:
     def list_unrepeatable_changes(self, first_index: int, cell: RunningCell | None) -> list[str]:
         """Describe what keeps the cells from `first_index` to the failed `cell` from executing again."""
         log = self._tracer.log or AccessLog()
-        accesses = collect_accesses(self._engine, log, cell.tasks, cell.view) if cell else None
-        return list_unrepeatable_changes(self._engine, first_index, accesses)
+        accesses = collect_accesses(self._sequence, log, cell.tasks, cell.view) if cell else None
+        return list_unrepeatable_changes(self._sequence, first_index, accesses)
 
     def build_cell(self, capture: CellCapture, cell: RunningCell | None) -> SavedCell:
-        """Wait for the tasks of `cell`, and return `capture` in the form that `Engine.store_cell` takes."""
+        """Wait for the tasks of `cell`, and return `capture` as `CellSequence.store_cell` takes it."""
         record, trees = capture.record, list(capture.variables.trees)
         observations, effects, task_tree = set(capture.trace.observations), capture.effects, NO_CONTENT
         if cell is not None:
@@ -393,17 +397,17 @@ class Executor:
             record.task_count = cell.tasks.get_counts().submitted
             describe_change = self._session.create_validator().describe_change
             cell.task_groups = explain_task_groups(
-                summary.groups, self._engine.list_earlier_records(), describe_change
+                summary.groups, self._sequence.list_earlier_records(), describe_change
             )
             record.task_components = {group.name: group.components for group in summary.groups}
         if cell is not None:
             trace = capture.trace
             observations = seal_urls(observations, trace.observations, cell.view, bool(trace.changed_inputs))
-        is_latest = cell is not None and self._engine.state is capture.initial_state
+        is_latest = cell is not None and self._sequence.state is capture.initial_state
         if is_latest and record.has_volatile_kind(*IN_PLACE_KINDS):
             paths = self._tracer.log.modified_in_place if self._tracer.log else []
-            earlier_cells = (step.cell for step in self._engine.steps)
-            updates = self._engine.files.save_updated_outputs(earlier_cells, effects, paths)
+            earlier_cells = (step.cell for step in self._sequence.steps)
+            updates = self._sequence.files.save_updated_outputs(earlier_cells, effects, paths)
             effects, record.updated_files = [*effects, *updates], [item.path for item in updates]
         # Timings vary, and so does the order in which tasks print.
         if record.has_values_without_content() and not (record.task_count or has_timings(capture.messages)):
@@ -453,10 +457,10 @@ class Executor:
     def begin_idle_period(self) -> CellExecution:
         """Start observing the code that runs between cells. Its file accesses are not traced."""
         try:
-            self.runtime.synchronize_process(self._engine.state)
+            self.interpreter.synchronize_process(self._sequence.state)
         except ReplayError:  # The next cell reports it, and the failed replay is not repeated.
-            self.runtime.synchronize_process(self._engine.state)
-        execution = CellExecution(self.runtime, self._engine.state, CellSource(""))
+            self.interpreter.synchronize_process(self._sequence.state)
+        execution = CellExecution(self.interpreter, self._sequence.state, CellSource(""))
         execution.tracker.resume_observing(sys.maxsize)
         return execution
 
@@ -465,52 +469,52 @@ class Executor:
         execution.stop_observing()
         if "IPython.extensions.autoreload" in sys.modules:
             # The extension patches functions in place, without executing their module.
-            self.runtime.modules.reloaded_names += (edited_names := adopt_edited_sources())
-            self.runtime.modules.edited_names.update(edited_names)
+            self.interpreter.modules.reloaded_names += (edited_names := adopt_edited_sources())
+            self.interpreter.modules.edited_names.update(edited_names)
         if not (has_new_settings or execution.has_accessed_state()):
             return None
         capture = execution.capture_cell(
             [], None, capture_view(self._session.directory), self._session.digests
         )
-        self.runtime.replayer.add_execution(capture.initial_state, capture.record)
+        self.interpreter.replayer.add_execution(capture.initial_state, capture.record)
         return capture if capture.record.list_written_names() or capture.record.settings else None
 
     def append_cell(self, index: int, source: str, capture: CellCapture, saved: SavedCell) -> Step:
         """Make `saved` the next step, keeping those live values of `capture` that equal its groups."""
         if saved.record is capture.record:
-            step = self._engine.append_step(index, source, saved, capture.messages)
+            step = self._sequence.append_step(index, source, saved, capture.messages)
         else:
-            step = self._engine.adopt_cell(index, source, saved)
-            self.runtime.replayer.substitute_execution(capture.record, saved.record)
+            step = self._sequence.adopt_cell(index, source, saved)
+            self.interpreter.replayer.substitute_execution(capture.record, saved.record)
         if capture.record.has_volatile_kind(VolatileKind.MODIFIED_FILE):
-            self._engine.completed_work.updating_indexes.add(index)
+            self._sequence.completed_work.updating_indexes.add(index)
         self._live_bindings.update(self._keep_live_values(step, capture))
         return step
 
     def discard_cell(self, cell: RunningCell) -> None:
         """Drop the live values that `cell` accessed, because it will not become a step."""
-        bindings, tracker = self._engine.state.bindings, cell.execution.tracker
+        bindings, tracker = self._sequence.state.bindings, cell.execution.tracker
         names = bindings.keys() & (tracker.reads | tracker.writes)
-        self.runtime.variables.discard_values(bindings[name] for name in names)
+        self.interpreter.variables.discard_values(bindings[name] for name in names)
 
     def take_replay_failure(self) -> ReplayError | None:
         """Return why a replay that the last cell needed was not possible. Its cells will then execute."""
-        failure, self.runtime.replayer.failure = self.runtime.replayer.failure, None
+        failure, self.interpreter.replayer.failure = self.interpreter.replayer.failure, None
         if failure is not None:
-            self._engine.require_execution(failure)
+            self._sequence.require_execution(failure)
         if isinstance(failure, RepeatedImportError | DatasetVersionError):
             # The new execution must not lose a race to the saved one, whose objects cannot be rebuilt.
-            self._discard_saved_cells(step for step in self._engine.steps if step.origin in failure.origins)
+            self._discard_saved_cells(step for step in self._sequence.steps if step.origin in failure.origins)
         return failure
 
     def discard_required_cells(self) -> None:
         """Make the next run execute the cells that this one cannot replay."""
-        codes = self._engine.required_executions
-        self._discard_saved_cells(step for step in self._engine.steps if step.cell.record.code in codes)
+        codes = self._sequence.required_executions
+        self._discard_saved_cells(step for step in self._sequence.steps if step.cell.record.code in codes)
 
     def _discard_saved_cells(self, steps: Iterable[Step]) -> None:
         """Keep those that lack their inputs, as imported cells may, because they cannot execute here."""
-        index = self._engine.index
+        index = self._sequence.index
         for step in steps:
             if not (step.is_unchecked or index.has_absent_file(step.cell.entry, includes_variables=True)):
                 index.discard_cell(step.cell)
@@ -522,25 +526,25 @@ class Executor:
             candidate is None
             or candidate.record.logged_texts
             or candidate.record.exclusive_directories
-            or not is_worth_rebasing(candidate.record, candidate.entry.duration)
+            or not should_rebase(candidate.record, candidate.entry.duration)
         ):
             return miss
         try:
-            self.runtime.synchronize_process(self._engine.state)
-            rebased = rebase_record(candidate.record, self.runtime.variables, self._session.store)
+            self.interpreter.synchronize_process(self._sequence.state)
+            rebased = rebase_record(candidate.record, self.interpreter.variables, self._session.store)
             if rebased is None:
                 return miss
             record, changes = rebased
             entry = replace(candidate.entry, result=_add_tree(changes.trees, record.encode()))
             unsaved = SavedCell(record, entry, unsaved_trees=[*changes.trees, build_reads_tree(record)])
-            step = self._engine.adopt_cell(index, source.text, self._engine.store_cell(unsaved))
+            step = self._sequence.adopt_cell(index, source.text, self._sequence.store_cell(unsaved))
         except (ContentMissingError, SerializationError):
             return miss
         return step
 
     def _list_transformer_globals(self) -> set[str]:
         """Return the variables that may be used to transform a cell, which precedes its observation."""
-        state, shell = self._engine.state, self._shell
+        state, shell = self._sequence.state, self._shell
         if not (shell.ast_transformers or shell.input_transformers_post):
             return set()
         return state.find_global_closure(filter(str.isidentifier, state.callback_names))
@@ -557,17 +561,19 @@ class Executor:
         }
         for binding in values:
             for name in binding.group.variables:
-                self.runtime.variables.indexes.add_variable(binding, name, changes.indexes[name])
-        self.runtime.variables.discard_values(changes.mutated_bindings)
-        self.runtime.adopt_values(step.origin, step.state, values)
+                self.interpreter.variables.indexes.add_variable(binding, name, changes.indexes[name])
+        self.interpreter.variables.discard_values(changes.mutated_bindings)
+        self.interpreter.adopt_values(step.origin, step.state, values)
         return list(values)
 
     def _isolate_imports(self, origin: Origin) -> contextlib.AbstractContextManager[None]:
-        return isolate_imports(self._engine, self._tracer, self.runtime.background_work, origin)
+        return isolate_imports(self._sequence, self._tracer, self.interpreter.background_work, origin)
 
     def _isolate_files(self, origin: Origin) -> contextlib.AbstractContextManager[None]:
         has_tasks = any(tasks.batches for tasks in self._running_tasks)
-        return isolate_files(self._engine, self._tracer, self.runtime.background_work, has_tasks, origin)
+        return isolate_files(
+            self._sequence, self._tracer, self.interpreter.background_work, has_tasks, origin
+        )
 
 
 def _identify_changes_by_inputs(capture: CellCapture) -> None:

@@ -1,6 +1,6 @@
 """The sequence of cells in one kernel: restoring them from the index, and explaining why not.
 
-Nothing here imports IPython, the serializer or a user's library. executor.py adds execution.
+Nothing here imports IPython, the serializer or a user's library. cell_recorder.py adds execution.
 """
 
 import contextlib
@@ -77,7 +77,7 @@ class Step:
         return CellSource(self.origin.source).syntax_digest
 
 
-class Engine:
+class CellSequence:
     """Advances `state` one cell at a time for the notebook `name`. pipeline.py describes the other arguments.
 
     Construction makes the session's directory the working directory and a source of imports.

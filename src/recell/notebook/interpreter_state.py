@@ -87,7 +87,7 @@ class AccumulatedState(Protocol):
         """Return the changed settings, and the names of those whose earlier value had an effect."""
 
 
-class Runtime:
+class InterpreterState:
     """There is one per process, created when the first cell has to execute.
 
     A cell is replayed inside the context `isolate_files(origin)`, and its local modules are imported inside

@@ -32,3 +32,17 @@ The rest are limits in the manual. They have no expected failure, because no cha
 A hit reproduces content. It creates a missing parent, does not raise `SameFileError`, and below a default ACL keeps the mode of a file that it
 replaces. Each of these would need the state of an output as an input. For parents that was [tried](bugs/reused-write-created-its-parent.md), and deleting the
 outputs then reran the tasks that made them. No content is wrong in these cases, so they are defined as the meaning of a hit.
+
+## State and identity
+
+Two changes to native state [had a visible trigger](bugs/native-state-change-is-missed.md). These have none that ordinary notebooks lack.
+
+| Case | Argument | The only covering rule, and its cost |
+| --- | --- | --- |
+| An expensive cell changes a C global, or a descriptor's offset | The first is a write to memory without any call. The second is the effect of every `read`. | Every expensive use is a change. That was [tried](bugs/native-state-change-is-missed.md), and unrelated edits executed expensive cells. |
+| A library finds another through an alias of `sys.modules` | It is a lookup in a plain dictionary, by code whose source does not show which dictionary. | Every cell uses every imported library, so each edit replays all their changes. |
+| A default `fill_value` that masked arrays share | numpy stores the default at its first read, and shares it with the arrays derived afterwards. In plain Python, a read thus changes what a later assignment does. The assignment is visible, but by then the arrays were saved apart. | Each first read is a mutation. That was [tried](bugs/restored-masked-array-loses-shared-fill-value.md), and adding `values.filled()` executed all later readers. |
+| A write to an index's array, and an earlier slice of the index | pandas defines an index as immutable. When the slice is saved, nothing shows that a later cell will write. | All slices of an index are saved as one group, so an edit of one selection executes the others. |
+| Identity and locks in a Dask graph | Tasks run in other processes, possibly on another day. | The graph runs in the kernel, without reuse. |
+
+The last three are defined as semantics: content is reproduced, and sharing only where the manual says so.

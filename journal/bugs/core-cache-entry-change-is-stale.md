@@ -13,6 +13,6 @@ module that calls it.
 
 **Test.** `cached_native_object` in `tests/reruns/cases/hidden_state.toml`.
 
-**Cost.** Such a cell is replayed. An entry that is returned through more calls, or to an alias of the function, is not
+**Cost.** Such a cell is replayed. An entry that is returned through more calls is not
 seen. Putting every cheap user of the core in its lineage would cover that, but would replay earlier cells after every
 edit.

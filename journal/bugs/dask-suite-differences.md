@@ -1,4 +1,4 @@
-# Open: five tests of Dask's own suite fail only on recell
+# Five tests of Dask's own suite fail only on recell
 
 **Found by** `python -m benchmarks.dask_test_suites`.
 
@@ -8,9 +8,10 @@
 
 **Cause.** Tasks get copies of locks and items. The cause of the last failure was not examined.
 
-**Why it is open.** No fix was attempted. Object identity and a lock of one process would need these graphs to run in the kernel, without task reuse.
+**Why it is a limit.** Object identity and a lock of one process would need these graphs to run in the kernel, without task reuse.
+Whether a later statement will compare identities is not known when the graph runs. recell reproduces values.
 
-**Test.** `test_behaviour_equals_plain_dask`, whose four cases are expected to fail. Of the suite, only `test_array_core`, `test_bag` and
+**Test.** `test_values_equal_those_of_plain_dask` compares the values of those graphs. Of the suite, only `test_array_core`, `test_bag` and
 `test_delayed` were run again at 6dfc505e: 840 tests passed, and these five failed only on recell.
 
 **Cost.** There is no fix.

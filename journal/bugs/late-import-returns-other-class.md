@@ -11,7 +11,7 @@
 **Enums.** A member cannot be replaced, so the module's import gets the equal copy in place of the enum that it defines.
 A saved variable that is loaded after the import is decoded again with the module's enum (`test_enum_of_a_late_import_is_that_of_the_client`).
 
-**Still open.** That fix fails for an enum whose methods read globals, its own name included. When the module defines the enum, those have no final values to compare,
+**Still open.** That fix fails for an enum whose methods read globals other than the enum, which is bound early for the comparison. When the module defines the enum, those have no final values to compare,
 and the copy's methods would keep the task's. That case of the test is expected to fail.
 
 **Test.** `test_result_of_a_late_import_has_the_class_of_the_client` in `tests/execution/test_task_imports.py`.

@@ -16,4 +16,29 @@ a newly built dataframe that equals a live loaded one is checked like it.
 
 **Test.** `test_file_that_changes_after_the_load_is_refused_at_the_computation` in `tests/dask_integration/test_bound_inputs.py`.
 
-**Later.** Optimized copies are [checked too](optimized-dataframe-read-later-change.md). A change after pickling or during the computation is still unnoticed.
+**Later.** Optimized copies are [checked too](optimized-dataframe-read-later-change.md).
+
+## A change during the computation
+
+Repeating the comparison of digests afterwards would miss a file that is rewritten with the same content, and that a task read when it was half
+written. So `compute` and `persist` compare the inode, size and times of the inputs before and after. The hook is the `repack` function that both get
+from `unpack_collections`, since a script may have imported them before the load. A call that returns futures waits for them first, but only if its
+graph has a loaded part. An asynchronous `distributed.Client` cannot block, and is still checked only at submission.
+
+The test of futures showed a further gap: `delayed(function)(bag)` holds an optimized copy of the bag, which had lost its checks. It now inherits them.
+
+The cost is two more `stat` calls for each input and computation, and that `Client.compute` of such a value blocks. It was not measured.
+
+## A file that the run never read
+
+It has no recorded content, so it gets the rule of an unread Zarr chunk: its change time must precede the commit. The question was which files those are.
+
+| Candidates | Outcome |
+| --- | --- |
+| The files that the run's Dask cells probed | Failed both ways. `read_text` of one path makes no system call, and a glob probes every entry of its directory, the notebook included. |
+| The `OpenFile` objects that the search for a variable's references finds | Found none, because that search has a bounded depth. |
+| Every string in the graph that names a file | Not built. The output path of a delayed write would refuse its second computation. |
+| Each `OpenFile` for reading in Dask's own objects, and each string there that the run probed as a file | Chosen. It covers text, CSV and Parquet partitions, for one walk over the graph when it loads. |
+
+Two limits remain. A path that only a user function opens leaves no trace in a run that never called it, and may as well be an output. The times of an
+import's site say nothing, so only a recorded size is compared there.

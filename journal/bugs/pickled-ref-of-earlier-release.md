@@ -10,8 +10,8 @@
 pickled stored content. A false match names no blob, so it keeps nothing.
 
 **Still open.** Larger groups and task results of over 512 bytes are not scanned, because every cycle would read all old data. Pickle protocols
-below 3 encode the bytes, and old bytes that a new cell saves again get no link. `export` does not scan; that was not attempted.
+below 3 encode the bytes, and old bytes that a new cell saves again get no link. `export` scans the same variables as `gc`.
 
-**Test.** `tests/compatibility/test_pickled_refs.py`, on a store that 0.2.0 wrote, with three expected failures.
+**Test.** `tests/compatibility/test_pickled_refs.py`, on a store that 0.2.0 wrote, with two expected failures.
 
 **Cost.** Each cycle reads those variables until their runs are pruned. Not measured.

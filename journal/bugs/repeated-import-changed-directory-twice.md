@@ -10,8 +10,8 @@
 
 **Test.** `test_import_is_repeated_in_the_directory_where_it_began[inside]` in `tests/notebook/test_repeated_imports.py`.
 
-**Still open.** An entry that the module appends to `sys.path` appears twice (`test_repeated_import_adds_its_path_once`).
+**The same for `sys.path`.** An entry that the module added appeared twice. A repeated import now drops the occurrences that it adds of an entry which was
+already there (`test_repeated_import_adds_its_path_once`). Resetting the whole list was rejected: it would drop a library's vendored packages, and the
+path that a module derives from `__file__` in a copy of the project.
 
-**Cost.** A repeated import changes the working directory before and afterwards; not measured.
-
-**Attempts.** None is recorded for what remains open.
+**Cost.** A repeated import changes the working directory before and afterwards, and compares two short lists; not measured.

@@ -1,4 +1,4 @@
-# Open: a restored cell loses `pool` in `dask.config`
+# A restored cell lost `pool` in `dask.config`
 
 **Found by** the fix of [the scheduler setting](restored-cell-lost-dask-scheduler.md).
 
@@ -6,8 +6,9 @@
 
 **Cause.** `pool`, `cache` and `callbacks` are no options, so a cell's record omits them.
 
-**Why it is open.** No fix was attempted. A pool cannot be saved, so its cell would have to run every time.
+**Fix.** `pool` is an option like `scheduler`: cells record it, and tasks do not adopt it. A pool cannot be saved, so the existing rule for such
+values makes its cell volatile. `cache` and `callbacks` hold what Dask itself writes during a computation, and stay no options.
 
-**Test.** `test_edited_cell_uses_the_restored_pool`, expected to fail.
+**Test.** `test_edited_cell_uses_the_configured_pool` and `test_pool_setting_keeps_the_reuse_of_later_cells`.
 
-**Cost.** There is no fix.
+**Cost.** The cell that sets the pool executes in every run. Later cells are restored.

@@ -12,7 +12,7 @@ its changes to notebook variables. An edit of the scheduler's name executed no l
 **Test.** `tests/dask_integration/test_scheduler_setting.py`.
 
 **Cost.** An edit of the scheduler executes the cells that read it. A cell that sets one that cannot be saved, such as a
-`ThreadPoolExecutor`, runs every time; later cells are still restored. `pool`, `cache` and `callbacks` are still no options.
+`ThreadPoolExecutor`, runs every time; later cells are still restored. So does one that sets [`pool`](restored-cell-loses-dask-pool.md).
 
 A second Run All in one kernel now executes the cell that selects the scheduler, and the Dask cells above it, so it fails for a partner
 without their inputs. The independent test of this fix found that. `dask.config.set` reads the previous value, which it keeps in order

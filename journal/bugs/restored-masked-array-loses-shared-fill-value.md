@@ -15,6 +15,7 @@
 **Cost.** A fill value that equals the default is still not shared. numpy stores it at the first read, so saving it
 would make each read a mutation.
 
-**Failed attempt.** Linking a stored default too made `tests/known_bugs/scripts/reruns/copied_value_behaves_differently.py --fill-value` pass.
+**Failed attempt.** Linking a stored default too gave the right answer.
 But adding `values.filled()` to a cell then executed the later readers of `values`, as
 `read_of_default_fill_value_is_no_change` shows. That is far more common, so the change was undone.
+This is now [the meaning of a restored value](../limits-of-observation.md#state-and-identity).

@@ -19,7 +19,7 @@ them again. A read-only array joins nothing.
 **Cost.** Each cell hashes the labels of the variables that it read once more. If that array holds objects, an
 edit of one derivation executes its siblings. A slice of the index that was saved before that is not reached.
 
-**Open case.** The earlier slice: `tests/known_bugs/scripts/reruns/copied_value_behaves_differently.py --index-slice`, which is expected to fail.
+**Limit.** The earlier slice is [a copy](../limits-of-observation.md#state-and-identity).
 
-**Failed attempt.** Linking all indexes with one memory owner made that script pass. A slice that was restored before a cell took the array still had
+**Failed attempt.** Linking all indexes with one memory owner fixed a slice of the same run. A slice that was restored before a cell took the array still had
 memory of its own, and gave the old labels. The links would have changed the record of every pandas and xarray variable for half a fix, so they were undone.

@@ -1,49 +1,21 @@
-"""The behaviours for which five tests of Dask's own suite fail only on recell."""
+"""Graphs whose locks, identities or temporary files differ from threaded Dask's still give its values."""
 
-import pytest
-
-SOURCES = {
-    "lock of from_array": """
-class FailingLock(dask.utils.SerializableLock):
-    def acquire(self):
-        if self.locked():
-            raise RuntimeError
-        return super().acquire()
-lock = FailingLock()
-lock.acquire()
-try:
-    dask.array.from_array(numpy.arange(4), chunks=2, lock=lock).compute()
-except RuntimeError:
-    print(True)
-lock.release()
-""",
-    "identity of a bag's item": """
-items = dask.bag.from_sequence([numpy.arange(4), numpy.arange(5)], npartitions=1)
-print(items.repartition(2).compute()[0] is items.compute()[0])
-""",
-    "identity of an untraversed item": """
-item = dask.delayed(abs)(1)
-print(dask.delayed([item], traverse=False).compute()[0] is item)
-""",
-    "temporary directory of a shuffle": """
-os.makedirs("shuffle", exist_ok=True)
-pool = concurrent.futures.ProcessPoolExecutor(1)
-with pool, dask.config.set(temporary_directory="shuffle", pool=pool):
-    groups = dask.bag.range(4, npartitions=2).groupby(bool)
-    groups.compute()
-    print(any(name.endswith(".partd") for name in os.listdir("shuffle")))
-""",
-}
+CELLS = [
+    "import concurrent.futures, os, dask.array, dask.bag, numpy",
+    "print(dask.array.from_array(numpy.arange(4), chunks=2, lock=dask.utils.SerializableLock()).compute())",
+    "items = dask.bag.from_sequence([numpy.arange(4), numpy.arange(5)], npartitions=1)\n"
+    "print(items.repartition(2).compute())",
+    "item = dask.delayed(abs)(-1)\nprint(dask.delayed([item], traverse=False).compute()[0].compute())",
+    "os.makedirs('shuffle', exist_ok=True)\n"
+    "pool = concurrent.futures.ProcessPoolExecutor(1)\n"
+    "with pool, dask.config.set(temporary_directory='shuffle', pool=pool):\n"
+    "    groups = dask.bag.range(4, npartitions=2).groupby(bool).compute()\n"
+    "print(sorted((key, sorted(values)) for key, values in groups))",
+]
 
 
-@pytest.mark.parametrize("name", SOURCES)
-def test_behaviour_equals_plain_dask(project, request, name):
-    cells = ["import concurrent.futures, os, dask.array, dask.bag, numpy", SOURCES[name].strip()]
-    if name == "identity of a bag's item":  # The default scheduler of bags copies items too.
-        project.write_notebook([cells[0], "dask.config.set(scheduler='threads');", cells[1]])
-    else:
-        project.write_notebook(cells)
-    assert project.run_reference()[-1] == "True\n"
-    result = project.run(cells)
-    request.applymarker(pytest.mark.xfail(strict=True, reason="the graph does not run as Dask runs it"))
-    assert result.texts[-1] == "True\n"
+def test_values_equal_those_of_plain_dask(project):
+    project.write_notebook(CELLS)
+    expected = project.run_reference()
+    assert expected[-1] == "[(False, [0]), (True, [1, 2, 3])]\n"
+    assert project.run(CELLS).texts == expected

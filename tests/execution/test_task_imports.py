@@ -193,7 +193,12 @@ ENUM_CLASS = "@enum.unique\nclass Unit(enum.IntEnum):\n  KELVIN = 1\n"
     [
         pytest.param("Unit = enum.Enum('Unit', 'KELVIN')", id="call"),
         pytest.param(ENUM_CLASS + "  def get_label(self): return self.name", id="class"),
-        pytest.param(ENUM_CLASS + "  def is_absolute(self): return self is Unit.KELVIN", id="global"),
+        pytest.param(ENUM_CLASS + "  def is_absolute(self): return self is Unit.KELVIN", id="own name"),
+        pytest.param(
+            ENUM_CLASS + "  def get_offset(self): return OFFSETS[self]",
+            id="global",
+            marks=pytest.mark.xfail(strict=True, reason="the methods of a copy have their own globals"),
+        ),
     ],
 )
 def test_enum_of_a_late_import_is_that_of_the_client(project, definition):

@@ -87,6 +87,16 @@ def test_retry_avoids_its_worker_only_briefly():
     assert driver.list_takers("a1") == ["a1"]
 
 
+def test_third_crash_is_final_on_two_workers_although_a_third_is_connected():
+    driver = HealthDriver("a1", "b1", "c1")
+    for worker in ("a1", "b1", "a1"):
+        driver.answer_lookups()
+        driver.queue.advance_time(RETRY_EXCLUSION_DURATION + 0.1)
+        driver.list_takers(worker)
+        driver.complete_attempts(worker, protocol.TaskFailure(TASK_ID, Failure("killed"), crashed=True))
+    assert len(driver.outcomes["alice"]) == 1
+
+
 def test_no_fault_is_sent_while_a_third_of_the_workers_is_quarantined():
     driver = HealthDriver("a1", "b1", "c1")
     driver.queue.workers.update_condition("c1", protocol.WorkerCondition(is_quarantined=True))

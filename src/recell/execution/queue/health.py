@@ -14,7 +14,7 @@ from recell.execution.queue.records import Exclusion, FailedAttempt, Lane, TaskS
 from recell.execution.queue.workers import WorkerRegistry
 
 # A system error is final once this many workers have had it. A second one may be sick too, but a third
-# attempt delays the error of a task that is at fault itself, so only short tasks get one.
+# attempt delays the error of a task that is at fault itself, so only a map of short tasks gets one.
 CONFIRMING_WORKER_COUNT = 2
 MAX_SHORT_TASK_COST = 1.0
 # A retry waits this many seconds for a worker on which it has not failed.
@@ -53,7 +53,8 @@ class WorkerHealth:
             return False
         if worker.info.node_id in self._faulty_ages:
             return True
-        if len(node_ids) >= CONFIRMING_WORKER_COUNT + (task_cost < MAX_SHORT_TASK_COST):
+        is_short_map = lane.submitted_count > 1 and task_cost < MAX_SHORT_TASK_COST
+        if len(node_ids) >= CONFIRMING_WORKER_COUNT + is_short_map:
             lane.reproduced_errors.add(error)
         return error not in lane.reproduced_errors
 

@@ -38,6 +38,7 @@ from recell.tracing.outputs.effects import discard_staged
 # A waiting lease needs this many loop steps to start. Hashing results earlier would leave its slot idle.
 LEASE_START_STEP_COUNT = 3
 
+_UNSAVED_TYPES = (VolatileResult, TaskFailure)
 _logger = logging.getLogger(__name__)
 
 
@@ -123,7 +124,7 @@ class Reporter:
 
     def _add_origins(self, attempts: list[Attempt], records: dict[TaskId, TaskRecord]) -> None:
         for attempt in attempts:
-            if isinstance(attempt, VolatileResult | TaskFailure):
+            if isinstance(attempt, _UNSAVED_TYPES):
                 record = records.get(attempt.task_id)
                 origin = describe_origin(self._node_id, record.details if record else None)
                 if isinstance(attempt, VolatileResult):

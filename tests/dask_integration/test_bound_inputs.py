@@ -478,3 +478,21 @@ def test_unread_partition_is_checked_and_an_unrelated_file_is_not(project, suffi
     assert evaluate_in_checkpoint(project, expression) == "3"
     project.run_python("-c", f"import pandas\n{write}\nwrite('c', 7)")
     assert f"c.{suffix}: it is missing" in evaluate_in_checkpoint(project, expression, exit_code=1)
+
+
+def test_file_that_the_run_read_through_a_link_may_be_touched(project):
+    path = project.write_file("archive/counts.csv", "1\n2\n")
+    (project.directory / "data").symlink_to("archive")
+    project.run(["import dask.bag as db", "bag = db.read_text('data/counts.csv').map(int)", "bag.compute()"])
+    path.touch()
+    assert evaluate_in_checkpoint(project, "state['bag'].sum().compute(scheduler='sync')") == "3"
+
+
+def test_copy_of_the_project_computes_a_dataframe_that_the_run_read(project):
+    for name in "ab":
+        project.write_file(f"{name}.csv", "n\n1\n")
+    project.run(["import dask.dataframe as dd", "column = dd.read_csv('*.csv').n", "column.sum().compute()"])
+    colleague = Project(project.root, "colleague")
+    colleague.name, colleague.environment = project.name, project.environment
+    shutil.copytree(project.directory, colleague.directory, dirs_exist_ok=True)
+    assert evaluate_in_checkpoint(colleague, "state['column'].sum().compute(scheduler='sync')") == "2"

@@ -44,7 +44,7 @@ The first version also rejected the fresh result of a task that had run past mid
 **An import keeps the author's date only while the site lacks an input.** Executing would fail there. With the inputs, the partner gets today's answer.
 
 **`time.time()` has the opposite default.** `self.start = time.time()` and deadline loops are far more common than cutoffs, and the
-analysis cannot follow them. It counts only once it is converted to a date, or a constant or a file's time is subtracted.
+analysis cannot follow them. It counts only once it is converted to a date, or an age or a file's time is subtracted.
 
 ## What was needed to hook it
 
@@ -70,7 +70,26 @@ Nanoseconds per call, the best of 7 runs of 100,000, on a shared machine:
 
 Each call site is analyzed once. `tests/reruns/test_main_job_gate.py` has timers, a log and a history attribute, and executes the same cells on the next day as on the first.
 
-A stamp that the analysis cannot follow executes once a day: one in a JSON file or a figure's title, in `self.start`, or passed to the user's own logging function.
+## Ordinary idioms
+
+An independent test wrote 50 model-written timer and stamp idioms, one in each cell, and ran them on the next day. 25 executed, and 5 still do. Release 0.3.0 has no
+date input that would execute any. In a task, each would have repeated the whole map daily. The first analysis was too literal in four ways:
+
+| Cause | Example | Rule now |
+| --- | --- | --- |
+| Both operands of a duration had to be the same text | `dt.datetime.now()` and `datetime.now()`; `last = now`; `.replace(microsecond=0)` | An operand is a reading if each of its definitions is one, through variables, parameters and `self`. |
+| It stopped at a call, and at a global inside a function | `log(f"{now}")`; `def get_elapsed(): return now() - START` | It follows arguments and results of the notebook's undecorated functions. A reading in a function is judged at each check, like a top-level one. |
+| Any later use of the name counted | `for start, end in periods` below a timer named `start` | A loop, a comprehension or an assignment that always precedes the use hides the reading. |
+| Few destinations were known | `tqdm.write`, a title, `file.created` of netCDF4, a dictionary of attributes | These take text only, so `text(...)` of SQLAlchemy, which has one argument, is still a computation. |
+
+Code outside a class or module can load `self.start` or `START`, and the analysis cannot see it. Such a variable is therefore a stamp only with evidence
+that it is a timer: visible code subtracts it from another reading, and computes nothing else with it. `self.end = date.today()` stays an input.
+
+`time.time() - MAX_AGE` was stale, because `time.time() - start` has the same syntax. Their values differ: the hook now looks at the variable,
+and a number from 60 to 10^9 is an age. A timer's initial 0 is none.
+
+A stamp in a JSON or text file, in a task's result, in a list, or in an argument of a local module's function still executes once a day. A file
+may be the configuration of a model run, and nothing in the call tells it from a record of provenance.
 
 ## The time of day
 

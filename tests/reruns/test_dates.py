@@ -49,7 +49,7 @@ def project(cluster, tmp_path):
 
 def test_cell_that_computes_with_the_date_executes_once_a_day(project):
     definitions = (
-        "keyword = 'today'\ndef show(value): print(str(value)[:10])\n"
+        "keyword = 'today'\ndef show(value): print(max([str(value)[:10]]))\n"
         "@dataclasses.dataclass\nclass Settings:\n"
         "    end: date = dataclasses.field(default_factory=date.today)"
     )
@@ -77,6 +77,30 @@ def test_stamps_and_timers_are_restored(project):
     set_local_date(project, is_next_day=True)
     result = project.run()
     assert (result.executed, result.report["notices"]) == ([], [])
+
+
+def test_unix_time_minus_a_variable_is_an_input_only_for_an_age(project):
+    cells = [
+        "import time\nMAX_AGE = 86400\nlast = 0\nstart = time.time()",
+        "cutoff = time.time() - MAX_AGE",
+        "def get_cutoff(age): return time.time() - age\nother_cutoff = get_cutoff(3600)",
+        "durations = time.time() - start, time.time() - last",
+    ]
+    project.run(cells)
+    set_local_date(project, is_next_day=True)
+    assert project.run().executed == [2, 3]
+
+
+def test_timer_of_a_local_module_is_restored(project):
+    project.write_file(
+        "timing.py",
+        "from datetime import datetime\nSTART = datetime.now()\n"
+        "class Timer:\n    def __enter__(self): self.start = datetime.now()\n"
+        "    def __exit__(self, *_): print(datetime.now() - self.start, datetime.now() - START)",
+    )
+    project.run(["import timing", "with timing.Timer(): total = 1"])
+    set_local_date(project, is_next_day=True)
+    assert project.run().executed == []
 
 
 def test_stamp_becomes_an_input_when_a_later_cell_computes_with_it(project):
@@ -112,8 +136,9 @@ def test_only_a_task_that_computes_with_the_date_executes_again(tmp_path, create
     project.write_file("helpers.py", HELPERS)
     project.write_file("settings.py", "import datetime\nTODAY = datetime.date.today()")
     cells = [
-        IMPORTS,
+        IMPORTS + "\ndef log(text): print(text)",
         "@recell.task\ndef stamp(index):\n    COUNT('stamp')\n    helpers.log(index)\n"
+        "    log(f'{date.today()}')\n"
         "    start = datetime.datetime.now()\n    return datetime.datetime.now() - start",
         "@recell.task\ndef select(index):\n    COUNT('select')\n    return str(helpers.get_today())",
         "@recell.task\ndef load(index):\n    COUNT('load')\n    import settings\n"

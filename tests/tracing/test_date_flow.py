@@ -4,15 +4,16 @@ import ast
 
 import pytest
 
-from recell.tracing.dates.flow import Form, SyntaxIndex, follow_reading
+from recell.tracing.dates.flow import Form, TreeKind, follow_reading
+from recell.tracing.dates.scopes import SyntaxIndex
 
 
-def is_stamp(source, form=Form.READING):
+def is_stamp(source, form=Form.READING, kind=TreeKind.NOTEBOOK):
     """Return whether every call of `now` in the notebook `source` gives only a stamp."""
     index = SyntaxIndex(ast.parse(source))
     calls = [node for node in index.parents if isinstance(node, ast.Call) and ast.unparse(node) == "now()"]
     assert calls
-    return all(follow_reading(index, call, form, has_all_globals=True) == set() for call in calls)
+    return all(follow_reading(index, call, form, kind) == set() for call in calls)
 
 
 @pytest.mark.parametrize(
@@ -38,6 +39,27 @@ def is_stamp(source, form=Form.READING):
         "end = now()\nranges.sort(key=lambda end: -end)",
         "today = now()\n__recell_magic__('%time select(date.today())')",
         "def work():\n    start = now()\n    return compute(), now() - start",
+        "start = datetime.datetime.now()\nprint(now() - start)",
+        "start = now().replace(microsecond=0)\nprint(now().replace(microsecond=0) - start)",
+        "start = now().timestamp()\nprint(now().timestamp() - start)",
+        "start, count = now(), 0\nprint(now() - start, select(count))",
+        "last = None\nfor path in paths:\n    end = now()\n"
+        "    if last is not None: print(end - last)\n    last = end",
+        "START = now()\ndef get_elapsed(): return now() - START",
+        "def report(start): print(now() - start)\nstart = now()\nreport(start)",
+        "def log(*parts): print(*parts)\nlog(now(), 'started')",
+        "def get_stamp(): return now().isoformat()\nprint(get_stamp())",
+        "class Timer:\n    def start(self): self.time = now()\n    def stop(self): return now() - self.time",
+        "start = now()\nfor start, end in periods: select(start)\nyears = [-start for start in starts]",
+        "start = now()\nfor year in years:\n    start = f'{year}-01'\n    select(start)",
+        "start = now()\nremaining = (now() - start) * count\nprint('ends at', now() + remaining)",
+        "tqdm.write(f'{now()}')\nbar.set_description(f'{now()}')\nlogger.log(level, f'{now()}')",
+        "axes.set_title(f'Made on {now()}')\nfigure.text(0, 0, str(now()))\ndisplay(Markdown(f'{now()}'))",
+        "line = f'{now()}: regridded'\ndataset.attrs['history'] = f'{old}\\n{line}' if old else line",
+        "items = {}\nitems['created'] = str(now())\nitems['unit'] = 'K'\nxr.Dataset(attrs=items)",
+        "items = {'created': str(now())}\nfor key, value in items.items(): dataset.attrs[key] = value",
+        "with netCDF4.Dataset(path, 'w') as file:\n    file.made = str(now())\n"
+        "    setattr(file, 'a', str(now()))",
     ],
 )
 def test_stamp_is_no_computation(source):
@@ -64,7 +86,7 @@ def test_stamp_is_no_computation(source):
         "config['end'] = str(now())",
         "dataset.attrs['cutoff'] = now()",
         "self.start = now()",
-        "first, second = now(), 1",
+        "first, second = now(), 1\nselect(first)",
         "year = now().year\nyear -= 1",
         "value = client.info(now())",
         "today = now()\nalias = today\nselect(alias)",
@@ -83,6 +105,30 @@ def test_stamp_is_no_computation(source):
         "end = now()\ndef outer(start):\n    def inner(): print(end - start)\nstart = now()",
         "def outer():\n    today = now()\n    def inner(): return data[:today]",
         "class Settings:\n    end = now()",
+        "class Settings:\n    def load(self): self.end = now()",
+        "class Timer:\n    def start(self): self.time = now()\n    def stop(self): return now() - self.time\n"
+        "select(timer.time)",
+        "class Person:\n    def load(self): self.birth = read()\n"
+        "    def get_age(self): print(now() - self.birth)",
+        "def select(end): return data[:end]\nselect(now())",
+        "def get_end(end): return end\nselect(get_end(now()))",
+        "def log(text): print(text)\nif archive: log = select\nlog(now())",
+        "@recell.task\ndef log(text): print(text)\nlog(now())",
+        "def report(start): print(now() - start)\nreport(now())\nreport(birthday)",
+        "def report(start): print(now() - start)\nreport(now())\nlist(map(report, birthdays))",
+        "def get_end(): return now()\nprint(get_end())\nselect(get_end())",
+        "end = now()\nfor end in ends: pass\nselect(end)",
+        "end = now()\nends = [end for end in list_days(end)]",
+        "end = now()\nfor index in range(2):\n    select(end)\n    end = None",
+        "print(now() + timedelta(days=7))",
+        "start = now()\nselect(now() + (now() - start))",
+        "rows = connection.execute(sqlalchemy.text(f'select {now()}'))",
+        "tqdm(str(now()))",
+        "config = {}\nalias = config\nconfig['end'] = str(now())\nselect(alias)",
+        "config = alias = {}\nconfig['end'] = str(now())\nselect(alias)",
+        "def update(items): items['end'] = str(now())\nconfig = {}\nupdate(config)\nselect(config)",
+        "settings = Settings()\nsettings.end = str(now())",
+        "items = {str(now()): 1}\nfor key, value in items.items(): select(key)",
     ],
 )
 def test_any_other_use_is_a_computation(source):
@@ -103,3 +149,15 @@ def test_any_other_use_is_a_computation(source):
 )
 def test_unix_time_is_a_timer_unless_it_becomes_a_date(source, expected):
     assert is_stamp(source, Form.TIMER) == expected
+
+
+@pytest.mark.parametrize(
+    ("source", "expected"),
+    [
+        ("START = now()\ndef log(text): print(now() - START, text)", True),
+        ("TODAY = now()\ndef log(text): print(TODAY, text)", False),
+        ("CONFIG = {}\nCONFIG['end'] = str(now())", False),
+    ],
+)
+def test_global_of_a_module_is_a_stamp_only_as_a_timer(source, expected):
+    assert is_stamp(source, kind=TreeKind.MODULE) == expected

@@ -1,35 +1,48 @@
 """Decides from a syntax tree whether code computes with a reading of the clock, or only stamps with it.
 
-A stamp is a reading that is printed, logged, stored as text in a dataset's attributes, or subtracted from
-another reading. The analysis follows the value through formatting, containers and variables. Whatever it
-cannot follow is a computation, so an unknown construct costs a rerun and never gives a stale answer.
+A stamp is a reading that is printed, logged, drawn as a label, stored as text in a dataset's attributes, or
+subtracted from another reading. The analysis follows the value through formatting, containers, variables and
+the tree's own functions. Whatever it cannot follow is a computation, so an unknown construct costs a rerun
+and never gives a stale answer.
 
 `time.time()` has the opposite default, because nearly all of its uses are timers. It counts once code
-converts it to a date, or subtracts a constant or the time of a file from it.
+converts it to a date, or subtracts an age or the time of a file from it.
 """
 
 import ast
 import enum
-import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable
 
-_FUNCTIONS = (ast.FunctionDef, ast.AsyncFunctionDef, ast.Lambda)
+from recell.tracing.dates.scopes import SyntaxIndex, get_callee_name, map_arguments, pair_items
+
 _LOG_METHODS = {"debug", "info", "warning", "warn", "error", "exception", "critical"}
-_STANDARD_STREAMS = {"sys.stdout", "sys.stderr"}
-_FORMATTERS = {"asctime", "ctime", "format", "isoformat", "join", "repr", "str", "strftime"}
+_STREAMS = {"sys.stdout", "sys.stderr", "tqdm", "tqdm.tqdm"}
+# By method of logging, matplotlib or tqdm that shows text: its least number of positional arguments.
+_TEXT_METHODS = {
+    **dict.fromkeys(("annotate", "set_description", "set_postfix_str", "set_title", "suptitle", "title"), 0),
+    **{"log": 2, "figtext": 3, "text": 3},
+}
+_FORMATTERS = {
+    "HTML",
+    "Markdown",
+    "asctime",
+    "ctime",
+    "format",
+    "isoformat",
+    "join",
+    "repr",
+    "str",
+    "strftime",
+}
 _CONVERTERS = {"dict", "float", "int", "round"}
 _DATE_CONVERTERS = {
     *("Timestamp", "ctime", "fromtimestamp", "gmtime", "localtime", "to_datetime", "utcfromtimestamp")
 }
+_CLOCK_METHODS = {"now", "utcnow"}
+_TIMER_FUNCTIONS = {"monotonic", "perf_counter", "time"}
 _ATTRIBUTE_SETTERS = {"assign_attrs", "setncattr", "setncatts"}
 # netCDF4 stores a Python attribute as a file attribute. These are the names that CF, ACDD and CMIP define.
 _STAMP_ATTRIBUTES = {"attrs", "creation_date", "date_created", "history"}
-_NAMESPACE_FUNCTIONS = {"globals", "locals", "vars"}
-# These look up the names in a string argument. The last three are magics and shell escapes.
-_EVALUATORS = {
-    *("eval", "evaluate", "exec", "query"),
-    *("__recell_magic__", "getoutput", "run_cell_magic", "run_line_magic", "system"),
-}
 
 
 class Form(enum.Enum):
@@ -41,48 +54,41 @@ class Form(enum.Enum):
     TEXT = enum.auto()  # a string, or a container that has only strings of it
 
 
+class TreeKind(enum.Enum):
+    """What a syntax tree has of the code that binds and uses its global variables."""
+
+    CELL = enum.auto()  # an unknown part
+    MODULE = enum.auto()  # the bindings
+    NOTEBOOK = enum.auto()  # all of it
+
+
 class _ComputationFound(Exception):
     """Ends the analysis."""
 
 
-class SyntaxIndex:
-    """A module's syntax tree, with the parent of each node."""
-
-    def __init__(self, module: ast.Module) -> None:
-        self.module = module
-        self.parents = {child: node for node in ast.walk(module) for child in ast.iter_child_nodes(node)}
-
-    def iterate_ancestors(self, node: ast.AST) -> Iterator[ast.AST]:
-        while node in self.parents:
-            yield (node := self.parents[node])
-
-    def find_scope(self, node: ast.AST) -> ast.AST:
-        scope_types = (*_FUNCTIONS, ast.ClassDef, ast.Module)
-        return next(item for item in self.iterate_ancestors(node) if isinstance(item, scope_types))
-
-    def find_statement(self, node: ast.AST) -> ast.stmt:
-        return next(item for item in self.iterate_ancestors(node) if isinstance(item, ast.stmt))
-
-
 def follow_reading(
-    index: SyntaxIndex, call: ast.Call, form: Form, *, has_all_globals: bool
+    index: SyntaxIndex, call: ast.Call, form: Form, kind: TreeKind, age_names: Container[str] = ()
 ) -> set[Form] | None:
     """Return the forms in which the function around `call` returns its result, or None for a computation.
 
-    With `has_all_globals`, the module of `index` has all the code that uses its global variables.
+    In a notebook, the result is followed into all callers instead. The variables `age_names` hold numbers
+    that are no Unix times.
     """
-    flow = _Flow(index, call, has_all_globals)
+    flow = _Flow(index, call, kind, age_names)
     try:
         flow.follow_value(call, form)
     except _ComputationFound:
         return None
-    return flow.returned_forms
+    return None if flow.is_exposed and not flow.has_duration else flow.returned_forms
 
 
 class _Flow:
-    def __init__(self, index: SyntaxIndex, call: ast.Call, has_all_globals: bool) -> None:
+    """`is_exposed` says that code outside the tree can load the reading. Only a timer is a stamp then."""
+
+    def __init__(self, index: SyntaxIndex, call: ast.Call, kind: TreeKind, age_names: Container[str]) -> None:
         self.returned_forms: set[Form] = set()
-        self._index, self._call, self._has_all_globals = index, call, has_all_globals
+        self.is_exposed = self.has_duration = False
+        self._index, self._call, self._kind, self._age_names = index, call, kind, age_names
         self._visited: set[tuple[ast.AST, Form]] = set()
 
     def follow_value(self, node: ast.AST, form: Form) -> None:
@@ -94,208 +100,212 @@ class _Flow:
         match parent:
             case ast.Expr():
                 pass
-            case ast.Return() | ast.Lambda() if self._is_in_own_function(node):
-                self.returned_forms.add(form)
+            case ast.Return() | ast.Lambda():
+                self._follow_return(self._index.find_scope(node), form)
             case ast.Assign(targets, value) if value is node:
                 for target in targets:
                     self._follow_assignment(target, form)
             case ast.AnnAssign(target, value=value) if value is node:
                 self._follow_assignment(target, form)
+            case ast.Tuple() if unpacked_target := self._find_unpacked_target(parent, node):
+                self._follow_assignment(unpacked_target, form)
+            case ast.IfExp(test) if test is not node:
+                self.follow_value(parent, form)
             case _ if form is Form.TIMER:
                 self._follow_timer(node, parent)
             case ast.AugAssign(target, ast.Add(), value) if value is node and form is Form.TEXT:
                 self._follow_assignment(target, form)
+            case ast.For(ast.Tuple([_, target]), ast.Call(ast.Attribute(attr="items"))) if form is Form.TEXT:
+                self._follow_assignment(target, form)
             case ast.FormattedValue() | ast.JoinedStr():
                 self.follow_value(parent, Form.TEXT)
+            case ast.Subscript(value, ctx=ast.Store()) if value is node:
+                pass
+            case ast.Compare(ops=[ast.Is() | ast.IsNot()]):
+                pass
             case ast.Attribute(attr=name):
                 self.follow_value(parent, Form.TEXT if name in _FORMATTERS else derived_form)
             case ast.Call(value) | ast.Subscript(value) if value is node:
                 self.follow_value(parent, derived_form)
-            case ast.Dict() | ast.List() | ast.Tuple():
+            case ast.Dict(keys) if node not in keys:
+                self.follow_value(parent, derived_form)
+            case ast.List() | ast.Starred() | ast.Tuple():
                 self.follow_value(parent, derived_form)
             case ast.BinOp(op=ast.Add() | ast.Mod()) if form is Form.TEXT:
                 self.follow_value(parent, form)
             case ast.BinOp(ast.Constant(str()), ast.Mod()):
                 self.follow_value(parent, Form.TEXT)
             case ast.BinOp(left, ast.Sub(), right) if self._is_reading(left) and self._is_reading(right):
-                pass
+                self.has_duration = True
+            case ast.BinOp(left, ast.Add(), right) if left is node and self._has_elapsed_time(right, set()):
+                self.follow_value(parent, derived_form)  # An estimated time of completion.
             case ast.keyword("attrs") if form is Form.TEXT:
                 pass
             case ast.Call():
-                self._follow_argument(parent, form)
+                self._follow_argument(parent, node, form)
             case ast.keyword() if isinstance(call := self._index.parents[parent], ast.Call):
-                self._follow_argument(call, form)
+                self._follow_argument(call, node, form)
             case _:
                 raise _ComputationFound
 
+    def _follow_uses(self, uses: Iterable[ast.AST] | None, form: Form) -> None:
+        if uses is None and form is not Form.TIMER:
+            raise _ComputationFound
+        for use in uses or ():
+            self.follow_value(use, form)
+
     def _follow_timer(self, node: ast.AST, parent: ast.AST) -> None:
         match parent:
-            case ast.Call() if (name := _get_callee_name(parent)) in _DATE_CONVERTERS:
+            case ast.Call() if (name := get_callee_name(parent)) in _DATE_CONVERTERS:
                 self.follow_value(parent, Form.TEXT if name in _FORMATTERS else Form.PART)
-            case ast.Call() if _get_callee_name(parent) in _CONVERTERS:
+            case ast.Call() if get_callee_name(parent) in _CONVERTERS:
                 self.follow_value(parent, Form.TIMER)
-            case ast.BinOp(left, ast.Sub(), right) if left is node and _is_constant_or_file_time(right):
+            case ast.BinOp(left, ast.Sub(), right) if left is node and self._is_age_or_file_time(right):
                 raise _ComputationFound
 
-    def _follow_argument(self, call: ast.Call, form: Form) -> None:
-        name, callee = _get_callee_name(call), ast.unparse(call.func)
-        is_statement = isinstance(self._index.parents[call], ast.Expr)
-        files = {ast.unparse(item.value) for item in call.keywords if item.arg == "file"}
-        is_shown = (
-            (callee in ("print", "display") and files <= _STANDARD_STREAMS)
-            or callee.removesuffix(".write") in _STANDARD_STREAMS
-            or (name in _LOG_METHODS and name != callee and is_statement)
-        )
-        is_attribute = name in _ATTRIBUTE_SETTERS or callee.endswith(".attrs.update")
-        if is_shown or (is_attribute and form is Form.TEXT):
+    def _follow_return(self, function: ast.AST, form: Form) -> None:
+        if self._kind is TreeKind.NOTEBOOK:
+            self._follow_uses(self._index.list_calls(function) or None, form)
+        elif function is self._index.find_scope(self._call):
+            self.returned_forms.add(form)
+        else:
+            self._follow_uses(None, form)
+
+    def _follow_argument(self, call: ast.Call, argument: ast.AST, form: Form) -> None:
+        name, callee = get_callee_name(call), ast.unparse(call.func)
+        if self._kind is not TreeKind.CELL and (function := self._index.find_definition(call)):
+            parameter = map_arguments(call, function).get(argument)
+            self._follow_uses(self._index.list_all_uses(parameter.arg, function) if parameter else None, form)
+        elif self._is_shown(call, form):
             return
-        if name in _FORMATTERS:
+        elif name in _FORMATTERS:
             self.follow_value(call, Form.TEXT)
         elif callee in _CONVERTERS:
             self.follow_value(call, Form.TEXT if (callee, form) == ("dict", Form.TEXT) else Form.PART)
         else:
             raise _ComputationFound
 
-    def _follow_assignment(self, target: ast.expr, form: Form) -> None:
-        match target:
-            case ast.Name() if (uses := self._list_uses(target)) is not None:
-                for use in uses:
-                    self.follow_value(use, form)
-            case ast.Subscript(ast.Attribute(attr="attrs")) if form is Form.TEXT:
-                pass
-            case ast.Attribute(attr=name) if name in _STAMP_ATTRIBUTES and form is Form.TEXT:
-                pass
-            case _ if form is not Form.TIMER:
-                raise _ComputationFound
-
-    def _is_in_own_function(self, node: ast.AST) -> bool:
-        """Return whether `node` is in the function that read the clock. Only its caller is known."""
-        return self._index.find_scope(node) is self._index.find_scope(self._call)
-
-    def _list_uses(self, target: ast.Name) -> list[ast.Name] | None:
-        """Return the loads that may give the value that is assigned to `target`, or None if unknown."""
-        if (code := self._select_code(target, is_forward=True)) is None:
-            return None
-        uses = []
-        for node in _walk_nodes(code, target.id):
-            match node:
-                case ast.Name(target.id, ast.Load()):
-                    uses.append(node)
-                case ast.AugAssign(ast.Name(target.id)) if node.target is not target:
-                    return None
-                case ast.Call() if _may_look_up_name(node, target.id):
-                    return None
-        return uses
-
-    def _is_reading(self, node: ast.expr) -> bool:
-        """Return whether `node` repeats the call that read the clock, or is a variable that has only that."""
-        if not isinstance(node, ast.Name):
-            return ast.dump(node) == ast.dump(self._call)
-        bindings = [
-            item
-            for item in _walk_nodes(self._select_code(node, is_forward=False) or (), node.id)
-            if node.id in _list_bound_names(item)
-        ]
-        return bool(bindings) and all(
-            isinstance(assignment := self._index.parents[item], ast.Assign | ast.AnnAssign)
-            and isinstance(assignment.value, ast.Call)
-            and self._is_reading(assignment.value)
-            for item in bindings
+    def _is_shown(self, call: ast.Call, form: Form) -> bool:
+        """Return whether `call` only shows its arguments, or stores them in a dataset's attributes."""
+        name, callee = get_callee_name(call), ast.unparse(call.func)
+        is_method_statement = name != callee and isinstance(self._index.parents[call], ast.Expr)
+        files = {ast.unparse(item.value) for item in call.keywords if item.arg == "file"}
+        takes_text = (
+            name in _ATTRIBUTE_SETTERS
+            or callee.endswith(".attrs.update")
+            or (is_method_statement and name in _TEXT_METHODS and len(call.args) >= _TEXT_METHODS[name])
+            or (callee == "setattr" and self._is_netcdf_file(call.args[0]))
+        )
+        return (
+            (callee in ("print", "display") and files <= _STREAMS)
+            or callee.removesuffix(".write") in _STREAMS - {callee}
+            or (is_method_statement and name in _LOG_METHODS)
+            or (takes_text and form is Form.TEXT)
         )
 
-    def _select_code(self, name: ast.Name, *, is_forward: bool) -> list[ast.AST] | None:
-        """Return the code that may use the value after `name`, or bind the one before it, if it is known."""
-        scope = self._index.find_scope(name)
-        if isinstance(scope, ast.ClassDef):
-            return None
-        for ancestor in self._index.iterate_ancestors(name):
-            if _is_local_name(name.id, ancestor):
-                return list(ast.iter_child_nodes(ancestor))
-        if not self._has_all_globals:
-            return None
-        module = self._index.module
-        if scope is not module:
-            return [module]
-        # A function may be called at any time. Top-level statements count up to one that rebinds the name.
-        code: list[ast.AST] = [
-            node for node in _walk_nodes([module], name.id) if isinstance(node, _FUNCTIONS)
-        ]
-        *_, own_statement, _ = self._index.iterate_ancestors(name)
-        position = module.body.index(own_statement)  # type: ignore[arg-type]
-        if not _is_rebinding(own_statement, name.id):
-            code.append(own_statement)
-        for statement in module.body[position + 1 :] if is_forward else reversed(module.body[:position]):
-            code.append(statement)
-            if _is_rebinding(statement, name.id):
-                break
-        return code
+    def _follow_assignment(self, target: ast.AST, form: Form) -> None:
+        match target:
+            case ast.Name() if self._is_known(target):
+                is_global = not self._index.find_function(target)
+                self.is_exposed |= is_global and self._kind is TreeKind.MODULE and form is not Form.TIMER
+                self._follow_uses(self._index.list_uses(target), form)
+            case ast.Subscript(ast.Attribute(attr="attrs")) if form is Form.TEXT:
+                pass
+            case ast.Attribute(owner, name) if form is Form.TEXT and (
+                name in _STAMP_ATTRIBUTES or self._is_netcdf_file(owner)
+            ):
+                pass
+            case ast.Attribute() if form is not Form.TIMER and self._index.find_class(target):
+                self.is_exposed = True
+                accesses = self._index.list_accesses(target)
+                self._follow_uses((item for item in accesses if isinstance(item.ctx, ast.Load)), form)
+            case ast.Subscript(ast.Name() as owner) if form is Form.TEXT and self._is_own_dictionary(owner):
+                function = self._index.find_function(owner)
+                self.is_exposed |= not function and self._kind is TreeKind.MODULE
+                self._follow_uses(self._index.list_all_uses(owner.id, function), form)
+            case _:
+                self._follow_uses(None, form)
 
+    def _find_unpacked_target(self, values: ast.Tuple, value: ast.AST) -> ast.AST | None:
+        match self._index.parents[values]:
+            case ast.Assign([ast.Tuple(targets)]):
+                return pair_items(values.elts, targets).get(value)
+        return None
 
-def _walk_nodes(roots: Iterable[ast.AST], name: str = "") -> Iterator[ast.AST]:
-    """Yield `roots` and their descendants, apart from the functions that have their own variable `name`."""
-    pending = list(roots)
-    while pending:
-        node = pending.pop()
-        if not (name and _is_local_name(name, node)):
-            yield node
-            pending += ast.iter_child_nodes(node)
+    def _is_known(self, name: ast.Name) -> bool:
+        return self._kind is not TreeKind.CELL or self._index.find_function(name) is not None
 
+    def _list_values(self, node: ast.AST) -> list[ast.AST | None]:
+        """Return the expressions that the variable or attribute `node` may have. None is an unknown one."""
+        bindings: list[ast.AST] = []
+        if isinstance(node, ast.Name) and self._is_known(node):
+            bindings = self._index.list_bindings(node)
+        elif isinstance(node, ast.Attribute) and self._index.find_class(node):
+            bindings = [item for item in self._index.list_accesses(node) if isinstance(item.ctx, ast.Store)]
+        values = [value for item in bindings for value in self._list_bound_values(item)]
+        return [item for item in values if not (item and ast.unparse(item) == "None")] or [None]
 
-def _get_callee_name(call: ast.Call) -> str:
-    match call.func:
-        case ast.Name(name) | ast.Attribute(attr=name):
-            return name
-    return ""
+    def _list_bound_values(self, binding: ast.AST) -> list[ast.AST | None]:
+        if not isinstance(binding, ast.arg):
+            return [self._index.get_assigned_value(binding)]
+        function = self._index.find_scope(binding)
+        if self._kind is not TreeKind.NOTEBOOK or not isinstance(function, ast.FunctionDef):
+            return [None]
+        return [
+            next((key for key, item in map_arguments(call, function).items() if item is binding), None)
+            for call in self._index.list_calls(function)
+        ] or [None]
 
-
-def _list_bound_names(node: ast.AST) -> list[str]:
-    match node:
-        case ast.Name(name, ast.Store()) | ast.arg(name):
-            return [name]
-        case ast.alias(name, alias):
-            return [alias or name]
-    return []
-
-
-def _is_local_name(name: str, function: ast.AST) -> bool:
-    """Return whether `function` is one in which every `name`, its defaults included, is its own variable."""
-    if not isinstance(function, _FUNCTIONS):
+    def _is_reading(self, node: ast.AST | None, pending: tuple[ast.AST, ...] = ()) -> bool:
+        """Return whether `node` is always a reading of the clock, unchanged to the second."""
+        match node:
+            case ast.Call(ast.Attribute(value, "timestamp")) | ast.Call(
+                ast.Attribute(value, "replace"), [], [ast.keyword("microsecond")]
+            ):
+                return self._is_reading(value, pending)
+            case ast.Call():
+                return get_callee_name(node) in _CLOCK_METHODS or ast.dump(node) == ast.dump(self._call)
+            case ast.Name() | ast.Attribute():
+                values = () if node in pending else self._list_values(node)
+                return all(self._is_reading(value, (*pending, node)) for value in values)
         return False
-    body = function.body if isinstance(function.body, list) else [function.body]
-    declarations = (node for node in _walk_nodes(body) if isinstance(node, ast.Global | ast.Nonlocal))
-    header = _walk_nodes([function.args, *getattr(function, "decorator_list", ())])
-    if any(name in item.names for item in declarations) or any(
-        isinstance(node, ast.Name) and node.id == name for node in header
-    ):
+
+    def _has_elapsed_time(self, expression: ast.AST | None, visited: set[ast.AST]) -> bool:
+        for node in set(ast.walk(expression)) - visited if expression else ():
+            visited.add(node)
+            match node:
+                case ast.BinOp(ast.Call() as left, ast.Sub()) if get_callee_name(left) in _TIMER_FUNCTIONS:
+                    return True
+                case ast.BinOp(left, ast.Sub(), right) if self._is_reading(left) and self._is_reading(right):
+                    return True
+                case ast.Name() if any(
+                    self._has_elapsed_time(item, visited) for item in self._list_values(node)
+                ):
+                    return True
         return False
-    pending: list[ast.AST] = [function.args, *body]
-    while pending:
-        node = pending.pop()
-        if name in _list_bound_names(node):
-            return True
-        if not isinstance(node, (*_FUNCTIONS, ast.ClassDef, ast.comprehension)):
-            pending += ast.iter_child_nodes(node)
-    return False
+
+    def _is_netcdf_file(self, node: ast.AST) -> bool:
+        return all(_is_call_of(value, "Dataset") for value in self._list_values(node))
+
+    def _is_own_dictionary(self, name: ast.Name) -> bool:
+        """Return whether `name` has a new dictionary, which other code can reach only through `name`."""
+        return all(
+            value
+            and (isinstance(value, ast.Dict) or _is_call_of(value, "dict") or _is_call_of(value, "copy"))
+            and isinstance(statement := self._index.parents[value], ast.Assign)
+            and len(statement.targets) == 1
+            and statement.targets[0] in self._index.list_bindings(name)
+            for value in self._list_values(name)
+        )
+
+    def _is_age_or_file_time(self, node: ast.expr) -> bool:
+        match node:
+            case ast.Constant() | ast.BinOp(op=ast.Mult()) | ast.Attribute(attr="st_mtime"):
+                return True
+            case ast.Name(name):
+                return name in self._age_names
+        return _is_call_of(node, "getmtime")
 
 
-def _is_rebinding(statement: ast.AST, name: str) -> bool:
-    """Return whether `statement` is an assignment that always gives `name` a new value."""
-    targets = statement.targets if isinstance(statement, ast.Assign) else []
-    return any(name in _list_bound_names(node) for node in _walk_nodes(targets))
-
-
-def _may_look_up_name(call: ast.Call, name: str) -> bool:
-    callee_name = _get_callee_name(call)
-    if callee_name in _NAMESPACE_FUNCTIONS:
-        return not call.args
-    texts = (node.value for node in ast.walk(call) if isinstance(node, ast.Constant))
-    return callee_name in _EVALUATORS and any(
-        isinstance(text, str) and re.search(rf"(?<![\w.]){re.escape(name)}\b", text) for text in texts
-    )
-
-
-def _is_constant_or_file_time(node: ast.expr) -> bool:
-    match node:
-        case ast.Constant() | ast.BinOp(op=ast.Mult()) | ast.Attribute(attr="st_mtime"):
-            return True
-    return isinstance(node, ast.Call) and _get_callee_name(node) == "getmtime"
+def _is_call_of(node: ast.AST | None, name: str) -> bool:
+    return isinstance(node, ast.Call) and get_callee_name(node) == name

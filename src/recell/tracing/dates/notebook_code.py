@@ -5,22 +5,31 @@ observation therefore only names the call, and each check analyzes the notebook 
 """
 
 import ast
+import functools
 from collections.abc import Callable, Iterable, Sequence
 
 from recell.formats.cached_property import cached_property
 from recell.formats.digest import hash_parts
-from recell.tracing.dates.flow import Form, SyntaxIndex, follow_reading
+from recell.tracing.dates.flow import Form, TreeKind, follow_reading
+from recell.tracing.dates.scopes import SyntaxIndex
 
 # A reading in any other statement, such as the condition of an `if`, is a computation.
-_SIMPLE_STATEMENTS = (ast.Assign, ast.AnnAssign, ast.AugAssign, ast.Expr)
+_SIMPLE_STATEMENTS = (ast.Assign, ast.AnnAssign, ast.AugAssign, ast.Expr, ast.Return)
 
 
 def name_call(index: SyntaxIndex, call: ast.Call) -> str:
-    """Return a name for the top-level `call` that ignores layout and other statements, or "" for none."""
-    statement = index.find_statement(call)
-    if not isinstance(statement, _SIMPLE_STATEMENTS) or index.find_scope(call) is not index.module:
+    """Return a name for `call` that ignores layout and other top-level code, or "" for none."""
+    statement: ast.AST = index.find_statement(call)
+    if not isinstance(statement, _SIMPLE_STATEMENTS):
         return ""
-    return hash_parts(ast.dump(statement).encode(), ast.dump(call).encode()).hex()[:16]
+    if index.find_scope(call) is not index.module:
+        statement = index.find_top_statement(call)
+    return hash_parts(_dump_statement(statement), ast.dump(call).encode()).hex()[:16]
+
+
+@functools.lru_cache(maxsize=16)
+def _dump_statement(statement: ast.AST) -> bytes:
+    return ast.dump(statement).encode()
 
 
 class NotebookVersion:
@@ -28,13 +37,16 @@ class NotebookVersion:
 
     def __init__(self, statements: Iterable[ast.stmt]) -> None:
         self._index = SyntaxIndex(ast.Module(list(statements), []))
+        self._verdicts: dict[tuple[str, Form], list[bool]] = {}
 
     def list_stamp_verdicts(self, call_name: str, form: Form) -> list[bool]:
         """Return, for each call named `call_name`, whether its result is only a stamp."""
-        return [
-            follow_reading(self._index, call, form, has_all_globals=True) is not None
-            for call in self._calls.get(call_name, ())
-        ]
+        if (key := (call_name, form)) not in self._verdicts:
+            self._verdicts[key] = [
+                follow_reading(self._index, call, form, TreeKind.NOTEBOOK) is not None
+                for call in self._calls.get(call_name, ())
+            ]
+        return self._verdicts[key]
 
     @cached_property
     def _calls(self) -> dict[str, list[ast.Call]]:

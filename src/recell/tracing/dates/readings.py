@@ -1,6 +1,6 @@
 """Observations of the date.
 
-The subject is the time zone: LOCAL_ZONE, or a UTC offset in seconds. If top-level code of a cell read the
+The subject is the time zone: LOCAL_ZONE, or a UTC offset in seconds. If the code of a cell read the
 clock, the names of that call and of its Form follow, and the whole notebook decides whether the date is an
 input (notebook_code.py). The state is the date. The signature is the time of day, if it was read.
 """

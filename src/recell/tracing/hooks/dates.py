@@ -18,9 +18,10 @@ from recell.formats.module_names import get_package
 from recell.libraries.import_hooks import call_after_import
 from recell.libraries.native_types import patch_class_method, patch_constructor
 from recell.libraries.patching import Function, replace_function
-from recell.tracing.dates.flow import Form, SyntaxIndex, follow_reading
+from recell.tracing.dates.flow import Form, TreeKind, follow_reading
 from recell.tracing.dates.notebook_code import name_call
 from recell.tracing.dates.readings import LOCAL_ZONE, format_time, truncate_to_date
+from recell.tracing.dates.scopes import SyntaxIndex
 from recell.tracing.hooks.callers import is_library_code
 from recell.tracing.recording.access_log import NoteKind
 from recell.tracing.scope import add_note, is_recording, state, suspend_tracing
@@ -38,6 +39,9 @@ _TIME_FUNCTIONS = {
 }
 _ARGUMENT_TYPES = frozenset({float, int, str, tuple, time.struct_time, type(None)})
 
+# In seconds. A smaller number is the initial value of a timer, such as 0.
+_MIN_AGE, _MIN_UNIX_TIME = 60, 10**9
+
 _read_seconds = time.time
 
 
@@ -47,6 +51,21 @@ class _Usage(NamedTuple):
     is_computation: bool = False
     call_name: str = ""
     returned_forms: frozenset[Form] = frozenset()
+
+
+class _VariablesWithAges:
+    """The variables of `frame` that hold a number of seconds, which is too small for a Unix time."""
+
+    def __init__(self, frame: FrameType) -> None:
+        self._frame = frame
+
+    def __contains__(self, name: object) -> bool:
+        code = self._frame.f_code
+        is_local = name in (*code.co_varnames, *code.co_cellvars, *code.co_freevars)
+        value = (
+            self._frame.f_locals.get(str(name)) if is_local else dict.get(self._frame.f_globals, str(name))
+        )
+        return isinstance(value, int | float) and _MIN_AGE <= value < _MIN_UNIX_TIME
 
 
 _usages: dict[tuple[CodeType, str, int, Form], _Usage] = {}
@@ -161,10 +180,11 @@ def _analyze_call(frame: FrameType, form: Form) -> _Usage:
     if len(calls) != 1:
         return _Usage(is_computation=form is not Form.TIMER)
     # A timer is followed only within its cell or module.
-    forms = follow_reading(index, calls[0], form, has_all_globals=form is Form.TIMER)
+    is_cell = dict.get(frame.f_globals, "__name__") == "__main__" and form is not Form.TIMER
+    kind = TreeKind.CELL if is_cell else TreeKind.MODULE
+    forms = follow_reading(index, calls[0], form, kind, _VariablesWithAges(frame))
     if forms is not None:
         return _Usage(returned_forms=frozenset(forms))
-    is_cell = dict.get(frame.f_globals, "__name__") == "__main__" and form is not Form.TIMER
     return _Usage(is_computation=True, call_name=name_call(index, calls[0]) if is_cell else "")
 
 

@@ -11,7 +11,7 @@ until its tail.
 import itertools
 import math
 from collections import Counter
-from collections.abc import Hashable
+from collections.abc import Hashable, Sequence
 
 from recell.execution.protocol import (
     LEASE_DURATION,
@@ -20,6 +20,7 @@ from recell.execution.protocol import (
     MAX_LEASE_SIZE,
     MESSAGE_SIZE,
     Grant,
+    GroupId,
     Lease,
     PullRequest,
     measure_message,
@@ -80,10 +81,9 @@ class Dispatcher:
         self._workers.unpark_worker(worker)
         leases = self._create_second_attempts(worker)
         self._free_size = MESSAGE_SIZE
-        preferred_groups = request.preferred_groups
         worker.accepts_open_calls = not self._workers.has_pending_substitute(worker)
-        while (lane := self._lanes.find_lane(worker, preferred_groups)) and len(leases) < request.lease_count:
-            if self._free_size <= 0:
+        while lane := self._find_lane(worker, request.preferred_groups):
+            if len(leases) >= request.lease_count or self._free_size <= 0:
                 break
             leases.append(self._create_lease(lane, worker, request.max_duration))
         worker.accepts_open_calls = True
@@ -103,7 +103,7 @@ class Dispatcher:
         if worker := self._workers.get(peer):
             worker.silent_time = 0.0
             self._workers.record_answer(worker)
-            if (lane := self._lanes.find_lane(worker)) and lane.open_count:
+            if (lane := self._find_lane(worker)) and lane.open_count:
                 self._wake_workers(lane, 2)
 
     def announce_tasks(self, lane: Lane, task_count: int) -> None:
@@ -126,6 +126,9 @@ class Dispatcher:
             self._announce_repeats(lane)
         for lane, exclusion in self.races.advance_time(elapsed):
             self._outbox.wakes += self._workers.wake_allowed_workers(lane, exclusion, 1)
+
+    def _find_lane(self, worker: WorkerRecord, preferred_groups: Sequence[GroupId] = ()) -> Lane | None:
+        return self._lanes.find_lane(worker, self._workers.slot_count / self._queue_count, preferred_groups)
 
     def _announce_repeats(self, lane: Lane) -> None:
         for exclusion, backlog in lane.repeats.items():
@@ -228,7 +231,7 @@ class Dispatcher:
         is_local = backlog.holder is worker
         size = self._get_lease_size(lane, backlog, is_local, max_duration)
         lease = _create_empty_lease(lane, worker)
-        lease.task_cost = self._get_cost(lane) or 0.0
+        lease.task_cost, claims = self._get_cost(lane) or 0.0, []
         while backlog.waiters and len(lease.calls) < size and self._free_size > 0:
             waiter = next(iter(backlog.waiters))
             if waiter.tasks.lost_worker_count >= ISOLATION_LOST_WORKER_COUNT:
@@ -244,6 +247,7 @@ class Dispatcher:
             owner = self._table.split_waiter(waiter, call_count)
             self._table.set_state(owner.tasks, TaskState.CLAIMED, worker)
             owner.tasks.begin_attempt(owner)
+            claims.append(owner.tasks)
             lease.task_ids += owner.calls
             if 0 < group.retries <= owner.tasks.failure_count:
                 lease.last_retry_ids += owner.calls
@@ -253,7 +257,7 @@ class Dispatcher:
             backlog.wait_time = 0.0
             self._counters["local_claims_total"] += len(lease.calls)
         self._update_reservation(lane, backlog)
-        self._lanes.record_lease(lane)
+        self._lanes.record_lease(lane, claims, lease.task_cost * len(lease.calls) or None)
         lane.recent_claim_count += len(lease.calls)
         self._counters["leases_total"] += 1
         self._counters["claims_total"] += len(lease.calls)

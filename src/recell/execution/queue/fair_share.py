@@ -1,10 +1,11 @@
-"""The order in which lanes receive workers."""
+"""The order in which lanes receive workers (journal/fair-shares.md)."""
 
 from collections import OrderedDict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
-from recell.execution.protocol import EncodedGroup, GroupId
-from recell.execution.queue.records import Lane, WorkerRecord
+from recell.execution.protocol import LEASE_DURATION, EncodedGroup, GroupId
+from recell.execution.queue.records import Lane, TaskSet, WorkerRecord
+from recell.execution.queue.usage import Usage
 
 # After this many seconds without a lease by their holder, calls no longer yield to the user's other lanes.
 MAX_HOLDER_WAIT = 2.0
@@ -13,7 +14,6 @@ MAX_HOLDER_WAIT = 2.0
 class _UserShare:
     def __init__(self) -> None:
         self.lanes: OrderedDict[tuple[GroupId, int, bool, bool], Lane] = OrderedDict()
-        self.lease_count = 0.0
 
     def iterate_lanes(self, worker: WorkerRecord) -> Iterator[Lane]:
         """Yield the lanes with calls for `worker` in rotation, and last those with only other holders' calls.
@@ -33,19 +33,22 @@ class _UserShare:
 
 
 class FairShare:
-    """Serves the user with the fewest recent leases, and that user's lanes in rotation.
+    """Serves the user with the lowest usage, and that user's lanes in rotation.
 
-    Lease counts decay exponentially. A user who has just arrived therefore precedes those with long
-    backlogs until the counts are level, and afterwards all users receive leases at the same rate.
+    Usage decays, so a user who has just arrived precedes those with long backlogs until they are level.
+    A long lease cannot be taken back, so a user whose long leases fill an equal share of the slots goes last.
     Nested tasks precede all others, the deepest first, because each blocked parent holds a process.
     """
 
-    HALF_LIFE = 10.0
-    # A lane's backlog counts as leases, up to this many, so that short lanes go first.
+    # Up to this many calls of a lane's backlog count as LEASE_DURATION each, so that short lanes go first.
     MAX_CREDIT = 32
+    # Hashing may put this many tasks of a small edit in one queue, however small its part of the slots.
+    MIN_LONG_LEASE_COUNT = 2
+    LONG_LEASE_PENALTY = 1e6
     DEFERRAL_PENALTY = 1e9
 
     def __init__(self) -> None:
+        self.usage = Usage()
         self._shares: dict[str, _UserShare] = {}
         self._nested_lanes: dict[Lane, None] = {}
 
@@ -69,35 +72,46 @@ class FairShare:
 
     def close_lane(self, lane: Lane) -> None:
         self._nested_lanes.pop(lane, None)
-        del self._shares[lane.user].lanes[lane.group.id, lane.depth, lane.is_proxied, lane.can_read_keys]
+        lanes = self._shares[lane.user].lanes
+        del lanes[lane.group.id, lane.depth, lane.is_proxied, lane.can_read_keys]
+        if not lanes:
+            del self._shares[lane.user]
 
-    def find_lane(self, worker: WorkerRecord, preferred_groups: Sequence[GroupId] = ()) -> Lane | None:
-        """Return the lane from which `worker` should receive its next lease."""
+    def get_equal_share(self, slot_count: float) -> float:
+        """Return each user's part of `slot_count`. A sole user's rivals may be at other queues."""
+        return slot_count / max(len(self._shares), 2)
+
+    def find_lane(
+        self, worker: WorkerRecord, slot_count: float, preferred_groups: Sequence[GroupId] = ()
+    ) -> Lane | None:
+        """Return the lane of the next lease of `worker`. `slot_count` is this queue's part of all slots."""
         if nested_lanes := [lane for lane in reversed(self._nested_lanes) if lane.find_backlog(worker)]:
             return max(nested_lanes, key=lambda lane: lane.depth)
-        best_lane, best_count = None, float("inf")
-        for share in self._shares.values():
-            if share.lease_count < best_count:
+        best_lane, best_score, equal_share = None, float("inf"), self.get_equal_share(slot_count)
+        for user, share in self._shares.items():
+            has_full_share = self.usage.long_lease_counts[user] >= max(equal_share, self.MIN_LONG_LEASE_COUNT)
+            user_score = self.usage.get_slot_seconds(user) + has_full_share * self.LONG_LEASE_PENALTY
+            if user_score < best_score:
                 for lane in share.iterate_lanes(worker):
-                    count = share.lease_count + min(lane.queued_count, self.MAX_CREDIT)
+                    score = user_score + min(lane.queued_count, self.MAX_CREDIT) * LEASE_DURATION
                     is_deferred = (
                         bool(preferred_groups)
                         and lane.queued_count > self.MAX_CREDIT
                         and lane.group.id not in preferred_groups
                     )
-                    if (count := count + is_deferred * self.DEFERRAL_PENALTY) < best_count:
-                        best_lane, best_count = lane, count
+                    if (score := score + is_deferred * self.DEFERRAL_PENALTY) < best_score:
+                        best_lane, best_score = lane, score
                     if not is_deferred:
                         break
         return best_lane
 
-    def record_lease(self, lane: Lane) -> None:
-        share = self._shares[lane.user]
-        share.lease_count += 1
-        share.lanes.move_to_end((lane.group.id, lane.depth, lane.is_proxied, lane.can_read_keys))
+    def record_lease(self, lane: Lane, claims: Iterable[TaskSet], expected_duration: float | None) -> None:
+        self.usage.start_lease(lane, claims, expected_duration)
+        self._shares[lane.user].lanes.move_to_end(
+            (lane.group.id, lane.depth, lane.is_proxied, lane.can_read_keys)
+        )
 
-    def advance_time(self, elapsed: float) -> None:
-        for user, share in list(self._shares.items()):
-            share.lease_count *= 0.5 ** (elapsed / self.HALF_LIFE)
-            if not share.lanes and share.lease_count < 0.01:
-                del self._shares[user]
+    def advance_time(self, elapsed: float, claims: Iterable[TaskSet]) -> None:
+        for lane in self:
+            lane.running_time = 0.0
+        self.usage.advance_time(elapsed, claims)

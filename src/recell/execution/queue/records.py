@@ -66,7 +66,7 @@ class Lane(msgspec.Struct, eq=False):
     `can_read_keys` is true of the clients that submitted the calls.
     The calls of `repeats` are in none of `backlogs`. They go first, to the workers that their key allows.
     Of the `worker_ids` that have had calls, `suspects` had a system error or a stall. Several workers have
-    had each of the `reproduced_errors` on one task.
+    had each of the `reproduced_errors` on one task. `running_time` is the age of the oldest running lease.
     """
 
     user: str
@@ -89,6 +89,7 @@ class Lane(msgspec.Struct, eq=False):
     suspects: set[str] = set()
     reproduced_errors: set[str] = set()
     needs_quarantined_workers: bool = False
+    running_time: float = 0.0
 
     @property
     def has_few_suspects(self) -> bool:
@@ -182,6 +183,18 @@ class Waiter(msgspec.Struct, eq=False):
         return self.calls[task_id].id - self.batch.first_call_id
 
 
+class LeaseCharge(msgspec.Struct, eq=False):
+    """A lease of `lane` has been claimed for `age` seconds, and has cost its user `charged_duration`.
+
+    `expected_duration` is None if the group's cost was unknown.
+    """
+
+    lane: Lane
+    expected_duration: float | None
+    charged_duration: float = 0.0
+    age: float = 0.0
+
+
 class Lookup(msgspec.Struct, eq=False):
     """A request to the index, which stamps the entries that it finds with `gc_epoch`."""
 
@@ -195,7 +208,7 @@ class TaskSet(msgspec.Struct, eq=False):
     `lookup` is the only one that may end CHECKING, because an earlier one may have missed an entry.
     `owner` is the waiter whose group and view the claimant received. While a failover or a reconnect
     separates the claim from its calls, `owner_call_ids` identifies them.
-    `timeout` is the one that the claimant is known to enforce.
+    `timeout` is the one that the claimant is known to enforce. The sets of one lease share their `charge`.
     `parent_attempt_id` is that of the batch whose calls were removed last.
     A task has `input_size` bytes of large inputs on average, of which `holder` caches `held_size`.
     If it `needs_confirmation`, its last failure was not final only because its worker may be at fault.
@@ -219,6 +232,7 @@ class TaskSet(msgspec.Struct, eq=False):
     failed_attempts: tuple[FailedAttempt, ...] = ()
     needs_confirmation: bool = False
     exclusion: Exclusion | None = None
+    charge: LeaseCharge | None = None
 
     def begin_attempt(self, owner: Waiter) -> None:
         self.owner, self.timeout = owner, owner.batch.lane.group.timeout

@@ -66,7 +66,7 @@ class TaskTable:
         if tasks.claimant is not None:
             del tasks.claimant.claims[tasks]
         tasks.state, tasks.claimant = state, claimant
-        tasks.owner = tasks.owner_call_ids = tasks.lookup = tasks.timeout = None
+        tasks.owner = tasks.owner_call_ids = tasks.lookup = tasks.timeout = tasks.charge = None
         if claimant is not None:
             claimant.claims[tasks] = None
         for waiter in tasks.waiters:

@@ -181,6 +181,16 @@ class Fault(msgspec.Struct, array_like=True):
     is_conclusive: bool = False
 
 
+class ExtraSlotOffer(msgspec.Struct, array_like=True):
+    """A worker whose slots are all busy would run one short lease beyond them."""
+
+    excluded_users: frozenset[str] = frozenset()
+    accepts_nested: bool = False
+
+    def accepts_lease(self, user: str, depth: int) -> bool:
+        return self.accepts_nested if depth else user not in self.excluded_users
+
+
 class PullRequest(msgspec.Struct, array_like=True):
     """Ask for up to `lease_count` leases. Zero declines a wake-up.
 
@@ -202,7 +212,8 @@ class Lease(msgspec.Struct, array_like=True):
     If `is_proxied`, they are reported to the sender instead of the primaries of their keys, and `blobs`
     has some of their inputs. The tasks `last_retry_ids` have used all but this one of their group's retries.
     If it `is_second_attempt`, the lease has one task, whose first attempt has stalled and may still finish.
-    `task_cost` is the estimate by which the queue sized it, or 0.
+    `task_cost` is the estimate by which the queue sized it, or 0. It is charged to `user`.
+    If it `is_extra`, it answers an ExtraSlotOffer.
     """
 
     group_id: GroupId
@@ -217,6 +228,8 @@ class Lease(msgspec.Struct, array_like=True):
     last_retry_ids: list[TaskId] = []
     is_second_attempt: bool = False
     task_cost: float = 0.0
+    user: str = ""
+    is_extra: bool = False
 
     def remove_tasks(self, task_ids: set[TaskId]) -> None:
         self.calls = [
@@ -343,6 +356,9 @@ HEARTBEAT = Method("queue.heartbeat", None, None)
 UPDATE_CACHE = Method("queue.update_cache", CacheUpdate, None)
 REPORT_MODULES = Method("queue.report_modules", list[str], None)
 PULL = Method("queue.pull", PullRequest, None)
+OFFER_EXTRA_SLOT = Method("queue.offer_extra_slot", ExtraSlotOffer, None)
+REQUIRE_REGULAR_SLOTS = Method("queue.require_regular_slots", GroupId, None)
+"""Says that a task of the group was evicted from an extra slot."""
 GET_GROUP = Method("queue.get_group", GroupId, bytes)
 COMPLETE = Method("queue.complete", Completion, None)
 RELEASE = Method("queue.release", list[TaskId], None)
@@ -367,6 +383,10 @@ WAKE = Method("worker.wake", bool, None)
 """True asks the worker to pull from the sender next, because no other queue has tasks of that map."""
 PREEMPT = Method("worker.preempt", None, None)
 """Asks a busy worker to release the unstarted tasks of its long leases, and to pull from the sender next."""
+REQUEST_EXTRA_SLOT = Method("worker.request_extra_slot", None, None)
+"""Says that short work waits. The worker pulls from the sender next, or else may send OFFER_EXTRA_SLOT."""
+GRANT_EXTRA = Method("worker.grant_extra", list[Lease], None)
+"""Answers OFFER_EXTRA_SLOT with at most one lease."""
 RECORD_FAULT = Method("worker.record_fault", Fault, None)
 PRELOAD = Method("worker.preload", list[str], None)
 GRANT = Method("worker.grant", Grant, None)

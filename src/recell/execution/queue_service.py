@@ -80,6 +80,9 @@ class QueueService:
         server.register(protocol.UPDATE_CACHE, lambda update, peer: self._queue.update_cache(peer, update))
         server.register(protocol.REPORT_MODULES, lambda names, _: self._modules.add_modules(names))
         server.register(protocol.PULL, self._grant_leases)
+        server.register(protocol.OFFER_EXTRA_SLOT, self._grant_extra_lease)
+        short_work = self._queue.dispatcher.short_work
+        server.register(protocol.REQUIRE_REGULAR_SLOTS, lambda id_, _: short_work.require_regular_slots(id_))
         server.register(protocol.GET_GROUP, self._get_group)
         server.register(protocol.COMPLETE, self._complete_tasks)
         server.register(protocol.RELEASE, lambda ids, peer: self._edit_queue().release_claims(peer, ids))
@@ -173,12 +176,20 @@ class QueueService:
     def _grant_leases(self, request: protocol.PullRequest, peer: Connection) -> None:
         if request.lease_count:
             grant = self._edit_queue().dispatcher.grant_leases(peer, request)
-            for lease in grant.leases:
-                if lease.is_proxied:
-                    self._attachments.attach_inputs(lease)
+            self._attach_inputs(grant.leases)
             peer.notify(protocol.GRANT, grant)
         else:
             self._edit_queue().dispatcher.decline_wake(peer)
+
+    def _grant_extra_lease(self, offer: protocol.ExtraSlotOffer, peer: Connection) -> None:
+        leases = self._edit_queue().dispatcher.grant_extra_lease(peer, offer)
+        self._attach_inputs(leases)
+        peer.notify(protocol.GRANT_EXTRA, leases)
+
+    def _attach_inputs(self, leases: list[protocol.Lease]) -> None:
+        for lease in leases:
+            if lease.is_proxied:
+                self._attachments.attach_inputs(lease)
 
     def _get_group(self, group_id: protocol.GroupId, peer: Connection) -> bytes:
         for lane in self._queue.lanes:
@@ -358,6 +369,8 @@ class QueueService:
             cast(Connection, worker).notify(protocol.WAKE, is_urgent)
         for worker in outbox.preemptions:
             cast(Connection, worker).notify(protocol.PREEMPT, None)
+        for worker in outbox.extra_slot_requests:
+            cast(Connection, worker).notify(protocol.REQUEST_EXTRA_SLOT, None)
         updates: dict[Connection, list[protocol.BatchUpdate]] = {}
         for batch, update in outbox.updates.items():
             updates.setdefault(cast(Connection, batch.client), []).append(update)

@@ -6,6 +6,8 @@ import re
 from collections.abc import Iterator
 from pathlib import Path
 
+import psutil
+
 _MAX_DEFAULT_SLOTS = 8
 _MEMORY_PER_SLOT = 2 << 30
 _NETWORK_FILE_SYSTEMS = re.compile(
@@ -38,6 +40,24 @@ def get_usable_memory(root: Path = Path("/")) -> int:
     for group in _walk_cgroups(root, "memory"):
         limits += _read_numbers(group / "memory.max", group / "memory.limit_in_bytes")
     return min(limits)
+
+
+def measure_free_memory_fraction(root: Path = Path("/")) -> float:
+    """Return the lowest available fraction of physical memory and of each cgroup limit.
+
+    File pages count as available, because the kernel reclaims them before it kills a process.
+    """
+    memory = psutil.virtual_memory()
+    fractions = [memory.available / memory.total]
+    for group in _walk_cgroups(root, "memory"):
+        limits = _read_numbers(group / "memory.max", group / "memory.limit_in_bytes")
+        if limits and 0 < limits[0] < memory.total:
+            used_size = sum(_read_numbers(group / "memory.current", group / "memory.usage_in_bytes"))
+            statistics = dict(map(str.split, _read_text(group / "memory.stat").splitlines()))
+            for name in ("active_file", "inactive_file"):
+                used_size -= int(statistics.get(f"total_{name}", statistics.get(name, 0)))
+            fractions.append(1 - used_size / limits[0])
+    return float(min(fractions))
 
 
 def find_network_file_system(path: Path, mounts_file: Path = Path("/proc/self/mounts")) -> str | None:

@@ -19,6 +19,7 @@ from recell.execution.protocol import (
     MAX_LEASE_INPUT_SIZE,
     MAX_LEASE_SIZE,
     MESSAGE_SIZE,
+    ExtraSlotOffer,
     Grant,
     GroupId,
     Lease,
@@ -29,6 +30,7 @@ from recell.execution.queue.health import WorkerHealth
 from recell.execution.queue.outbox import Outbox
 from recell.execution.queue.races import Races
 from recell.execution.queue.records import Backlog, Lane, TaskState, WorkerRecord
+from recell.execution.queue.short_work import ShortWork
 from recell.execution.queue.task_costs import TaskCosts
 from recell.execution.queue.task_table import TaskTable
 from recell.execution.queue.workers import WorkerRegistry
@@ -51,6 +53,8 @@ CACHE_READ_RATE = 2e9
 MIN_RESERVATION_DURATION = 0.15
 # All store nodes would send the inputs of a proxied lane. It waits this long rather than saturate them.
 PROXIED_RESERVATION_DURATION = 2.0
+# A queue asks at most this many random workers for an extra slot at a time.
+MAX_EXTRA_SLOT_REQUEST_COUNT = 8
 
 
 class Dispatcher:
@@ -64,6 +68,7 @@ class Dispatcher:
     ) -> None:
         self.costs = TaskCosts()
         self.races = Races(table, health, self.costs, outbox, counters)
+        self.short_work = ShortWork(table.lanes, self.costs)
         self._table = table
         self._lanes = table.lanes
         self._workers = workers
@@ -71,6 +76,10 @@ class Dispatcher:
         self._counters = counters
         self._queue_count = 1
         self._free_size = 0  # Bytes that the calls of the grant in progress may still add.
+
+    @property
+    def _slot_share(self) -> float:
+        return self._workers.slot_count / self._queue_count
 
     def grant_leases(self, peer: Hashable, request: PullRequest) -> Grant:
         worker = self._workers.get(peer)
@@ -98,6 +107,20 @@ class Dispatcher:
             return Grant(leases, has_more=True, local_group=lane.group.id)
         return Grant(leases, has_more=True, foreign_group=None if None in lane.backlogs else lane.group.id)
 
+    def grant_extra_lease(self, peer: Hashable, offer: ExtraSlotOffer) -> list[Lease]:
+        """Return at most one lease of short work, which `peer` runs beyond its slots."""
+        if (worker := self._workers.get(peer)) is None:
+            return []
+        leases, min_depth = [], worker.min_depth
+        # `min_depth` bounds the blocked parents of regular slots. Extra slots have a bound of their own.
+        worker.silent_time, worker.min_depth, self._free_size = 0.0, 0, MESSAGE_SIZE
+        if lane := self.short_work.find_lane(worker, offer, self._slot_share):
+            leases.append(self._create_lease(lane, worker, LEASE_DURATION))
+            leases[0].is_extra = True
+            self._counters["extra_leases_total"] += 1
+        worker.min_depth = min_depth
+        return leases
+
     def decline_wake(self, peer: Hashable) -> None:
         """Wake two workers instead of the busy `peer`, so that the search for an idle one widens."""
         if worker := self._workers.get(peer):
@@ -117,6 +140,8 @@ class Dispatcher:
             # The two lanes may take turns, so each lease needs two pulls.
             self._outbox.preemptions += self._workers.choose_peers(lane, 2 * lease_count)
             self._outbox.preemptions += [holder.peer for holder in lane.backlogs if holder]
+        if self._lanes.has_other_user(lane) and self.short_work.is_short(lane, self._slot_share):
+            self._request_extra_slots([lane])
 
     def advance_time(self, elapsed: float) -> None:
         """End the reservations that have lasted too long, and replace unanswered wake-ups."""
@@ -124,11 +149,26 @@ class Dispatcher:
             self._update_reservations(lane, elapsed)
             self._wake_workers(lane, self._count_leases(lane, lane.open_count))
             self._announce_repeats(lane)
+        self._request_extra_slots(
+            [lane for lane in self.short_work.list_lanes(self._slot_share) if lane.idle_time]
+        )
+        for lane in self._lanes:
+            lane.idle_time += elapsed
         for lane, exclusion in self.races.advance_time(elapsed):
             self._outbox.wakes += self._workers.wake_allowed_workers(lane, exclusion, 1)
 
+    def _request_extra_slots(self, lanes: list[Lane]) -> None:
+        """Ask the holders of inputs first, and two workers per task, because some refuse."""
+        peers: dict[Hashable, None] = {}
+        for lane in lanes[:MAX_EXTRA_SLOT_REQUEST_COUNT]:
+            peers |= {holder.peer: None for holder in lane.backlogs if holder and not holder.is_lost}
+            if (count := min(2 * lane.queued_count, MAX_EXTRA_SLOT_REQUEST_COUNT - len(peers))) <= 0:
+                break
+            peers |= dict.fromkeys(self._workers.sample_eligible_peers(lane, count))
+        self._outbox.extra_slot_requests += list(peers)[:MAX_EXTRA_SLOT_REQUEST_COUNT]
+
     def _find_lane(self, worker: WorkerRecord, preferred_groups: Sequence[GroupId] = ()) -> Lane | None:
-        return self._lanes.find_lane(worker, self._workers.slot_count / self._queue_count, preferred_groups)
+        return self._lanes.find_lane(worker, self._slot_share, preferred_groups)
 
     def _announce_repeats(self, lane: Lane) -> None:
         for exclusion, backlog in lane.repeats.items():
@@ -258,6 +298,7 @@ class Dispatcher:
             self._counters["local_claims_total"] += len(lease.calls)
         self._update_reservation(lane, backlog)
         self._lanes.record_lease(lane, claims, lease.task_cost * len(lease.calls) or None)
+        lane.idle_time = 0.0
         lane.recent_claim_count += len(lease.calls)
         self._counters["leases_total"] += 1
         self._counters["claims_total"] += len(lease.calls)
@@ -268,4 +309,4 @@ def _create_empty_lease(lane: Lane, worker: WorkerRecord) -> Lease:
     lane.worker_ids.add(worker.info.node_id)
     group = lane.group
     inline_data = group.data if len(group.data) <= MAX_INLINE_GROUP_SIZE else b""
-    return Lease(group.id, group.name, inline_data, 0, [], [], lane.depth, lane.is_proxied)
+    return Lease(group.id, group.name, inline_data, 0, [], [], lane.depth, lane.is_proxied, user=lane.user)

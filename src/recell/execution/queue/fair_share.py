@@ -77,6 +77,9 @@ class FairShare:
         if not lanes:
             del self._shares[lane.user]
 
+    def has_other_user(self, lane: Lane) -> bool:
+        return any(user != lane.user for user in self._shares)
+
     def get_equal_share(self, slot_count: float) -> float:
         """Return each user's part of `slot_count`. A sole user's rivals may be at other queues."""
         return slot_count / max(len(self._shares), 2)

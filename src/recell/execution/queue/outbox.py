@@ -18,6 +18,7 @@ class Outbox(msgspec.Struct):
     updates: dict[Batch, BatchUpdate] = {}
     wakes: list[Hashable] = []
     preemptions: list[Hashable] = []
+    extra_slot_requests: list[Hashable] = []
     revocations: dict[Hashable, list[TaskId]] = {}
     faults: list[tuple[Hashable, Fault]] = []
     expired_workers: list[Hashable] = []

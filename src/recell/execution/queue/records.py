@@ -67,6 +67,7 @@ class Lane(msgspec.Struct, eq=False):
     The calls of `repeats` are in none of `backlogs`. They go first, to the workers that their key allows.
     Of the `worker_ids` that have had calls, `suspects` had a system error or a stall. Several workers have
     had each of the `reproduced_errors` on one task. `running_time` is the age of the oldest running lease.
+    `idle_time` has passed since the last lease began. After an eviction, the lane `needs_regular_slots`.
     """
 
     user: str
@@ -90,6 +91,8 @@ class Lane(msgspec.Struct, eq=False):
     reproduced_errors: set[str] = set()
     needs_quarantined_workers: bool = False
     running_time: float = 0.0
+    needs_regular_slots: bool = False
+    idle_time: float = 0.0
 
     @property
     def has_few_suspects(self) -> bool:

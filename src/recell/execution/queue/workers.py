@@ -163,6 +163,11 @@ class WorkerRegistry:
         """Return the peers of up to `count` random workers that can run `lane`."""
         return [worker.peer for worker in self._choose_workers(self, lane, count)]
 
+    def sample_eligible_peers(self, lane: Lane, count: int) -> list[Hashable]:
+        """As `choose_peers`, but regardless of caches and of `min_depth`."""
+        peers = [worker.peer for worker in self if worker.is_eligible(lane)]
+        return self._generator.sample(peers, min(count, len(peers)))
+
     def needs_own_account(self, lane: Lane) -> bool:
         """Return whether all workers for the queued calls of `lane` can read keys that its clients cannot."""
         if lane.can_read_keys or lane.group.worker_owner or not lane.queued_count:

@@ -41,15 +41,18 @@ class ActivityProbe:
         self._total_cpu_time = 0.0
         self._switch_counts: dict[Path, int] = {}
 
-    def take_sample(self, now: float) -> Activity:
-        """Return the activity since the previous sample. It is BUSY if that is unknown."""
+    def take_sample(self, now: float, cpu_share: float = 1.0) -> Activity:
+        """Return the activity since the previous sample. It is BUSY if that is unknown.
+
+        `cpu_share` is the part of one core that the worker leaves to the processes.
+        """
         process_ids = list_process_trees([self._process_id])
         total_cpu_time = sum(map(_read_cpu_time, process_ids))
         used_time, self._total_cpu_time = max(total_cpu_time - self._total_cpu_time, 0.0), total_cpu_time
         previous_time, self._sample_time = self._sample_time, now
         if previous_time is not None:
             self.cpu_time += used_time
-            if used_time >= MIN_BUSY_CPU_SHARE * (now - previous_time):
+            if used_time >= MIN_BUSY_CPU_SHARE * cpu_share * (now - previous_time):
                 return Activity.BUSY
         threads = [thread for item in process_ids for thread in _list_threads(item)]
         activities = self._sample_threads(threads)

@@ -14,6 +14,7 @@ from recell.execution.protocol import (
     MAX_LEASE_INPUT_SIZE,
     MIN_CACHED_SIZE,
     Attempt,
+    GroupId,
     Lease,
     MissingInput,
     TaskId,
@@ -67,6 +68,7 @@ class WorkerResources(msgspec.Struct):
     reporter: Reporter
     memory_limit: int | None
     cancel_nested_calls: Callable[[bytes], None]
+    require_regular_slots: Callable[[GroupId], None]
     shared_inputs: list[Input] = []
     """Those of the latest lease. They stay for the next one, even if they exceed the cache."""
 
@@ -146,6 +148,20 @@ class LeaseRun:
         self._resources.claims.release_claims(task_ids.intersection(self._lease.task_ids))
         self._lease.remove_tasks(task_ids)
 
+    def evict_if_extra(self) -> bool:
+        """Return whether this gave up an extra slot. A task that has had an effect cannot be repeated."""
+        resources = self._resources
+        if self not in resources.slots.extra_leases:
+            return False
+        if not ((task_id := self._find_running_task()) and resources.claims.table.is_repeatable(task_id)):
+            return False
+        resources.require_regular_slots(self._lease.group_id)
+        self.revoke_tasks(set(self._lease.task_ids))
+        return True
+
+    def get_process_id(self) -> int | None:
+        return self._process.get_process_id() if self._process else None
+
     def find_running_process(self) -> tuple[TaskId | None, int] | None:
         """Return the running task and the id of its process, or of the fork server that is to start that."""
         if self._process:
@@ -196,11 +212,17 @@ class LeaseRun:
         if not isinstance(request, channel.AcquireLock):
             return await self._resources.store.serve_request(request, self._files)
         task_id = self._find_running_task()
-        if task_id and await self._resources.arbiter.acquire_lock(task_id):
+        if (
+            task_id
+            and not self._evict_before_effect()
+            and await self._resources.arbiter.acquire_lock(task_id)
+        ):
             return channel.StoreResponse(msgspec.msgpack.encode(None))
         return channel.StoreResponse(b"", "the worker has revoked this attempt")
 
     async def authorize_update(self, request: UpdateRequest, file: UpdatedFile | None) -> bool:
+        if self._evict_before_effect():
+            return False
         task_id = self._find_running_task()
         if task_id and request is UpdateRequest.CONNECTION:
             return await self._resources.arbiter.authorize_effect(task_id)
@@ -208,6 +230,10 @@ class LeaseRun:
             directory = self._group.definition.view.directory
             self._resources.writers.add_writer(task_id, directory, self._process.get_process_id())
         return not task_id or await self._resources.arbiter.authorize_update(task_id, request, file)
+
+    def _evict_before_effect(self) -> bool:
+        """A memory limit is all promised to the regular slots, so an extra task must remain evictable."""
+        return bool(self._resources.memory_limit) and self.evict_if_extra()
 
     def _kill_process(self, process: TaskProcess) -> None:
         process.kill(is_blocked=self.stall is Activity.BLOCKED)
@@ -315,14 +341,15 @@ class LeaseRun:
     async def _supervise_batch(self, process: TaskProcess, overrun_time: float) -> str:
         """Wait until `process` is idle. Return the limit that the running task exceeded, if any."""
         timeout, memory_limit = self._group.definition.timeout, self._resources.memory_limit
-        task_start_time, finished_count = self._loop.time(), self._finished_count
+        get_task_time = self._resources.slots.get_task_time
+        task_start_time, finished_count = get_task_time(), self._finished_count
         while not (await asyncio.wait([process.idle], timeout=self._get_check_interval(overrun_time)))[0]:
             now = self._loop.time()
             self._collect_records(process)
             if self._finished_count > finished_count:
-                task_start_time, finished_count = now, self._finished_count
+                task_start_time, finished_count = get_task_time(), self._finished_count
             reason = ""
-            if timeout and now - task_start_time > timeout:
+            if timeout and get_task_time() - task_start_time > timeout:
                 reason = f"exceeded its timeout of {timeout:g} s"
             elif memory_limit and process.exceeds_memory(memory_limit):
                 reason = f"exceeded the worker's memory limit of {memory_limit / 2**20:.0f} MiB"

@@ -1,4 +1,4 @@
-"""The memory of a task process together with the processes that it started."""
+"""The memory of task processes together with the processes that they started."""
 
 import contextlib
 from collections.abc import Callable
@@ -8,11 +8,12 @@ import psutil
 from recell.execution.child.descendants import list_orphans, list_process_trees
 
 
-def exceeds_memory(process_id: int, limit: int) -> bool:
-    """Return whether `process_id` and its descendants have more than `limit` resident bytes."""
-    root_ids = [process_id]
-    with contextlib.suppress(psutil.Error):
-        root_ids += list_orphans(process_id, psutil.Process(process_id).ppid())
+def exceeds_memory(task_process_ids: list[int], limit: int) -> bool:
+    """Return whether `task_process_ids` and their descendants have more than `limit` resident bytes."""
+    root_ids = list(task_process_ids)
+    for process_id in task_process_ids:
+        with contextlib.suppress(psutil.Error):
+            root_ids += list_orphans(process_id, psutil.Process(process_id).ppid())
     process_ids = list_process_trees(root_ids)
     sizes = _measure_processes(process_ids, lambda process: process.memory_info().rss)
     if sum(sizes) <= limit or max(sizes) > limit:

@@ -43,6 +43,7 @@ class QueueListener(msgspec.Struct):
     list_cached_contents: Callable[[], list[Content]] = list
     on_cancellation: Callable[[set[TaskId]], None] | None = None
     """Replaces `on_revocation` for the tasks that a queue revokes, whose nested tasks are unwanted too."""
+    create_extra_offer: Callable[[], protocol.ExtraSlotOffer | None] | None = None
 
 
 class QueueLinks:
@@ -74,6 +75,9 @@ class QueueLinks:
         self._urgent: dict[Connection, None] = {}  # Those of `_with_work` that precede the rotation.
         self._min_depth = 0
         self._pulls: dict[Connection, tuple[int, asyncio.TimerHandle]] = {}
+        # The queues that have asked for an extra slot, in rotation, and when the unanswered offer expires.
+        self._with_short_work: dict[Connection, None] = {}
+        self._offer_deadline = 0.0
         self.announcer = CacheAnnouncer()
         self.claims = Claims(store, self._connections, listener.on_revocation)
         self.arbiter = AttemptArbiter(store, self.claims)
@@ -90,6 +94,8 @@ class QueueLinks:
         pool.register(protocol.WAKE, self._handle_wake)
         pool.register(protocol.PREEMPT, self._handle_preemption)
         pool.register(protocol.GRANT, self._handle_grant)
+        pool.register(protocol.REQUEST_EXTRA_SLOT, self._handle_extra_slot_request)
+        pool.register(protocol.GRANT_EXTRA, self._handle_extra_grant)
         on_cancellation = listener.on_cancellation or listener.on_revocation
         pool.register(protocol.REVOKE, lambda task_ids, _: on_cancellation(set(task_ids)))
 
@@ -140,6 +146,17 @@ class QueueLinks:
                 ),
             )
             lease_count -= count
+        if self._with_short_work and not self._pulls:
+            self._offer_extra_slot()
+
+    def offer_extra_slot_again(self, queue: Connection) -> None:
+        """Record that an extra lease from `queue` has ended, so that it may have more."""
+        if queue in self._connections.values():
+            self._handle_extra_slot_request(None, queue)
+
+    def require_regular_slots(self, group_id: protocol.GroupId) -> None:
+        for connection in self._connections.values():
+            connection.notify(protocol.REQUIRE_REGULAR_SLOTS, group_id)
 
     def announce_environment(self, environment: dict[str, str], can_read_keys: bool) -> None:
         self._info = replace(self._info, environment=environment, can_read_keys=can_read_keys)
@@ -200,7 +217,27 @@ class QueueLinks:
         self._remove_pull(connection)
         if grant.has_more:
             self._with_work[connection] = replace(grant, leases=[])
-        for lease in grant.leases:
+        self._accept_leases(grant.leases, connection)
+
+    def _handle_extra_slot_request(self, request: None, connection: Connection) -> None:
+        self._with_short_work[connection] = None
+        self._with_work = {connection: None, **self._with_work}
+        self._listener.on_change()
+
+    def _offer_extra_slot(self) -> None:
+        now, create_offer = asyncio.get_running_loop().time(), self._listener.create_extra_offer
+        if now >= self._offer_deadline and create_offer and (offer := create_offer()):
+            connection = next(iter(self._with_short_work))
+            del self._with_short_work[connection]
+            self._offer_deadline = now + PULL_TIMEOUT
+            connection.notify(protocol.OFFER_EXTRA_SLOT, offer)
+
+    def _handle_extra_grant(self, leases: list[Lease], connection: Connection) -> None:
+        self._offer_deadline = 0.0
+        self._accept_leases(leases, connection)
+
+    def _accept_leases(self, leases: list[Lease], connection: Connection) -> None:
+        for lease in leases:
             self.claims.table.add_lease(lease, connection)
             if lease.task_ids:
                 self._listener.on_lease(lease, connection)
@@ -258,6 +295,7 @@ class QueueLinks:
             del self._connections[address]
             self._with_work.pop(connection, None)
             self._urgent.pop(connection, None)
+            self._with_short_work.pop(connection, None)
             self.announcer.remove_queue(connection)
             connection.close()
             self.claims.move_claims()

@@ -12,9 +12,18 @@ import msgspec
 from recell.cluster.concurrency import Notifier
 from recell.cluster.key_access import can_read_keys
 from recell.cluster.store_client import StoreClient
-from recell.execution.protocol import GET_PEER_BLOBS, PRELOAD, CacheUpdate, Lease, TaskId, WorkerInfo
+from recell.execution.protocol import (
+    GET_PEER_BLOBS,
+    PRELOAD,
+    CacheUpdate,
+    ExtraSlotOffer,
+    Lease,
+    TaskId,
+    WorkerInfo,
+)
 from recell.execution.worker.disk_cache import DiskCache, choose_capacity
 from recell.execution.worker.environment import EnvironmentWatcher
+from recell.execution.worker.extra_slots import MEMORY_CHECK_INTERVAL, ExtraSlots
 from recell.execution.worker.groups import GroupCache
 from recell.execution.worker.lease_run import LeaseRun, WorkerResources
 from recell.execution.worker.peer_blobs import PeerBlobs
@@ -97,6 +106,7 @@ class Worker:
             lambda: self._resources.slots.free_count > 0,
             self._disk.list_contents,
             self._cancel_tasks,
+            self._create_extra_offer,
         )
         pool = ConnectionPool(client.config.credential)
         pool.register(PRELOAD, lambda names, _: processes.preload_in_background(names))
@@ -117,7 +127,9 @@ class Worker:
             Reporter(store, claims, arbiter, info, self._counters, self._request_leases),
             options.memory_limit and options.memory_limit // options.slot_count,
             self._links.cancel_nested_calls,
+            self._links.require_regular_slots,
         )
+        self._extra_slots = ExtraSlots(self._runs, self._resources.slots, options.memory_limit)
 
     def register(self, server: HandlerTable) -> None:
         server.register(GET_PEER_BLOBS, self._peers.serve_blobs)
@@ -148,7 +160,8 @@ class Worker:
     def get_metrics(self) -> dict[str, float]:
         gauges = {
             "slots": self._options.slot_count,
-            "busy_slots": self._resources.slots.running_count,
+            "busy_slots": self._resources.slots.running_count - len(self._resources.slots.extra_leases),
+            "busy_extra_slots": len(self._resources.slots.extra_leases),
             "claimed_tasks": len(self._links.claims.task_ids),
             "preloaded_modules": len(self._resources.processes.preloaded_modules),
             "cache_bytes": self._disk.size,
@@ -163,7 +176,8 @@ class Worker:
         return "quarantined" if quarantine.is_active(now) else None, quarantine.describe(now)
 
     async def _watch_stalls(self) -> None:
-        watch, task_count = StallWatch(self._runs, self._links.claims, self._resources.reporter), 0
+        watch = StallWatch(self._runs, self._links.claims, self._resources.reporter, self._resources.slots)
+        task_count = 0
         while True:
             while not (self._runs or self._resources.reporter.pending_count):
                 await self._changed.wait()
@@ -171,6 +185,12 @@ class Worker:
             await watch.check_tasks()
             self._links.quarantine.record_tasks(self._counters["tasks_total"] - task_count, self._loop.time())
             task_count = self._counters["tasks_total"]
+
+    async def _watch_extra_lease(self, run: LeaseRun) -> None:
+        while run in self._runs:
+            if run in self._resources.slots.extra_leases:
+                self._extra_slots.check_memory()
+            await asyncio.sleep(MEMORY_CHECK_INTERVAL)
 
     async def _watch_environment(self) -> None:
         while True:
@@ -217,8 +237,14 @@ class Worker:
                 max(resources.slots.min_depth, min_depth),
             )
 
+    def _create_extra_offer(self) -> ExtraSlotOffer | None:
+        if self._is_draining or self._links.quarantine.is_active(self._loop.time()):
+            return None
+        return self._extra_slots.create_offer()
+
     def _start_lease(self, lease: Lease, queue: Connection) -> None:
-        if (min_depth := self._get_min_depth()) is None or lease.depth < min_depth:
+        min_depth = self._get_min_depth()
+        if min_depth is None or lease.depth < min_depth or not self._resources.slots.has_room(lease):
             self._links.claims.release_claims(lease.task_ids)
             return
         self._check_environment()
@@ -229,8 +255,12 @@ class Worker:
         run = LeaseRun(lease, self._resources)
         self._runs.add(run)
         self._changed.notify_all()
-        self._resources.slots.add_lease(run, lease.depth)
-        self._background.start_task(run.run_tasks(queue)).add_done_callback(lambda _: self._remove_run(run))
+        self._resources.slots.add_lease(run, lease.depth, lease.user, lease.is_extra)
+        task = self._background.start_task(run.run_tasks(queue))
+        task.add_done_callback(lambda _: self._remove_run(run))
+        if lease.is_extra:
+            self._background.start_task(self._watch_extra_lease(run))
+            task.add_done_callback(lambda _: self._links.offer_extra_slot_again(queue))
 
     def _remove_run(self, run: LeaseRun) -> None:
         self._runs.remove(run)

@@ -10,9 +10,9 @@ tasks at the depth of the last one, so a chain of calls advances steadily and a 
 """
 
 import asyncio
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Collection, Hashable
 
-from recell.execution.protocol import LEASE_DURATION, MAX_LEASE_DURATION
+from recell.execution.protocol import LEASE_DURATION, MAX_LEASE_DURATION, ExtraSlotOffer, Lease
 from recell.execution.worker.capacity import Capacity
 
 # The next lease is requested this long before the running one is expected to end, plus the time in which its
@@ -48,7 +48,8 @@ class Slots:
         self._stall_timer: asyncio.TimerHandle | None = None
         self._is_stalled = False
         self._loop = asyncio.get_running_loop()
-        self._shortening_time = self._loop.time()
+        self._shortening_time = self._clock_time = self._loop.time()
+        self._shared_time = 0.0
 
     @property
     def free_count(self) -> int:
@@ -57,6 +58,15 @@ class Slots:
     @property
     def running_count(self) -> int:
         return len(self._capacity.running)
+
+    @property
+    def extra_leases(self) -> Collection[Hashable]:
+        return self._capacity.extra_leases
+
+    @property
+    def cpu_share(self) -> float:
+        """The part of a slot's CPU time that `extra_leases` leave to each running lease."""
+        return self._capacity.slot_count / (self._capacity.slot_count + len(self.extra_leases))
 
     @property
     def max_lease_duration(self) -> float:
@@ -85,7 +95,28 @@ class Slots:
         """Record that a lease was too long, or that several groups compete for this worker."""
         self._shortening_time = self._loop.time()
 
-    def add_lease(self, lease: Hashable, depth: int) -> None:
+    def get_task_time(self) -> float:
+        """Return the clock of task timeouts. It advances at `cpu_share`, so extra leases cause none."""
+        self._update_clock()
+        return self._clock_time - self._shared_time
+
+    def create_extra_offer(self) -> ExtraSlotOffer | None:
+        """Return None if a regular slot is free or is expected to be within SLOT_TIMEOUT."""
+        now, timers = self._loop.time(), self._prefetch_timers.values()
+        if self.free_count > 0 or any(now < timer.when() < now + SLOT_TIMEOUT for timer in timers):
+            return None
+        return self._capacity.create_extra_offer()
+
+    def has_room(self, lease: Lease) -> bool:
+        """An extra lease may arrive after its offer has expired and another one was taken up."""
+        if not lease.is_extra:
+            return True
+        offer = self._capacity.create_extra_offer()
+        return offer is not None and offer.accepts_lease(lease.user, lease.depth)
+
+    def add_lease(self, lease: Hashable, depth: int, user: str = "", is_extra: bool = False) -> None:
+        self._update_clock()
+        self._capacity.add_lease(lease, user, is_extra)
         self._is_stalled = False
         if depth < self.min_depth:
             self._excess_leases[lease] = depth
@@ -105,7 +136,11 @@ class Slots:
                 self._counted |= self._capacity.running
                 return False
         max_delay = max(MAX_PREFETCH_DELAY, fetch_duration / MIN_PREFETCH_FRACTION)
-        if expected_duration is not None and expected_duration <= max_delay:
+        if (
+            expected_duration is not None
+            and expected_duration <= max_delay
+            and lease not in self.extra_leases
+        ):
             lead = min(max(expected_duration * PREFETCH_LEAD_FRACTION, MIN_PREFETCH_LEAD), MAX_PREFETCH_LEAD)
             delay = max(0.0, expected_duration - lead - fetch_duration)
             self._prefetch_timers[lease] = self._loop.call_later(delay, self._discount_lease, lease)
@@ -114,11 +149,13 @@ class Slots:
     def block_lease(self, lease: Hashable, depth: int) -> None:
         """Free the slot of a lease whose task waits for nested tasks."""
         self._blocked_depths[lease] = self._parent_depths[lease] = depth
+        self._capacity.block_lease(lease)
         self._free_slot(lease)
 
     def resume_lease(self, lease: Hashable) -> None:
         """Count a lease that was blocked as running again, even if that oversubscribes the slots."""
         self._counted.add(lease)
+        self._update_clock()
         self._capacity.force_slot(lease)
         self._blocked_depths.pop(lease, None)
         self._restart_stall_timer()
@@ -127,9 +164,17 @@ class Slots:
         self._blocked_depths.pop(lease, None)
         self._parent_depths.pop(lease, None)
         self._excess_leases.pop(lease, None)
+        self._capacity.remove_lease(lease)
         self._free_slot(lease)
 
+    def _update_clock(self) -> None:
+        """Call this before `cpu_share` changes."""
+        now = self._loop.time()
+        self._shared_time += (now - self._clock_time) * (1 - self.cpu_share)
+        self._clock_time = now
+
     def _free_slot(self, lease: Hashable) -> None:
+        self._update_clock()
         if timer := self._prefetch_timers.pop(lease, None):
             timer.cancel()
         for successor in self._capacity.release_slot(lease):

@@ -10,6 +10,7 @@ from recell.execution.worker.activity import Activity, ActivityProbe
 from recell.execution.worker.claims import Claims
 from recell.execution.worker.lease_run import LeaseRun
 from recell.execution.worker.reporter import Reporter
+from recell.execution.worker.slots import Slots
 from recell.rpc.background import BackgroundTasks
 
 SAMPLE_INTERVAL = 0.25
@@ -53,8 +54,9 @@ class _Observation:
 class StallWatch:
     """`runs` is a live view of the worker's leases."""
 
-    def __init__(self, runs: Collection[LeaseRun], claims: Claims, reporter: Reporter) -> None:
+    def __init__(self, runs: Collection[LeaseRun], claims: Claims, reporter: Reporter, slots: Slots) -> None:
         self._runs = runs
+        self._slots = slots
         self._reporter = reporter
         self._own_probe = ActivityProbe(os.getpid())
         self._blocked_count = 0
@@ -96,7 +98,10 @@ class StallWatch:
                 self._observations[run] = observation
         if not due:
             return
-        activities = await asyncio.to_thread(lambda: [item.probe.take_sample(now) for item in due.values()])
+        cpu_share = self._slots.cpu_share
+        activities = await asyncio.to_thread(
+            lambda: [item.probe.take_sample(now, cpu_share) for item in due.values()]
+        )
         for (run, observation), activity in zip(due.items(), activities, strict=True):
             if run.find_running_process() == observation.subject:
                 observation.add_sample(activity, now)

@@ -127,7 +127,7 @@ class TaskProcess:
         return self._process_id
 
     def exceeds_memory(self, limit: int) -> bool:
-        return exceeds_memory(self._process_id, limit)
+        return exceeds_memory([self._process_id], limit)
 
     def describe_death(self, task_id: TaskId, task_name: str, kill_reason: str) -> TaskFailure:
         """Requires `has_died`. `kill_reason` is empty unless the worker killed the process."""

@@ -1,0 +1,50 @@
+"""Decides which lanes may oversubscribe a worker whose slots are all busy (journal/fair-shares.md)."""
+
+from recell.execution.protocol import ExtraSlotOffer, GroupId
+from recell.execution.queue.fair_share import FairShare
+from recell.execution.queue.records import Lane, WorkerRecord
+from recell.execution.queue.task_costs import TaskCosts
+from recell.execution.queue.usage import SLOT_SECONDS_PER_SLOT
+
+# The limit in seconds on each task of a short lane, and on its backlog per slot.
+MAX_SHORT_DURATION = 2.0
+# The seconds that a task of unknown cost adds to its backlog.
+DEFAULT_TASK_COST = 0.05
+
+
+class ShortWork:
+    """`slot_count` is always this queue's part of all slots."""
+
+    def __init__(self, lanes: FairShare, costs: TaskCosts) -> None:
+        self._lanes = lanes
+        self._costs = costs
+
+    def is_short(self, lane: Lane, slot_count: float) -> bool:
+        """Return whether `lane` has little work queued, and its user has had less than an equal share.
+
+        The user of a nested lane is a worker's, whose usage says nothing about its parent's.
+        """
+        if not lane.queued_count or lane.needs_regular_slots:
+            return False
+        task_cost = self._costs.get_cost(lane.group.id, may_estimate=True) or DEFAULT_TASK_COST
+        max_usage = max(self._lanes.get_equal_share(slot_count) * SLOT_SECONDS_PER_SLOT, MAX_SHORT_DURATION)
+        return (
+            max(task_cost, lane.running_time) <= MAX_SHORT_DURATION
+            and lane.queued_count * task_cost <= MAX_SHORT_DURATION * max(slot_count, 1)
+            and (lane.depth > 0 or self._lanes.usage.get_slot_seconds(lane.user) < max_usage)
+        )
+
+    def list_lanes(self, slot_count: float) -> list[Lane]:
+        """Return the short lanes, those with the smallest backlogs first."""
+        lanes = [lane for lane in self._lanes if self.is_short(lane, slot_count)]
+        return sorted(lanes, key=lambda lane: lane.queued_count)
+
+    def find_lane(self, worker: WorkerRecord, offer: ExtraSlotOffer, slot_count: float) -> Lane | None:
+        for lane in self.list_lanes(slot_count):
+            if offer.accepts_lease(lane.user, lane.depth) and lane.find_backlog(worker):
+                return lane
+        return None
+
+    def require_regular_slots(self, group_id: GroupId) -> None:
+        for lane in self._lanes:
+            lane.needs_regular_slots |= lane.group.id == group_id

@@ -249,7 +249,6 @@ class Grant(msgspec.Struct, array_like=True):
     has_more: bool
     local_group: GroupId | None = None
     foreign_group: GroupId | None = None
-    reserved_slot_count: int = 0  # Those of the worker's slots that run only short work.
 
 
 class CacheUpdate(msgspec.Struct, array_like=True):

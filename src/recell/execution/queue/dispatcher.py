@@ -82,11 +82,6 @@ class Dispatcher:
         return self._workers.slot_count / self._queue_count
 
     def grant_leases(self, peer: Hashable, request: PullRequest) -> Grant:
-        grant = self._create_grant(peer, request)
-        grant.reserved_slot_count = sum(worker.peer is peer for worker in self._workers.list_reserved_slots())
-        return grant
-
-    def _create_grant(self, peer: Hashable, request: PullRequest) -> Grant:
         worker = self._workers.get(peer)
         if worker is None:
             return Grant([], has_more=False)
@@ -145,7 +140,7 @@ class Dispatcher:
             # The two lanes may take turns, so each lease needs two pulls.
             self._outbox.preemptions += self._workers.choose_peers(lane, 2 * lease_count)
             self._outbox.preemptions += [holder.peer for holder in lane.backlogs if holder]
-        if self.short_work.is_short(lane, self._slot_share):
+        if self._lanes.has_other_user(lane) and self.short_work.is_short(lane, self._slot_share):
             self._request_extra_slots([lane])
 
     def advance_time(self, elapsed: float) -> None:

@@ -15,7 +15,6 @@ MAX_PENDING_WAKE_COUNT = 8
 # The limit for holders of inputs. Hundreds of simultaneous pulls would delay the node's other requests.
 MAX_PENDING_HOLDER_COUNT = 16
 _SAMPLE_SIZE = 4
-RESERVED_SLOT_FRACTION = 0.05
 
 
 class WorkerRegistry:
@@ -49,11 +48,6 @@ class WorkerRegistry:
     def _slots(self) -> list[WorkerRecord]:
         workers = sorted(self, key=lambda worker: worker.info.node_id)
         return [worker for worker in workers for _ in range(worker.info.slot_count)]
-
-    def list_reserved_slots(self) -> list[WorkerRecord]:
-        """Return the worker of each slot that is reserved for short work. All queues choose the same."""
-        count = max(round(RESERVED_SLOT_FRACTION * self.slot_count), 1)
-        return self._slots[:count] if self.slot_count > 1 else []
 
     def choose_worker(self, affinity_hash: int) -> WorkerRecord | None:
         """Return the worker that every queue with the same workers chooses for `affinity_hash`."""
@@ -171,9 +165,7 @@ class WorkerRegistry:
 
     def sample_eligible_peers(self, lane: Lane, count: int) -> list[Hashable]:
         """As `choose_peers`, but regardless of caches and of `min_depth`."""
-        peers = [
-            worker.peer for worker in dict.fromkeys(self.list_reserved_slots()) if worker.is_eligible(lane)
-        ]
+        peers = [worker.peer for worker in self if worker.is_eligible(lane)]
         return self._generator.sample(peers, min(count, len(peers)))
 
     def needs_own_account(self, lane: Lane) -> bool:

@@ -78,7 +78,6 @@ class QueueLinks:
         # The queues that have asked for an extra slot, in rotation, and when the unanswered offer expires.
         self._with_short_work: dict[Connection, None] = {}
         self._offer_deadline = 0.0
-        self.reserved_slot_count = 0
         self.announcer = CacheAnnouncer()
         self.claims = Claims(store, self._connections, listener.on_revocation)
         self.arbiter = AttemptArbiter(store, self.claims)
@@ -216,7 +215,6 @@ class QueueLinks:
 
     def _handle_grant(self, grant: protocol.Grant, connection: Connection) -> None:
         self._remove_pull(connection)
-        self.reserved_slot_count = grant.reserved_slot_count
         if grant.has_more:
             self._with_work[connection] = replace(grant, leases=[])
         self._accept_leases(grant.leases, connection)

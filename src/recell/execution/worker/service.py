@@ -227,7 +227,6 @@ class Worker:
     def _request_leases(self) -> None:
         resources = self._resources
         self._changed.notify_all()
-        resources.slots.reserved_count = self._links.reserved_slot_count
         has_backlog = resources.reporter.pending_count >= MAX_PENDING_REPORTS * self._options.slot_count
         min_depth = self._get_min_depth()
         if not (min_depth is None or has_backlog or resources.store.uploader.is_saturated):

@@ -39,8 +39,6 @@ class Slots:
     def __init__(self, slot_count: int, on_change: Callable[[], None]) -> None:
         self._capacity = Capacity(slot_count)
         self._on_change = on_change
-        self.reserved_count = 0
-        self._reserved_leases: set[Hashable] = set()
         self._counted: set[Hashable] = set()
         self._start_signals: dict[Hashable, asyncio.Future[None]] = {}
         self._prefetch_timers: dict[Hashable, asyncio.TimerHandle] = {}
@@ -55,7 +53,7 @@ class Slots:
 
     @property
     def free_count(self) -> int:
-        return self._capacity.slot_count - self.reserved_count - len(self._counted - self._reserved_leases)
+        return self._capacity.slot_count - len(self._counted)
 
     @property
     def running_count(self) -> int:
@@ -103,20 +101,22 @@ class Slots:
         return self._clock_time - self._shared_time
 
     def create_extra_offer(self) -> ExtraSlotOffer | None:
-        """Return None unless a reserved slot is free."""
-        has_free_slot = len(self._counted & self._reserved_leases) < self.reserved_count
-        if not has_free_slot or len(self._counted) >= self._capacity.slot_count:
+        """Return None if a regular slot is free or is expected to be within SLOT_TIMEOUT."""
+        now, timers = self._loop.time(), self._prefetch_timers.values()
+        if self.free_count > 0 or any(now < timer.when() < now + SLOT_TIMEOUT for timer in timers):
             return None
-        return ExtraSlotOffer(accepts_nested=not self._reserved_leases.isdisjoint(self._blocked_depths))
+        return self._capacity.create_extra_offer()
 
     def has_room(self, lease: Lease) -> bool:
-        return not lease.is_extra or self.create_extra_offer() is not None
+        """An extra lease may arrive after its offer has expired and another one was taken up."""
+        if not lease.is_extra:
+            return True
+        offer = self._capacity.create_extra_offer()
+        return offer is not None and offer.accepts_lease(lease.user, lease.depth)
 
     def add_lease(self, lease: Hashable, depth: int, user: str = "", is_extra: bool = False) -> None:
         self._update_clock()
-        self._capacity.add_lease(lease, user, is_extra=False)
-        if is_extra:
-            self._reserved_leases.add(lease)
+        self._capacity.add_lease(lease, user, is_extra)
         self._is_stalled = False
         if depth < self.min_depth:
             self._excess_leases[lease] = depth
@@ -165,7 +165,6 @@ class Slots:
         self._parent_depths.pop(lease, None)
         self._excess_leases.pop(lease, None)
         self._capacity.remove_lease(lease)
-        self._reserved_leases.discard(lease)
         self._free_slot(lease)
 
     def _update_clock(self) -> None:

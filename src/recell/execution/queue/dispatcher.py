@@ -144,7 +144,9 @@ class Dispatcher:
             self._request_extra_slots([lane])
 
     def advance_time(self, elapsed: float) -> None:
-        """End the reservations that have lasted too long, and replace unanswered wake-ups."""
+        """Charge for claims, end the reservations that have lasted too long, and repeat requests."""
+        claims = (tasks for worker in self._workers for tasks in worker.claims)
+        self._lanes.advance_time(elapsed, claims, self._slot_share)
         for lane in self._lanes:
             self._update_reservations(lane, elapsed)
             self._wake_workers(lane, self._count_leases(lane, lane.open_count))

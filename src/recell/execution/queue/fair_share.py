@@ -114,7 +114,7 @@ class FairShare:
             (lane.group.id, lane.depth, lane.is_proxied, lane.can_read_keys)
         )
 
-    def advance_time(self, elapsed: float, claims: Iterable[TaskSet]) -> None:
+    def advance_time(self, elapsed: float, claims: Iterable[TaskSet], slot_count: float) -> None:
         for lane in self:
             lane.running_time = 0.0
-        self.usage.advance_time(elapsed, claims)
+        self.usage.advance_time(elapsed, claims, slot_count)

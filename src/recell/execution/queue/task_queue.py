@@ -377,7 +377,6 @@ class TaskQueue:
         times = self._cancellation_times
         while times and next(iter(times.values())) < self._time - CANCELLED_ATTEMPT_RETENTION:
             times.popitem(last=False)
-        self.lanes.advance_time(elapsed, [tasks for worker in self.workers for tasks in worker.claims])
         for batch in self.table.started_batches:
             self._outbox.get_update(batch)
         racing = self._races.list_second_workers()

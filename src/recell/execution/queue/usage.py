@@ -12,6 +12,9 @@ from recell.execution.protocol import MAX_LEASE_DURATION
 from recell.execution.queue.records import Lane, LeaseCharge, TaskSet
 
 HALF_LIFE = 10.0
+# With fewer slots per queue, usage decays more slowly. Otherwise one long lease would exceed a user's whole
+# share of the usage that the queue remembers.
+FULL_DECAY_SLOT_COUNT = 2.0
 # The usage of a user who has occupied one slot for a long time.
 SLOT_SECONDS_PER_SLOT = HALF_LIFE / math.log(2)
 # The advance charge for a lease of unknown cost, and the usage below which a user is forgotten.
@@ -42,9 +45,12 @@ class Usage:
         # A larger advance would decay while its lease still runs.
         self._set_charge(charge, min(expected_duration or MIN_CHARGE, MAX_LEASE_DURATION))
 
-    def advance_time(self, elapsed: float, claims: Iterable[TaskSet]) -> None:
-        """Charge for `claims`, which are all that workers hold, and raise their lanes' `running_time`."""
-        decay = 0.5 ** (elapsed / HALF_LIFE)
+    def advance_time(self, elapsed: float, claims: Iterable[TaskSet], slot_count: float) -> None:
+        """Charge for `claims`, which are all that workers hold, and raise their lanes' `running_time`.
+
+        `slot_count` is this queue's part of all slots.
+        """
+        decay = 0.5 ** (elapsed / HALF_LIFE * min(slot_count / FULL_DECAY_SLOT_COUNT, 1.0))
         self._slot_seconds = {
             user: value * decay for user, value in self._slot_seconds.items() if value >= MIN_CHARGE
         }

@@ -4,7 +4,7 @@ import pytest
 
 from recell.execution import protocol
 from recell.execution.messages import Failure
-from recell.execution.queue.health import RETRY_EXCLUSION_DURATION
+from recell.execution.queue.health import RETRY_EXCLUSION_DURATION, STRICT_EXCLUSION_DURATION
 from tests.execution.test_task_queue import ENTRY, QueueDriver, create_key
 
 TASK_ID = create_key(0)
@@ -69,7 +69,7 @@ def test_confirmation_waits_for_another_worker_with_a_notice_until_that_is_lost(
     driver = HealthDriver("a1", "b1")
     driver.complete_attempts("a1", SYSTEM_FAILURE)
     driver.answer_lookups()
-    driver.queue.advance_time(3600)
+    driver.queue.advance_time(STRICT_EXCLUSION_DURATION - 1)
     assert driver.list_takers("a1") == []
     driver.queue.report_blockages()
     [update] = driver.queue.take_outbox().updates.values()
@@ -77,6 +77,16 @@ def test_confirmation_waits_for_another_worker_with_a_notice_until_that_is_lost(
     driver.queue.remove_worker("b1")
     driver.queue.advance_time(0.1)
     assert driver.list_takers("a1") == ["a1"]
+
+
+def test_failure_is_final_on_its_own_worker_if_no_other_becomes_free():
+    driver = HealthDriver("a1", "b1")
+    driver.complete_attempts("a1", SYSTEM_FAILURE)
+    driver.answer_lookups()
+    driver.queue.advance_time(STRICT_EXCLUSION_DURATION + 1)
+    assert driver.list_takers("a1") == ["a1"]
+    driver.complete_attempts("a1", SYSTEM_FAILURE)
+    assert len(driver.outcomes["alice"]) == 1
 
 
 def test_retry_avoids_its_worker_only_briefly():

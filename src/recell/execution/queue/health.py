@@ -19,6 +19,8 @@ CONFIRMING_WORKER_COUNT = 2
 MAX_SHORT_TASK_COST = 1.0
 # A retry waits this many seconds for a worker on which it has not failed.
 RETRY_EXCLUSION_DURATION = 2.0
+# The same for a task whose outcome would otherwise be final.
+STRICT_EXCLUSION_DURATION = 30.0
 # For this many seconds after a fault, a worker confirms no other worker's failure.
 FAULT_MEMORY_DURATION = 60.0
 # No fault is counted while one in this many workers is quarantined.
@@ -49,7 +51,7 @@ class WorkerHealth:
         """Return whether the last failure of `task` may be due to its worker, and another can tell."""
         worker, error, _ = task.failed_attempts[-1]
         node_ids = {item.worker.info.node_id for item in task.failed_attempts}
-        if not error or not self._is_satisfiable(Exclusion(frozenset(node_ids)), lane):
+        if not error or not self.is_satisfiable(Exclusion(frozenset(node_ids)), lane):
             return False
         if worker.info.node_id in self._faulty_ages:
             return True
@@ -86,11 +88,18 @@ class WorkerHealth:
                 Exclusion(faulty_ids, frozenset(), is_strict),
                 Exclusion(own_ids, frozenset(), is_strict),
             ]
-        return next((item for item in exclusions if self._is_satisfiable(item, lane)), None)
+        return next((item for item in exclusions if self.is_satisfiable(item, lane)), None)
 
-    def is_outdated(self, exclusion: Exclusion, lane: Lane, wait_time: float) -> bool:
-        is_expired = not exclusion.is_strict and wait_time > RETRY_EXCLUSION_DURATION
-        return is_expired or not self._is_satisfiable(exclusion, lane)
+    def is_expired(self, exclusion: Exclusion, lane: Lane, wait_time: float) -> bool:
+        """Workers that run other calls of `lane` will come for these. Others may be busy indefinitely."""
+        if not exclusion.is_strict:
+            return wait_time > RETRY_EXCLUSION_DURATION
+        return wait_time > STRICT_EXCLUSION_DURATION and not any(item.running_count for item in lane.batches)
 
-    def _is_satisfiable(self, exclusion: Exclusion, lane: Lane) -> bool:
+    def waive_confirmation(self, task: TaskSet, lane: Lane) -> None:
+        """No other worker was free for `task`, so its next failure of the same kind is final."""
+        if task.needs_confirmation:
+            lane.reproduced_errors.add(task.failed_attempts[-1].system_error)
+
+    def is_satisfiable(self, exclusion: Exclusion, lane: Lane) -> bool:
         return any(worker.is_eligible(lane) and exclusion.allows(worker, lane) for worker in self._workers)

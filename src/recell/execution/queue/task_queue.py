@@ -457,12 +457,14 @@ class TaskQueue:
     def _revise_exclusions(self, lane: Lane, elapsed: float) -> None:
         for exclusion, backlog in list(lane.repeats.items()):
             backlog.wait_time += elapsed
-            if self.health.is_outdated(exclusion, lane, backlog.wait_time):
+            is_expired = self.health.is_expired(exclusion, lane, backlog.wait_time)
+            if is_expired or not self.health.is_satisfiable(exclusion, lane):
                 for waiter in list(backlog.waiters):
                     self.table.set_state(task := waiter.tasks, _CHECKING)
                     task.exclusion = None
                     [(task_id, call)] = waiter.calls.items()
-                    if not (exclusion.is_strict and self._enqueue_repeat(task_id, call, lane)):
+                    if is_expired or not self._enqueue_repeat(task_id, call, lane):
+                        self.health.waive_confirmation(task, lane)
                         self.table.set_state(task, _QUEUED)
 
     def _assign_route(self, holder: WorkerRecord | None, route: Route) -> None:

@@ -31,3 +31,9 @@ An update in place has no effect record, so a cell with such a volatile reason e
 change between two reads that also have the notebook's own update in place between them.
 
 The rule adds no work to a run. The load test stays, because no other test replaces inputs under concurrent edits.
+
+## Links
+
+An independent test found that the rule refused two values which 0.3.0 had loaded rightly. The notebook had read a file through a symbolic link, and then rewritten
+the target or redirected the link. Its effect names another path than its two readings, so the change looked foreign. A link that the notebook creates now explains
+a change of the paths below it, and so does content that the notebook wrote to the resolved path.

@@ -72,3 +72,24 @@ def test_lazy_value_reads_a_file_that_the_notebook_updated_in_place(tmp_path):
     update = "import netCDF4\nwith netCDF4.Dataset(PATH, 'r+') as file: file['tas'][:] = 3"
     project.run([IMPORTS, *(cell.replace("PATH", "'data.nc'") for cell in (READ_AGAIN, update, OPEN))])
     assert load_total(project).stdout == "12.0\n"
+
+
+@pytest.mark.parametrize(
+    ("path", "change"),
+    [
+        ("link.nc", "(xr.load_dataset('first/data.nc') * 3).to_netcdf('first/data.nc')"),
+        ("latest/data.nc", "(xr.load_dataset('latest/data.nc') * 3).to_netcdf('latest/data.nc')"),
+        ("link.nc", "os.remove('link.nc'); os.symlink('second/data.nc', 'link.nc')"),
+        ("latest/data.nc", "!ln -sfn second latest"),
+    ],
+    ids=["target", "linked directory", "file link", "directory link"],
+)
+def test_lazy_value_reads_a_file_that_the_notebook_changed_behind_a_link(tmp_path, path, change):
+    project = Project(tmp_path)
+    for name, value in (("first", 1.0), ("second", 3.0)):
+        (project.directory / name).mkdir()
+        write_input(project.directory / name / "data.nc", value)
+    (project.directory / "link.nc").symlink_to("first/data.nc")
+    (project.directory / "latest").symlink_to("first")
+    project.run([IMPORTS, *(cell.replace("PATH", repr(path)) for cell in (READ_AGAIN, change, OPEN))])
+    assert load_total(project).stdout == "12.0\n"

@@ -178,7 +178,12 @@ class CheckpointInputs:
             for path, version in _list_versions(observations, self._mapper).items():
                 previous = versions.setdefault(path, version)
                 if previous.state != version.state and not is_later:
-                    is_explained = previous.state == ABSENT or has_updates or path in updatable_paths
+                    is_explained = (
+                        previous.state == ABSENT
+                        or has_updates
+                        or path in updatable_paths
+                        or _is_written_through_link(versions, path, version)
+                    )
                     versions[path] = version if is_explained else _UNKNOWN_VERSION
                 updatable_paths.discard(path)
             if has_updates:
@@ -189,6 +194,8 @@ class CheckpointInputs:
                 if (path := self._mapper.to_path(effect.path) or "") and not is_later:
                     self._apply_effect(versions, path, effect)
                     updatable_paths.update([path] * has_updates)
+                    if effect.kind is EffectKind.SYMLINK:
+                        updatable_paths.update(item for item in versions if is_covered(item, {path}))
                 elif path:
                     versions.setdefault(path, _UNKNOWN_VERSION)
                     self._deleted_later.update([path] * (effect.kind is EffectKind.DELETE))
@@ -356,6 +363,13 @@ class AssumedInputs:
 
 def refuse_file(path: str) -> None:
     raise InputChangedError(path)
+
+
+def _is_written_through_link(versions: dict[str, _Version], path: str, version: _Version) -> bool:
+    """Return whether the notebook wrote `version` to the file at `path`. Effects have resolved paths."""
+    with suspend_tracing():
+        written = versions.get(os.path.realpath(path))
+    return written is not None and bool(written.content) and written.state == version.state
 
 
 def _list_versions(observations: Sequence[Observation], mapper: PathMapper) -> dict[str, _Version]:

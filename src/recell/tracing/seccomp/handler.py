@@ -361,7 +361,9 @@ class SyscallHandler:
         if path in self._kept_paths:
             return -errno.EPERM
         self._kept_paths.add(destination := f"{path}-{os.urandom(4).hex()}")
-        self.recorder.log.mark_volatile(f"removed {path} after a replay was refused")
+        self.recorder.log.mark_volatile(
+            f"removed {path}, which was kept as {destination}", VolatileKind.UNTRACKED_CHANGE
+        )
         self.recorder.record_rename(path, destination)
         try:
             os.rename(path, destination)

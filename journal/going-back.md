@@ -35,12 +35,38 @@ A stopped run discards the saved executions that cannot be replayed, so the next
 - Twelve cases of regression scripts expected a successful undoing. They were replaced by
   `tests/notebook/test_going_back.py`, which asserts that each change is made once.
 
+## Ordinary notebooks stopped at every edit
+
+An independent test ran 20 small notebooks through three threshold values, with 0.3.0 and with this rule. They were written to have a
+log or an append beside an unsaved object, so they give no rate for real notebooks. Four failed at every edit, where 0.3.0 gave the
+right result: a generator of unseeded numbers, an unseeded `KFold.split`, a thread pool beside unseeded numbers, and an in-memory
+SQLite connection in a cell with a `time.time()` timer. The timer was the surprise: it makes the replay differ, with no randomness.
+The run after each stop succeeded and was right.
+
+| Option | Result |
+| --- | --- |
+| Leave the log lines twice | Reasoned only. A logger can write a table of results, which would have wrong rows after exit status 0. |
+| Truncate logs from sizes recorded after each cell, as 0.3.0 did | Reasoned only. Every run pays for the bookkeeping. |
+| **Remove the logged text if the file ends with it** | Chosen. Records already have that text. Another writer's line stops the run. |
+| Keep an appending cell as done, and stop only if it must execute again | Reasoned only. Its file inputs would need a second validation. |
+| Replay for all edited cells before any cell executes | Reasoned only. Each failed attempt at a cell above them would pay for an expensive replay. |
+| **Replay for the next edited cell before a cell that updated files in the last run** | Chosen (`replay/early_replays.py`). It only moves a replay, and also covers the timer. |
+
+With both, the four notebooks give the results and the line counts of 0.3.0. Each needs the first, the second, or both: the generator
+and the folds have only a log, the pool's stop named only an append, and the connection has both.
+
+Another 22 cases changed files in a new cell above the reader, with hard links, symbolic links, extended attributes, rotations and
+concurrent writers. None lost data. In one, 0.3.0 removed a concurrent writer's row, which this rule keeps. A file that native cleanup
+removed was kept under a random suffix, but the stopped run did not say so, and now does. A value that a cell derives from an extended
+attribute and writes back is updated twice, as in 0.3.0, because attributes are not observed.
+
 ## What users lose
 
-- A run with an append, a file log or a rewritten input between the two cells fails once, where it used to continue. The next run
+- A run fails once if a new cell between the two appends, rewrites an input, or removes a file after testing for it. The next run
   repeats the change, as a second run under ipykernel does.
-- A cell that drew unseeded numbers into a generator can never be replayed, so such a notebook fails once for each edit of a
-  reader. Predicting the replay before the cell is restored would avoid that, and was not built.
+- It fails once for each edit if the threshold has a cell of its own, and such a cell lies between the object's cell and its reader.
+  Which unedited cells will execute is not known in advance. It also does if it needs a new process, and the cell that opens a log for
+  appending writes a line itself.
 - A new process may execute a volatile cell above the target again. The check then starts at that cell, also if it would have been restored.
 
 ## Wrong guesses

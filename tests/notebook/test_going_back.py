@@ -1,11 +1,14 @@
 """A run goes back to an earlier cell only if that leaves the files of a fresh run. Otherwise it stops."""
 
 import contextlib
+import os
 import sqlite3
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from recell.tracing.hooks.writers import MIN_PARALLEL_REMOVAL_COUNT
+from tests.support.cluster import wait_until
 from tests.support.notebooks import Project
 
 IMPORTS = "import logging, os, recell, shutil, sqlite3, tempfile\nfrom pathlib import Path"
@@ -161,11 +164,102 @@ def test_next_run_executes_every_cell_that_cannot_be_replayed(project):
     check_tree(project, {"a": "1++"})
 
 
-def test_log_lines_are_written_once(project):
-    setup = ["logging.basicConfig(filename='log', filemode='w', format='%(message)s')"]
-    result = run_after_unrepeatable_cell(project, ["logging.error('line')", CONSUMER], setup, exit_code=1)
-    assert "cell 4 logged to log" in result.process.stderr
-    assert (project.directory / "log").read_text() == "line\n"
+LOG_SETUP = ["logging.basicConfig(filename='log', format='%(message)s')", "logging.error('setup')"]
+
+
+@pytest.mark.parametrize("library_change", ["", "\nimport helpers\nhelpers.value = 1"])
+def test_run_goes_back_and_writes_each_log_line_once(project, library_change):
+    project.write_file("helpers.py", "")
+    project.run(cells := [IMPORTS, *LOG_SETUP, UNREPEATABLE, "logging.error('restored é')"])
+    result = project.run(
+        [*cells, f"logging.error('new'){library_change}", f"logging.error('last')\n{CONSUMER}"]
+    )
+    assert CONTINUATION in result.process.stderr
+    expected = "setup\nrestored é\n" * 2 + "new\nlast\n"
+    assert (project.directory / "log").read_text() == expected
+
+
+def test_run_stops_instead_of_removing_the_log_line_of_another_writer(project):
+    def append_line():
+        wait_until(lambda: path.exists() and path.read_text().endswith("line\n"))
+        with path.open("a") as file:
+            file.write("colleague\n")
+
+    path = project.directory / "log"
+    source = "logging.error('line')\nwhile not Path('log').read_text().endswith('colleague\\n'): pass"
+    with ThreadPoolExecutor(1) as executor:
+        executor.submit(append_line)
+        result = run_after_unrepeatable_cell(project, [source, CONSUMER], LOG_SETUP[:1], exit_code=1)
+    assert "the log log was closed or has another writer" in result.process.stderr
+    assert path.read_text() == "line\ncolleague\n"
+
+
+@pytest.mark.parametrize(
+    ("source", "expected"),
+    [("append_row()", "1+++"), ("prepend_digit()", "2221"), ("run_task(append_row)", "1+++")],
+)
+def test_edit_below_an_update_goes_back_before_it(project, source, expected):
+    connection = "start_time = time.time()\nconnection = sqlite3.connect(':memory:')"
+    for threshold in range(3):
+        reader = f"print(connection.execute('select {threshold}').fetchone())"
+        result = project.run([f"{IMPORTS}\nimport time", SETUP, connection, source, reader])
+        assert result.texts[-1] == f"({threshold},)\n"
+        assert (CONTINUATION in result.process.stderr) == bool(threshold)
+    check_tree(project, {"a": expected})
+
+
+@pytest.mark.xfail(strict=True, reason="only the replays for an edited cell precede an update")
+def test_edit_above_an_update_goes_back_before_it(project):
+    for threshold in range(2):
+        reader = "print(len(list(items)) + threshold)"
+        project.run([IMPORTS, SETUP, UNREPEATABLE, f"threshold = {threshold}", "append_row()", reader])
+    check_tree(project, {"a": "1++"})
+
+
+@pytest.mark.parametrize("sources", [["print(2)"], ["items = [1]", "print(len(items))"]])
+def test_update_does_not_replay_a_cell_that_no_edit_needs(project, sources):
+    project.run([IMPORTS, SETUP, UNREPEATABLE, "append_row()", *sources[:-1], "print(0)"])
+    assert project.run([IMPORTS, SETUP, UNREPEATABLE, "append_row()", *sources]).statuses[2] == "restored"
+
+
+def test_stopped_run_names_the_file_that_native_cleanup_removed(project):
+    source = f"""import ctypes
+os.rename('data/a', 'moved')
+try:
+    {CONSUMER}
+    shutil.copy('moved', 'data/a')
+finally:
+    ctypes.CDLL(None).unlink(b'moved')"""
+    result = run_after_unrepeatable_cell(project, [source], exit_code=1)
+    (path,) = project.directory.glob("moved-*")
+    assert path.read_text() == "1" and f"kept as {path}" in result.process.stderr
+
+
+def test_stopped_run_keeps_hard_links_and_extended_attributes(project):
+    root = project.directory / "data"
+    os.link(root / "a", root / "d")
+    os.setxattr(root / "tree", "user.origin", b"1")
+    source = "Path('data/d').write_text(Path('data/a').read_text() + '+')\nos.rename('data/tree', 'data/old')"
+    run_after_unrepeatable_cell(project, [source, CONSUMER], exit_code=1)
+    check_tree(project, {"a": "1+", "d": "1+", "old": None, "old/c": "3"}, ["tree", "tree/c"])
+    assert (root / "a").samefile(root / "d") and os.getxattr(root / "old", "user.origin") == b"1"
+
+
+@pytest.mark.parametrize("is_same_cell", [False, True])
+def test_stopped_run_keeps_the_row_of_a_concurrent_writer(project, is_same_cell):
+    def append_row():
+        wait_until(lambda: path.exists() and path.read_text())
+        with path.open("a") as file:
+            file.write("+")
+
+    path = project.directory / "data/d"
+    creation = "if not os.path.exists('data/d'):\n    Path('data/d').write_text('4')"
+    wait = "while os.path.getsize('data/d') < 2: pass"
+    sources = [f"{creation}\n{wait}"] if is_same_cell else [creation, wait]
+    with ThreadPoolExecutor(1) as executor:
+        executor.submit(append_row)
+        run_after_unrepeatable_cell(project, [*sources, CONSUMER], exit_code=1)
+    check_tree(project, {"d": "4+"})
 
 
 @pytest.mark.parametrize(

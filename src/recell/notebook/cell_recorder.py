@@ -52,7 +52,11 @@ from recell.notebook.read_handles import observe_handles
 from recell.notebook.records import EXCEPTION_REASON, compute_cell_fingerprint
 from recell.notebook.replay.decision import is_reproduction
 from recell.notebook.replay.errors import DatasetVersionError, RepeatedImportError, ReplayError
-from recell.notebook.replay.file_changes import collect_accesses, list_unrepeatable_changes
+from recell.notebook.replay.file_changes import (
+    collect_accesses,
+    collect_logged_texts,
+    list_unrepeatable_changes,
+)
 from recell.notebook.replay.files import isolate_files, isolate_imports
 from recell.notebook.replay.input_guard import InputGuard
 from recell.notebook.replay.lineage import extend_lineages
@@ -82,6 +86,7 @@ from recell.tracing.options import monitor
 from recell.tracing.outputs.backups import Backups
 from recell.tracing.outputs.effects import BatchedFiles, save_effects
 from recell.tracing.outputs.invalid_outputs import list_implicit_creations, remove_files
+from recell.tracing.outputs.log_files import remove_log_suffix
 from recell.tracing.outputs.updates import add_updated_inputs, convert_updates
 from recell.tracing.recording.access_log import AccessLog
 from recell.tracing.scope import mark_volatile
@@ -371,7 +376,15 @@ class CellRecorder:
         """Describe what keeps the cells from `first_index` to the failed `cell` from executing again."""
         log = self._tracer.log or AccessLog()
         accesses = collect_accesses(self._sequence, log, cell.tasks, cell.view) if cell else None
-        return list_unrepeatable_changes(self._sequence, first_index, accesses)
+        texts = collect_logged_texts(self._sequence, first_index, log if cell else None)
+        return list_unrepeatable_changes(self._sequence, first_index, accesses, texts)
+
+    def remove_logged_texts(self, first_index: int, cell: RunningCell | None) -> None:
+        """Remove from the log files what the cells from `first_index` to the failed `cell` logged."""
+        texts = collect_logged_texts(self._sequence, first_index, self._tracer.log if cell else None)
+        for path, text in texts.items():
+            remove_log_suffix(path, text)
+        self._session.files.invalidate(list(texts))
 
     def build_cell(self, capture: CellCapture, cell: RunningCell | None) -> SavedCell:
         """Wait for the tasks of `cell`, and return `capture` as `CellSequence.store_cell` takes it."""

@@ -317,7 +317,7 @@ class CellSequence:
         return [cell.record for cell in (*self.list_previous_cells(), *(step.cell for step in self.steps))]
 
     @cached_property
-    def _previous_records(self) -> dict[bytes, CellRecord]:
+    def previous_records(self) -> dict[bytes, CellRecord]:
         return {cell.record.code: cell.record for cell in self.list_previous_cells()}
 
     @cached_property
@@ -334,7 +334,7 @@ class CellSequence:
         if miss.reason:
             return miss.reason
         steps = self.list_steps(source)
-        previous = steps[-1].cell.record if steps else self._previous_records.get(source.digest)
+        previous = steps[-1].cell.record if steps else self.previous_records.get(source.digest)
         if previous and not miss.changed_inputs:
             if phrases := describe_changes(self.state, previous.dependencies):
                 return join_phrases(phrases)

@@ -31,6 +31,7 @@ from recell.notebook.prediction import predict_state
 from recell.notebook.progress import ProgressPoller
 from recell.notebook.records import EXCEPTION_REASON, CellRecord, Message, get_owner_module
 from recell.notebook.replay.completed_work import may_execute_again
+from recell.notebook.replay.early_replays import select_early_variables
 from recell.notebook.replay.errors import ReplayError
 from recell.notebook.replay.restart import RunProgress
 from recell.notebook.report import CellReport
@@ -265,7 +266,8 @@ class NotebookRunner:
             self._running_cells = [(f"{index} of {len(self._sources)}", cell.start_time, cell.tasks)]
             self._poller.start_phase(index, cell.tasks)
 
-        cell, error = run_cell(self._shell, self._recorder, self._sources, index, report_start)
+        early_names = select_early_variables(self._sequence, self._sources[index - 1 :], self._new_codes)
+        cell, error = run_cell(self._shell, self._recorder, self._sources, index, report_start, early_names)
         self._running_cells = []
         for notice in cell.tasks.describe_unread_failures(has_raised=error is not None) if cell else ():
             self._sequence.emit_notice(f"In cell {index}, {notice}")
@@ -282,13 +284,12 @@ class NotebookRunner:
                 self._recorder.discard_cell(cell)
             index, counts = self._find_restart_index(error), self.progress.restart_counts
             counts[index] = counts.get(index, 0) + 1
+            first_repeated_index = self._find_first_repeated_index(index)
             if index < self._first_index:
                 self._sequence.emit_notice(
                     f"Cell {index} has to execute. To allow that, pass --from-cell {index}"
                 )
-            elif changes := self._recorder.list_unrepeatable_changes(
-                self._find_first_repeated_index(index), cell
-            ):
+            elif changes := self._recorder.list_unrepeatable_changes(first_repeated_index, cell):
                 self._sequence.emit_notice(
                     f"Cell {index} has to execute, but this run cannot go back to it, because "
                     f"{join_phrases(changes)}. Check those files and run the notebook again. That run "
@@ -298,6 +299,7 @@ class NotebookRunner:
             elif counts[index] <= MAX_RESTARTS:
                 report.status = "skipped"
                 self._sequence.emit_notice(f"{error}. The run continues from cell {index}")
+                self._recorder.remove_logged_texts(first_repeated_index, cell)
                 self._restart_from_cell(index)
                 return
             self._preserve_temporary_files()

@@ -1,9 +1,7 @@
 """The files that tasks leave differ from those of plain calls.
 
---repeated-append, --repeated-log: a run that goes back to an earlier cell repeats a task's append, or a line of a log.
+--repeated-log: a run that goes back to an earlier cell repeats a line of a log.
   The control's first cell needs no replay.
---unstaged-task: that run keeps the numbered file of a task that ended staging with a symbolic link, and writes another.
-  Cause: the previous entries of an unstaged task are not captured.
 --copy-mode: a reused copy has the mode that its source had at first. The control does not change the mode.
 --hard-link: a restored cell's hard link is a copy. The control executes the cell.
 --temporary-link: a reused write skips a link at the name of its temporary file. The control has no link.
@@ -11,33 +9,11 @@
   Cause of all four: a result records the content and mode of each output, and no more.
 """
 
-# cases: --repeated-append --repeated-log --unstaged-task --copy-mode --hard-link --temporary-link --rename-mode
+# cases: --repeated-log --copy-mode --hard-link --temporary-link --rename-mode
 
 from tests.support.scenarios.reference import Run, compare_with_reference
 from tests.support.scenarios.script import IS_CONTROL, select_case
 
-APPEND_TASK = """
-import recell
-
-@recell.task
-def append_row():
-    with open("rows.txt", "a") as file:
-        file.write("row ")
-
-append_row.submit().result();
-"""
-UNSTAGED_TASK = """
-import pathlib, recell
-
-@recell.task
-def write_numbered_file():
-    os.symlink("results", "latest")
-    os.unlink("latest")
-    pathlib.Path(f"results/{len(os.listdir('results'))}.txt").write_text("14.2")
-
-write_numbered_file.submit().result()
-print(sorted(os.listdir("results")))
-"""
 COPY_SCRIPT = """
 import os, recell, shutil
 recell.task(lambda: shutil.copy("source.txt", "copy.txt")).submit().result()
@@ -62,15 +38,13 @@ FIRST_CELL = (
 )
 
 
-def build_repeat_steps(cell, setup="pass"):
+def build_repeat_steps(cell, setup):
     reader = "print(len(list(globals()['ite' + 'ms'.lower()])), open('rows.txt').read().split())"
     return ["touch rows.txt", Run([setup, FIRST_CELL]), Run([setup, FIRST_CELL, cell, reader])]
 
 
 CASES = {
-    "--repeated-append": build_repeat_steps(APPEND_TASK),
     "--repeated-log": build_repeat_steps("logging.warning('row')", LOG_CELL),
-    "--unstaged-task": ["mkdir results", *build_repeat_steps(UNSTAGED_TASK)],
     "--copy-mode": [
         "echo row > source.txt; chmod 644 source.txt",
         Run([COPY_SCRIPT], interface="script"),

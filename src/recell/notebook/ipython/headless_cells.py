@@ -1,6 +1,6 @@
 """Running one cell in the headless shell, under the observation of a CellRecorder."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 from recell.formats.errors import RecellError
 from recell.notebook.cell_execution import CellExecution
@@ -17,10 +17,12 @@ def run_cell(
     sources: Sequence[CellSource],
     index: int,
     on_start: Callable[[RunningCell], None] = lambda cell: None,
+    early_names: Iterable[str] = (),
 ) -> tuple[RunningCell | None, BaseException | None]:
     """Run the cell at `index` of `sources`, counting from 1, and return it with its exception.
 
-    There is no RunningCell if it failed before its first statement.
+    There is no RunningCell if it failed before its first statement. `early_names` are variables to load
+    before it, for later cells.
     """
     source, cell = sources[index - 1], None
 
@@ -39,6 +41,7 @@ def run_cell(
     with shell.capture_streams():
         try:  # The shell uses its settings and transformers before it calls `begin_cell`.
             recorder.prepare_process()
+            recorder.interpreter.variables.load_variables(early_names)
         except RecellError as error:
             preparation_error = error
         shell.begin_cell = begin_cell

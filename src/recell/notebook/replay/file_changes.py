@@ -1,11 +1,12 @@
 """Finds the file changes that prevent a run from rolling back to an earlier cell.
 
-Nothing is undone, so the cells that execute again find the files as their first executions left them. That
-equals a fresh run only if they updated no file in place, and all that they observed of files still holds.
+Only log lines are undone, so the cells that execute again find other files as their first executions left
+them. That equals a fresh run only if they updated no file in place, and their file observations still hold.
 journal/going-back.md compares this rule with undoing the changes.
 """
 
-from collections.abc import Iterable, Iterator
+from collections import defaultdict
+from collections.abc import Iterator
 from typing import NamedTuple
 
 from recell.client.task_log import TaskLog
@@ -17,15 +18,15 @@ from recell.notebook.temporary_directories import list_directory_paths
 from recell.tracing.locations.paths import PathMapper, format_subject, is_covered, strip_selector
 from recell.tracing.observations.assumptions import PATH_KINDS
 from recell.tracing.observations.resolution import resolve_trace
+from recell.tracing.outputs.log_files import has_log_suffix
 from recell.tracing.recording.access_log import AccessLog
 
 
 class FileAccesses(NamedTuple):
-    """What one cell and its tasks did to files. `logs` are the subjects of the files that it logged to."""
+    """What one cell and its tasks did to files."""
 
     reasons: list[VolatileReason]
     changed_observations: list[Observation]
-    logs: Iterable[str]
     has_writes: bool
 
 
@@ -37,15 +38,30 @@ def collect_accesses(sequence: CellSequence, log: AccessLog, tasks: TaskLog, vie
     return FileAccesses(
         trace.volatile_reasons + tasks.list_task_reasons(),
         sequence.session.create_validator().find_changes(filter(_is_file_observation, observations)),
-        map(PathMapper(view).to_subject, log.logged_texts),
         bool(log.writes or tasks.written_files.list_changed_paths()),
     )
 
 
+def collect_logged_texts(
+    sequence: CellSequence, first_index: int, failed_log: AccessLog | None
+) -> dict[str, str]:
+    """Return, by path, what the steps from `first_index` on and the cell of `failed_log` logged."""
+    mapper, texts = PathMapper(sequence.session.get_view()), defaultdict[str, str](str)
+    for step in sequence.steps[first_index - 1 :]:
+        for subject, text in step.cell.record.logged_texts.items():
+            texts[mapper.require_path(subject)] += text
+    for path, text in failed_log.logged_texts.items() if failed_log else ():
+        texts[path] += text
+    return texts
+
+
 def list_unrepeatable_changes(
-    sequence: CellSequence, first_index: int, failed: FileAccesses | None
+    sequence: CellSequence, first_index: int, failed: FileAccesses | None, logged_texts: dict[str, str]
 ) -> list[str]:
-    """Describe what keeps the steps from `first_index` on, and the `failed` cell, from executing again."""
+    """Describe what keeps the steps from `first_index` on, and the `failed` cell, from executing again.
+
+    `logged_texts` is the result of `collect_logged_texts` for those cells.
+    """
     sequence.session.files.invalidate_all()
     view, descriptions = sequence.session.get_view(), list[str]()
     mapper = PathMapper(view)
@@ -60,7 +76,7 @@ def list_unrepeatable_changes(
             directories = list_directory_paths(record, view)  # The next execution creates new ones.
             outputs.update(_format_path(path, mapper) for path in directories)
             changes = sequence.index.find_changed_inputs(entry) if has_writes else []
-            accesses = FileAccesses(record.volatile_reasons, changes, record.logged_texts, has_writes)
+            accesses = FileAccesses(record.volatile_reasons, changes, has_writes)
             descriptions += _describe_changes(step.origin.index, accesses, outputs, mapper)
         effects = load_record(sequence.session.store, entry.effects, Effects).files
         outputs.update(
@@ -69,6 +85,11 @@ def list_unrepeatable_changes(
     if failed:
         accesses = failed._replace(has_writes=has_writes)
         descriptions += _describe_changes(len(sequence.steps) + 1, accesses, outputs, mapper)
+    descriptions += (
+        f"the log {format_subject(mapper.to_subject(path))} was closed or has another writer"
+        for path, text in logged_texts.items()
+        if not has_log_suffix(path, text)
+    )
     return list(dict.fromkeys(descriptions))
 
 
@@ -84,8 +105,6 @@ def _describe_changes(
             yield f"cell {index} {reason}"
         elif reason.kind is VolatileKind.CHANGED_INPUT:
             paths.append(reason.subject)
-    for subject in accesses.logs:
-        yield f"cell {index} logged to {format_subject(subject)}"
     for path in sorted(paths) if accesses.has_writes else ():  # Otherwise another process changed them.
         if not is_covered(path, outputs):
             yield f"{path} has changed since cell {index} used it"

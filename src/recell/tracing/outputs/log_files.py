@@ -66,6 +66,26 @@ def write_log_text(handler: Any, text: str) -> None:
         logged_sizes[handler.baseFilename] += os.fstat(handler.stream.fileno()).st_size - initial_size
 
 
+def has_log_suffix(path: str, text: str) -> bool:
+    """Return whether the handler of `path` is open, and its file ends with `text`."""
+    if handler := get_handler(path):
+        suffix = text.encode(handler.stream.encoding, handler.stream.errors)
+        with contextlib.suppress(OSError), open(path, "rb") as file:
+            file.seek(-len(suffix), os.SEEK_END)
+            return os.path.sameopenfile(file.fileno(), handler.stream.fileno()) and file.read() == suffix
+    return False
+
+
+def remove_log_suffix(path: str, text: str) -> None:
+    """Undo `write_log_text`, unless something else has been written to `path` since."""
+    if has_log_suffix(path, text):
+        stream = get_handler(path).stream
+        suffix_size = len(text.encode(stream.encoding, stream.errors))
+        stream.truncate(os.fstat(stream.fileno()).st_size - suffix_size)
+        stream.seek(0, os.SEEK_END)
+        logged_sizes[path] -= suffix_size
+
+
 def take_logged_texts() -> dict[str, str]:
     """Return, by path, what was logged during observations since the last call outside a replay."""
     return {} if _is_muted else {path: "".join(_logged_texts.pop(path)) for path in list(_logged_texts)}

@@ -25,3 +25,5 @@ and loses. Hedging also breaks the target of 1.01 executions per fingerprint, an
 **Not measured.** The tasks spin on the CPU clock, so a slower processor does not lengthen them, and no
 machine was degraded. Hedging would win on a cluster with a worker that is several times slower but still
 sends heartbeats. `timeout` with `retries` covers that case, and a silent worker loses its claims after 4 s.
+
+Second attempts came back later with [another signal](sick-workers.md), which only the worker has.

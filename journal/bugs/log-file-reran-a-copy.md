@@ -9,3 +9,7 @@
 **Fix.** A `FileHandler` is described by its file's name. A cell that logged already checks that a handler has its own path open.
 
 **Cost.** The cells after such a handler execute once after the upgrade.
+
+**The name was too much.** An independent test named the log after the time, `run_20270109_180003.log`, and all later cells executed in every run. A rotating
+handler still had its absolute path. A handler is now described by its type and level. If only one log is open, a restored cell writes its lines there. With
+several logs, a cell that logged to a renamed one executes.

@@ -23,7 +23,7 @@ from recell.notebook.cell_index import Miss, SavedCell
 from recell.notebook.read_handles import find_replaced_file
 from recell.tracing.locations.paths import PathMapper, is_covered, strip_selector
 from recell.tracing.outputs.errors import OutputConflictError
-from recell.tracing.outputs.log_files import get_handler, write_log_text
+from recell.tracing.outputs.log_files import get_handler, resolve_log_path, write_log_text
 
 
 class CellFiles:
@@ -44,7 +44,8 @@ class CellFiles:
         """As `install_effects`, for `cells` of this run. Their log files keep their content."""
         self.apply_deletions()
         mapper = self._create_mapper()
-        paths = {mapper.require_path(subject) for cell in cells for subject in cell.record.logged_texts}
+        subjects = {subject for cell in cells for subject in cell.record.logged_texts}
+        paths = {resolve_log_path(mapper.require_path(subject)) for subject in subjects}
         if effects := self._load_effects(cells):
             self._session.install_effects([*effects, *self._save_files(paths)])
 
@@ -150,8 +151,10 @@ class CellFiles:
             self._session.files.invalidate([handler.baseFilename])
 
     def _pair_log_texts(self, cell: SavedCell) -> list[tuple[Any, str]]:
-        texts = cell.record.logged_texts.items()
-        return [(get_handler(self._create_mapper().to_path(subject) or ""), text) for subject, text in texts]
+        return [
+            (get_handler(resolve_log_path(self._create_mapper().to_path(subject) or "")), text)
+            for subject, text in cell.record.logged_texts.items()
+        ]
 
     def _has_examined(self, cell: SavedCell) -> bool:
         mapper, listed_paths, paths = self._create_mapper(), set[str](), set[str]()

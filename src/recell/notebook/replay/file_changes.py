@@ -18,7 +18,7 @@ from recell.notebook.temporary_directories import list_directory_paths
 from recell.tracing.locations.paths import PathMapper, format_subject, is_covered, strip_selector
 from recell.tracing.observations.assumptions import PATH_KINDS
 from recell.tracing.observations.resolution import resolve_trace
-from recell.tracing.outputs.log_files import has_log_suffix
+from recell.tracing.outputs.log_files import has_log_suffix, resolve_log_path
 from recell.tracing.recording.access_log import AccessLog
 
 
@@ -49,7 +49,7 @@ def collect_logged_texts(
     mapper, texts = PathMapper(sequence.session.get_view()), defaultdict[str, str](str)
     for step in sequence.steps[first_index - 1 :]:
         for subject, text in step.cell.record.logged_texts.items():
-            texts[mapper.require_path(subject)] += text
+            texts[resolve_log_path(mapper.require_path(subject))] += text
     for path, text in failed_log.logged_texts.items() if failed_log else ():
         texts[path] += text
     return texts

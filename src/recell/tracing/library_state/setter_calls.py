@@ -3,7 +3,6 @@
 import collections
 import functools
 import logging
-import os
 import sys
 from typing import Any, NoReturn
 
@@ -123,7 +122,7 @@ def _describe_logger(logger: logging.Logger) -> tuple[object, ...]:
 
 
 def _describe_handler(handler: logging.Handler) -> object:
-    """A log's directory is another one in a copy of the notebook. A cell that logged checks its own path."""
-    if type(handler) is logging.FileHandler:
-        return "FileHandler", os.path.basename(handler.baseFilename), handler.level
+    """A log has another path in a copy of the notebook, or in each run if its name has a timestamp."""
+    if isinstance(handler, logging.FileHandler):
+        return type(handler).__name__, handler.level
     return handler

@@ -30,6 +30,15 @@ def get_handler(path: str) -> Any:
     return handler if handler and handler.stream else None
 
 
+def resolve_log_path(saved_path: str) -> str:
+    """Return the path of the only open log, whose name may have a timestamp, or else `saved_path`.
+
+    A saved cell matches only under the same loggers and handlers, so it logged through that handler.
+    """
+    paths = list(filter(get_handler, _handlers))
+    return paths[0] if len(paths) == 1 else saved_path
+
+
 def register_log_file(path: str) -> None:
     """Record that work has left `path` open for writing."""
     if logging := sys.modules.get("logging"):

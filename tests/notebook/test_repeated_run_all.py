@@ -118,14 +118,15 @@ def test_replacing_execution_leaves_the_library_state_of_a_fresh_run(project, tm
         assert kernel.execute_cell("print(spool.get_blocking())", "new").text == "True\n"  # 22 toggles.
 
 
-def test_library_cannot_be_used_until_its_refused_cell_executes(project, tmp_path):
+@pytest.mark.parametrize("edit", ["", "\nis_toggled = True"])
+def test_library_cannot_be_used_until_its_refused_cell_executes(project, tmp_path, edit):
     install_library(tmp_path / "site-packages", "spool", "3.0", DESCRIPTOR_LIBRARY)
     with restore_and_change_input(project, TOGGLING_CELLS) as kernel:
         for _ in range(2):
             reply = kernel.execute_cell("print(spool.get_blocking())", "new", "error").reply
             assert "Cell 2 cannot be replayed, because level.txt has changed" in reply["evalue"]
         assert kernel.execute_cell("print(1)", "other").text == "1\n"
-        kernel.execute_cell(TOGGLING_CELLS[1], "id1")
+        kernel.execute_cell(TOGGLING_CELLS[1] + edit, "id1")
         assert kernel.execute_cell("print(spool.get_blocking())", "new").text == "True\n"
 
 

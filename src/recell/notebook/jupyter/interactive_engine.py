@@ -36,7 +36,7 @@ from recell.notebook.jupyter.idle_imports import import_during_checks
 from recell.notebook.jupyter.kernel_checkpoints import KernelCheckpoints
 from recell.notebook.jupyter.lost_races import LostRaces
 from recell.notebook.jupyter.notebook_order import NotebookOrder, list_equal_cells
-from recell.notebook.jupyter.refused_replays import exclude_refused_replays
+from recell.notebook.jupyter.refused_replays import discard_edited_refusals, exclude_refused_replays
 from recell.notebook.jupyter.saved_notebook import SavedNotebook
 from recell.notebook.jupyter.shell import KernelShell
 from recell.notebook.jupyter.stale_modules import StaleModules
@@ -143,6 +143,8 @@ class InteractiveEngine:
         self._rekey_redefined_classes(request.source)
         self.leave_idle_state(has_new_settings=self._release_array_labels(request))
         request.source = self._identify_source(request)
+        replayer = self.recorder.interpreter.replayer
+        discard_edited_refusals(sequence, replayer, request.cell_id, request.source.digest)
         step = self._pipeline.resolve_cell(
             report.index,
             request.source,
@@ -163,7 +165,7 @@ class InteractiveEngine:
         executions = [
             item.origin for item in sequence.list_steps(request.source) if item.cell_id == request.cell_id
         ]
-        exclude_refused_replays(sequence, self.recorder.interpreter.replayer, executions)
+        exclude_refused_replays(sequence, replayer, executions)
         request.running = self.recorder.begin_cell(report.index, request.source)
         if self._unrecorded_index:  # It may have changed libraries in ways that the state lacks.
             mark_volatile(f"cell [{self._unrecorded_index}] could not be recorded; restart the kernel")

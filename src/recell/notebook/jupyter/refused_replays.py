@@ -19,6 +19,12 @@ from recell.notebook.replay.replayer import Replayer
 from recell.notebook.state import Origin
 
 
+def discard_edited_refusals(sequence: CellSequence, replayer: Replayer, cell_id: str, code: bytes) -> None:
+    """Discard the refused replays of the cell `cell_id` that its edited source, `code`, replaces."""
+    steps = (step for step in sequence.steps if cell_id and step.cell_id == cell_id)
+    replayer.discard_refusals(step.origin for step in steps if step.cell.record.code != code)
+
+
 def exclude_refused_replays(sequence: CellSequence, replayer: Replayer, executions: list[Origin]) -> None:
     """Prepare `replayer` for a new execution of the cell whose earlier ones are `executions`.
 

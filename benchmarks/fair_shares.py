@@ -19,11 +19,16 @@ from pathlib import Path
 from benchmarks.harness import RECELL_COMMAND, print_record, run_timed, summarize_samples, write_notebook
 from tests.support.cluster import LocalCluster, wait_until
 
-SCENARIOS = ("edits", "share", "throughput", "no-op")
-SLEEP_SOURCE = "def work(duration): time.sleep(duration)"
-COMPUTE_SOURCE = """def work(duration):
+SCENARIOS = ("edits", "share", "nested-share", "throughput", "no-op")
+WORK_SOURCE = """
+def work(duration):
+    with open({log_path!r}, "a") as log:
+        print(duration, file=log)
+    if not {is_cpu_bound}:
+        return time.sleep(duration)
     deadline = time.process_time() + duration
-    while time.process_time() < deadline: sum(range(10000))"""
+    while time.process_time() < deadline: sum(range(10000))
+"""
 BACKLOG_SOURCE = """
 import json, random, signal, sys, time, recell
 {work}
@@ -35,7 +40,7 @@ def run_backlog_task(index, duration):
 
 @recell.task
 def run_parent_task(index, duration):
-    return run_backlog_task.map([2 * index, 2 * index + 1], duration=duration).result()
+    return run_backlog_task.map(range(40 * index, 40 * index + 40), duration=duration).result()
 
 task_count, duration, spread, timeout = map(float, sys.argv[1:])
 generator = random.Random(0)
@@ -96,7 +101,9 @@ class Deployment:
         self.python, self._root, self._options = python, root, options
         self._cluster = LocalCluster(root / "cluster")
         self._slot_count = options.workers * options.slots
-        self._work = COMPUTE_SOURCE if options.cpu_bound else SLEEP_SOURCE
+        (root / "logs").mkdir()
+        self._log_path = root / "logs" / "executions"
+        self._work = WORK_SOURCE.format(log_path=str(self._log_path), is_cpu_bound=options.cpu_bound)
         self._definition = DEFINITION_SOURCE.format(work=self._work)
         self._stack = contextlib.ExitStack()
 
@@ -148,25 +155,28 @@ class Deployment:
             results["busy script plain, behind nested tasks"] = self._measure_edit("script", "plain")
         return results
 
-    def measure_share(self) -> dict[str, object]:
-        """Run backlogs of 5 s and of 0.1 s tasks for 41 s."""
+    def measure_share(self, function_name: str = "run_backlog_task") -> dict[str, object]:
+        """Run backlogs of 5 s and of 0.1 s tasks for 41 s, and count the tasks that have started."""
         with (
-            self._start_backlog("dave", 100, 5, timeout=41) as long_backlog,
+            self._start_backlog("dave", 100, 5, timeout=41, function_name=function_name),
             self._start_backlog("erin", 1000, 0.1, timeout=41) as short_backlog,
         ):
-            long_seconds, short_seconds = (
-                _read_result(item)["slot_seconds"] for item in (long_backlog, short_backlog)
-            )
+            _read_result(short_backlog)
+            durations = self._list_executions()
+        short_seconds = sum(duration for duration in durations if duration < 1)
         return {
-            "long_slot_seconds": round(long_seconds, 1),
-            "short_slot_seconds": round(short_seconds, 1),
-            "short_share": round(short_seconds / (long_seconds + short_seconds), 3),
+            "slot_seconds": round(sum(durations), 1),
+            "short_share": round(short_seconds / sum(durations), 3),
         }
+
+    def measure_nested_share(self) -> dict[str, object]:
+        """As `measure_share`, but each of the first user's tasks submits 40 of those of 5 s."""
+        return self.measure_share("run_parent_task")
 
     def measure_throughput(self) -> dict[str, object]:
         """Time a map of tasks of 1.5 to 4.5 s, while another user edits, with pauses of 3 s."""
         self._measure_edit("script", "plain")
-        claim_count, latencies = self._count_claims(), []
+        previous_count, latencies = len(self._list_executions()), []
         with self._start_backlog("frank", 8, 3, spread=0.5) as backlog:
             while backlog.poll() is None:
                 with contextlib.suppress(subprocess.TimeoutExpired):
@@ -177,7 +187,7 @@ class Deployment:
             "seconds": round(result["seconds"], 2),
             "utilization": round(result["slot_seconds"] / result["seconds"] / self._slot_count, 3),
             "edit_seconds": summarize_samples(latencies),
-            "claims_per_task": (self._count_claims() - claim_count)
+            "executions_per_task": (len(self._list_executions()) - previous_count)
             / (8 * self._slot_count + 4 * len(latencies)),
         }
 
@@ -228,15 +238,12 @@ class Deployment:
             finally:
                 process.terminate()
 
-    def _count_claims(self) -> float:
-        time.sleep(2.5)  # Nodes publish their metrics periodically.
-        return sum(node["metrics"].get("queue_claims_total", 0) for node in self._list_nodes())
-
-    def _list_nodes(self) -> list[dict]:
-        return json.loads(self._run_recell("cluster", "status", "--json"))["nodes"]
+    def _list_executions(self) -> list[float]:
+        return list(map(float, self._log_path.read_text().split()))
 
     def _list_workers(self) -> list[dict]:
-        return [node for node in self._list_nodes() if "worker" in node["roles"] and node["state"] == "up"]
+        nodes = json.loads(self._run_recell("cluster", "status", "--json"))["nodes"]
+        return [node for node in nodes if "worker" in node["roles"] and node["state"] == "up"]
 
     def _get_environment(self, user: str) -> dict[str, str]:
         """Issue the credential of `user` on first use."""
@@ -244,7 +251,8 @@ class Deployment:
         if not directory.exists():
             directory.mkdir()
             self._run_recell("credential", "issue", user, "--dir", self._cluster.path, "-o", path)
-        return {**os.environ, "RECELL_CLUSTER": str(path), "RECELL_HOME": str(self._root / f"home-{user}")}
+        paths = {"CLUSTER": path, "HOME": self._root / f"home-{user}", "IGNORE_PATHS": self._log_path.parent}
+        return {**os.environ, **{f"RECELL_{name}": str(item) for name, item in paths.items()}}
 
     def _get_command(self, *arguments: object) -> list[object]:
         return [self.python, *RECELL_COMMAND[1:], *arguments]

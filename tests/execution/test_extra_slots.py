@@ -84,9 +84,9 @@ async def test_oldest_extra_lease_takes_over_the_next_regular_slot():
 async def test_blocked_parent_lends_its_extra_slot_to_nested_tasks():
     slots = await create_busy_slots(["alice"])
     slots.add_lease("parent", 0, "bob", is_extra=True)
-    assert not slots.create_extra_offer().accepts_nested
+    assert not slots.create_extra_offer().accepts_lease("bob", 1)
     slots.block_lease("parent", 0)
-    assert slots.create_extra_offer().accepts_nested
+    assert slots.create_extra_offer().accepts_lease("bob", 1)
     assert not slots.create_extra_offer().accepts_lease("bob", 0)
     slots.resume_lease("parent")
     assert list(slots.extra_leases) == ["parent"]

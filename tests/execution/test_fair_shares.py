@@ -139,10 +139,36 @@ def test_evicted_group_waits_for_a_regular_slot(busy_driver):
     assert busy_driver.pull_tasks("worker-1") == [create_key(1)]
 
 
-def test_nested_tasks_get_only_the_extra_slot_of_a_parent(busy_driver):
-    busy_driver.submit_map("workers", [0], depth=1)
-    assert busy_driver.offer_extra_slot() == []
-    assert busy_driver.offer_extra_slot(accepts_nested=True) == [create_key(0)]
+def test_nested_tasks_get_extra_slots_as_the_user_of_their_parent(busy_driver):
+    busy_driver.submit_map("workers", [0], depth=1, charged_user="bob")
+    assert busy_driver.offer_extra_slot(excluded_users=frozenset(["bob"])) == []
+    assert busy_driver.offer_extra_slot(nested_only_users=frozenset(["bob"])) == [create_key(0)]
+
+
+def test_nested_tasks_count_against_the_user_of_their_parent(driver):
+    driver.submit_map("workers", range(1000, 2000), task_cost=5, depth=1, charged_user="alice")
+    driver.submit_map("bob", range(1000), task_cost=5)
+    numbers = [int.from_bytes(driver.pull_tasks(worker)[0]) for worker in WORKERS]
+    assert sum(number >= 1000 for number in numbers) == 4
+    assert driver.get_usage("alice") == 20
+
+
+def test_depth_bound_applies_only_to_the_users_of_blocked_parents(driver):
+    driver.submit_map("alice", [1000])
+    driver.submit_map("bob", [0])
+    options = {"min_depth": 1, "bounded_users": frozenset(["alice"])}
+    assert [driver.pull_tasks("worker-0", **options) for _ in range(2)] == [[create_key(0)], []]
+
+
+def test_parent_is_not_charged_while_it_waits_for_nested_tasks(driver):
+    driver.submit_map("alice", [0], task_cost=4)
+    [task_id] = driver.pull_tasks("worker-0")
+    driver.queue.record_blocked("worker-0", protocol.BlockedTask(task_id, True))
+    driver.advance_time(5)
+    assert driver.get_usage("alice") == 0
+    driver.queue.record_blocked("worker-0", protocol.BlockedTask(task_id, False))
+    driver.advance_time(2)
+    assert 1 < driver.get_usage("alice") < 2
 
 
 def test_worker_that_pulls_only_nested_tasks_still_gives_an_edit_an_extra_slot(busy_driver):

@@ -52,3 +52,18 @@ async def test_stall_delay_does_not_grow_along_a_chain_of_calls():
         slots.add_lease(depth, depth)
         slots.block_lease(depth, depth)
         await asyncio.sleep(STALL_DELAY * 4.1)
+
+
+@simulated
+async def test_depth_bound_exempts_other_users_whose_leases_do_not_delay_a_stall():
+    slots = Slots(1, lambda: None)
+    for lease in ("first", "second"):
+        assert slots.bounded_users == set()
+        slots.add_lease(lease, 3, "alice")
+        slots.block_lease(lease, 3)
+    assert (slots.min_depth, slots.bounded_users) == (4, {"alice"})
+    for index in range(11):
+        slots.add_lease(index, 0, "bob")
+        await asyncio.sleep(STALL_DELAY / 10)
+        slots.remove_lease(index)
+    assert slots.min_depth == 1

@@ -46,7 +46,8 @@ class QueueDriver:
         arguments=(),
         affinities=None,
         timeout=None,
-        parent_attempt_id=None,
+        parent_attempt_id=b"",
+        charged_user="",
     ):
         group = protocol.EncodedGroup(group_id, "f", environment or {}, 0, True, b"data", timeout=timeout)
         self.batch_count += 1
@@ -58,7 +59,7 @@ class QueueDriver:
                 rejected,
                 call_id,
                 (affinities or {}).get(number),
-                [Ancestor(0, parent_attempt_id)] if parent_attempt_id else (),
+                [Ancestor(0, parent_attempt_id, charged_user)] if parent_attempt_id or charged_user else (),
             )
             for call_id, number in enumerate(numbers, first_id)
         ]
@@ -362,7 +363,7 @@ def test_preferred_group_precedes_other_backlogs_but_not_a_small_edit(driver):
 
 def test_nested_tasks_precede_further_parents(driver):
     driver.submit_calls("alice", range(10))
-    driver.submit_calls("worker", [20, 21, 22], depth=1)
+    driver.submit_calls("worker", [20, 21, 22], depth=1, charged_user="alice")
     assert [driver.pull_tasks("worker") for _ in range(3)] == [
         [create_key(number)] for number in (20, 21, 22)
     ]

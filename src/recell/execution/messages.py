@@ -45,10 +45,14 @@ class TaskGroup(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 class Ancestor(msgspec.Struct, array_like=True, frozen=True, gc=False):
-    """An attempt of the call `call_id` that has submitted a nested call, directly or indirectly."""
+    """An attempt of the call `call_id` that has submitted a nested call, directly or indirectly.
+
+    `charged_user` submitted the outermost call. Nested calls count against that user's share of the slots.
+    """
 
     call_id: int
     attempt_id: bytes
+    charged_user: str = ""
 
 
 class Call(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):

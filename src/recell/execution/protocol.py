@@ -166,6 +166,13 @@ class Stall(msgspec.Struct, array_like=True):
     cause: str
 
 
+class BlockedTask(msgspec.Struct, array_like=True):
+    """While it `is_blocked`, the task waits for nested tasks and occupies no slot."""
+
+    task_id: TaskId
+    is_blocked: bool
+
+
 class EndRaceRequest(msgspec.Struct, array_like=True):
     """An attempt that `concedes` has failed, perhaps due to its worker, and leaves the task to any other."""
 
@@ -185,10 +192,10 @@ class ExtraSlotOffer(msgspec.Struct, array_like=True):
     """A worker whose slots are all busy would run one short lease beyond them."""
 
     excluded_users: frozenset[str] = frozenset()
-    accepts_nested: bool = False
+    nested_only_users: frozenset[str] = frozenset()
 
     def accepts_lease(self, user: str, depth: int) -> bool:
-        return self.accepts_nested if depth else user not in self.excluded_users
+        return user not in self.excluded_users and (depth > 0 or user not in self.nested_only_users)
 
 
 class PullRequest(msgspec.Struct, array_like=True):
@@ -197,6 +204,7 @@ class PullRequest(msgspec.Struct, array_like=True):
     `queue_count` is the number of queues that share the workers. `max_duration` limits each lease of
     several tasks, in seconds. If there are `preferred_groups`, the long backlogs of other groups come last.
     Calls that are nested less deeply than `min_depth` are refused.
+    If there are `bounded_users`, that applies only to theirs.
     """
 
     lease_count: int
@@ -204,6 +212,7 @@ class PullRequest(msgspec.Struct, array_like=True):
     max_duration: float = MAX_LEASE_DURATION
     preferred_groups: Sequence[GroupId] = ()
     min_depth: int = 0
+    bounded_users: frozenset[str] = frozenset()
 
 
 class Lease(msgspec.Struct, array_like=True):
@@ -374,6 +383,7 @@ HAS_CALL = Method("queue.has_call", TaskId, bool)
 HAS_WAITER = Method("queue.has_waiter", TaskId, bool)
 """Returns whether any call waits for the task."""
 REPORT_STALL = Method("queue.report_stall", Stall, None)
+REPORT_BLOCKED = Method("queue.report_blocked", BlockedTask, None)
 END_RACE = Method("queue.end_race", EndRaceRequest, bool)
 """Returns whether the sender has the task's claim. If so, the queue has revoked any other attempt."""
 FIND_SOURCES = Method("queue.find_sources", FindSourcesRequest, list[str])

@@ -93,6 +93,7 @@ class QueueService:
         server.register(protocol.SELECT_AWAITED, lambda ids, peer: self._queue.select_awaited(peer, ids))
         server.register(protocol.HAS_WAITER, lambda task_id, _: self._queue.has_waiter(task_id))
         server.register(protocol.REPORT_STALL, lambda item, peer: self._edit_queue().record_stall(peer, item))
+        server.register(protocol.REPORT_BLOCKED, lambda item, peer: self._queue.record_blocked(peer, item))
         server.register(protocol.END_RACE, lambda item, peer: self._edit_queue().end_race(peer, item))
         server.register(protocol.HAS_CALL, lambda unique_id, _: self._queue.has_call(unique_id))
         server.register(protocol.SELECT_RUNNING_CALLS, lambda ids, _: self._queue.select_running_calls(ids))

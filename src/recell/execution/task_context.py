@@ -77,7 +77,7 @@ class TaskContext(msgspec.Struct):
 
 _context: TaskContext | None = None
 _task_depth = 0
-_running_call: tuple[int, Sequence[Ancestor]] = 0, ()
+_running_call: tuple[int, Sequence[Ancestor], str] = 0, (), ""
 
 
 def get_task_context() -> TaskContext | None:
@@ -95,18 +95,18 @@ def set_task_depth(depth: int) -> None:
     _task_depth = depth
 
 
-def set_running_call(call_id: int, ancestors: Sequence[Ancestor]) -> None:
+def set_running_call(call_id: int, ancestors: Sequence[Ancestor], charged_user: str) -> None:
     global _running_call
-    _running_call = call_id, ancestors
+    _running_call = call_id, ancestors, charged_user
 
 
 def list_ancestors() -> Sequence[Ancestor]:
     """Return the `Call.ancestors` of the calls that this process submits."""
     if _context is None:
         return ()
-    call_id, ancestors = _running_call
+    call_id, ancestors, charged_user = _running_call
     _context.attempt_id = _context.attempt_id or os.urandom(16)
-    return [*ancestors, Ancestor(call_id, _context.attempt_id)]
+    return [*ancestors, Ancestor(call_id, _context.attempt_id, charged_user)]
 
 
 def record_nested_outcomes(outcomes: Outcomes) -> None:

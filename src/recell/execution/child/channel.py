@@ -122,6 +122,7 @@ class RunBatch(msgspec.Struct, array_like=True):
     call_ids: list[int]
     ancestor_lists: list[Sequence[Ancestor]]
     depth: int = 0
+    charged_user: str = ""
 
 
 class TaskDetails(msgspec.Struct, omit_defaults=True):

@@ -52,7 +52,8 @@ def serve_batches(
         for index, arguments in enumerate(batch.argument_lists):
             if not runner.is_reusable or not _take_token(descriptors.tokens):
                 break
-            set_running_call(batch.call_ids[index], batch.ancestor_lists[index] if batch.depth else ())
+            ancestors = batch.ancestor_lists[index] if batch.depth else ()
+            set_running_call(batch.call_ids[index], ancestors, batch.charged_user)
             termination = TerminationCheck()
             record = runner.run_task(inputs, arguments)
             termination.exit_if_affected(has_failed=bool(record.details and record.details.failure))

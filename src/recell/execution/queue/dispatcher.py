@@ -86,6 +86,7 @@ class Dispatcher:
         if worker is None:
             return Grant([], has_more=False)
         worker.silent_time, worker.min_depth = 0.0, request.min_depth
+        worker.bounded_users = request.bounded_users
         self._queue_count = max(request.queue_count, 1)
         self._workers.unpark_worker(worker)
         leases = self._create_second_attempts(worker)
@@ -311,4 +312,6 @@ def _create_empty_lease(lane: Lane, worker: WorkerRecord) -> Lease:
     lane.worker_ids.add(worker.info.node_id)
     group = lane.group
     inline_data = group.data if len(group.data) <= MAX_INLINE_GROUP_SIZE else b""
-    return Lease(group.id, group.name, inline_data, 0, [], [], lane.depth, lane.is_proxied, user=lane.user)
+    return Lease(
+        group.id, group.name, inline_data, 0, [], [], lane.depth, lane.is_proxied, user=lane.charged_user
+    )

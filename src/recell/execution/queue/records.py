@@ -63,7 +63,8 @@ class Lane(msgspec.Struct, eq=False):
     may take the `open_count` calls of `open_backlogs`. The others are reserved for their holders.
     Every queue has a similar share of the group's calls, unless the lane `is_proxied`. In that case,
     workers claimed `recent_claim_count` calls in the last `recent_wait_time` seconds with any queued.
-    `can_read_keys` is true of the clients that submitted the calls.
+    `can_read_keys` is true of the clients that submitted the calls. `charged_user` submitted their outermost
+    ancestor, or is `user`.
     The calls of `repeats` are in none of `backlogs`. They go first, to the workers that their key allows.
     Of the `worker_ids` that have had calls, `suspects` had a system error or a stall. Several workers have
     had each of the `reproduced_errors` on one task. `running_time` is the age of the oldest running lease.
@@ -75,6 +76,7 @@ class Lane(msgspec.Struct, eq=False):
     depth: int = 0
     is_proxied: bool = False
     can_read_keys: bool = False
+    charged_user: str = ""
     backlogs: "dict[WorkerRecord | None, Backlog]" = {}
     open_backlogs: OrderedDict[Backlog, None] = msgspec.field(default_factory=OrderedDict)
     queued_count: int = 0
@@ -189,13 +191,14 @@ class Waiter(msgspec.Struct, eq=False):
 class LeaseCharge(msgspec.Struct, eq=False):
     """A lease of `lane` has been claimed for `age` seconds, and has cost its user `charged_duration`.
 
-    `expected_duration` is None if the group's cost was unknown.
+    `expected_duration` is None if the group's cost was unknown. It does not age while it `is_blocked`.
     """
 
     lane: Lane
     expected_duration: float | None
     charged_duration: float = 0.0
     age: float = 0.0
+    is_blocked: bool = False
 
 
 class Lookup(msgspec.Struct, eq=False):
@@ -256,7 +259,8 @@ class WorkerRecord(msgspec.Struct, eq=False):
     """A registered worker, or a proxy that has reserved tasks.
 
     `silent_time` is the time since its last message, while it has claims or an unanswered wake-up.
-    `min_depth` is that of its last pull. It needs none of the first `module_count` SharedModules.
+    `min_depth` and `bounded_users` are those of its last pull.
+    It needs none of the first `module_count` SharedModules.
     """
 
     peer: Hashable
@@ -265,6 +269,7 @@ class WorkerRecord(msgspec.Struct, eq=False):
     claims: dict[TaskSet, None] = {}
     silent_time: float = 0.0
     min_depth: int = 0
+    bounded_users: frozenset[str] = frozenset()
     accepts_open_calls: bool = True
     has_unanswered_wake: bool = False
     is_lost: bool = False
@@ -291,7 +296,8 @@ class WorkerRecord(msgspec.Struct, eq=False):
         }
 
     def accepts_lane(self, lane: Lane) -> bool:
-        return lane.depth >= self.min_depth and self.is_eligible(lane)
+        is_exempt = bool(self.bounded_users) and lane.charged_user not in self.bounded_users
+        return (is_exempt or lane.depth >= self.min_depth) and self.is_eligible(lane)
 
     def is_eligible(self, lane: Lane) -> bool:
         return self.can_run(lane) and (lane.needs_quarantined_workers or not self.condition.is_quarantined)

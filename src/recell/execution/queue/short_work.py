@@ -20,10 +20,7 @@ class ShortWork:
         self._costs = costs
 
     def is_short(self, lane: Lane, slot_count: float) -> bool:
-        """Return whether `lane` has little work queued, and its user has had less than an equal share.
-
-        The user of a nested lane is a worker's, whose usage says nothing about its parent's.
-        """
+        """Return whether `lane` has little work queued, and its user has had less than an equal share."""
         if not lane.queued_count or lane.needs_regular_slots:
             return False
         task_cost = self._costs.get_cost(lane.group.id, may_estimate=True) or DEFAULT_TASK_COST
@@ -31,7 +28,7 @@ class ShortWork:
         return (
             max(task_cost, lane.running_time) <= MAX_SHORT_DURATION
             and lane.queued_count * task_cost <= MAX_SHORT_DURATION * max(slot_count, 1)
-            and (lane.depth > 0 or self._lanes.usage.get_slot_seconds(lane.user) < max_usage)
+            and self._lanes.usage.get_slot_seconds(lane.charged_user) < max_usage
         )
 
     def list_lanes(self, slot_count: float) -> list[Lane]:
@@ -41,7 +38,7 @@ class ShortWork:
 
     def find_lane(self, worker: WorkerRecord, offer: ExtraSlotOffer, slot_count: float) -> Lane | None:
         for lane in self.list_lanes(slot_count):
-            if offer.accepts_lease(lane.user, lane.depth) and lane.find_backlog(worker):
+            if offer.accepts_lease(lane.charged_user, lane.depth) and lane.find_backlog(worker):
                 return lane
         return None
 

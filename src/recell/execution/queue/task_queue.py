@@ -12,6 +12,7 @@ from recell.execution.messages import Call, Failed, Failure, InputMissing, Origi
 from recell.execution.protocol import (
     CLAIM_TIMEOUT,
     LEASE_DURATION,
+    BlockedTask,
     CacheUpdate,
     CallBatch,
     Completion,
@@ -119,9 +120,11 @@ class TaskQueue:
         if not request.calls or request.id in self.table.batches[client]:
             return
         self._check_capacity(user)
-        lane = self.lanes.open_lane(user, group, depth, request.is_proxied, can_read_keys)
+        ancestors = request.calls[0].ancestors
+        charged_user = (ancestors[0].charged_user if ancestors else "") or user
+        lane = self.lanes.open_lane(Lane(user, group, depth, request.is_proxied, can_read_keys, charged_user))
         batch = Batch(client, request.id, lane, gc_epoch, request.first_call_id)
-        if ancestors := request.calls[0].ancestors:
+        if ancestors:
             batch.parent_attempt_id = ancestors[-1].attempt_id
         self.table.add_batch(batch)
         batch.lane.submitted_count += len(request.calls)
@@ -271,6 +274,11 @@ class TaskQueue:
     def record_stall(self, peer: Hashable, stall: Stall) -> None:
         if worker := self.workers.get(peer):
             self._races.record_stall(worker, stall)
+
+    def record_blocked(self, peer: Hashable, report: BlockedTask) -> None:
+        tasks = self.table.sets.get(report.task_id)
+        if tasks and tasks.charge and tasks.claimant is self.workers.get(peer):
+            self.lanes.usage.record_blocked(tasks.charge, report.is_blocked)
 
     def end_race(self, peer: Hashable, request: EndRaceRequest) -> bool:
         worker = self.workers.get(peer)

@@ -41,9 +41,14 @@ class Usage:
         for tasks in claims:
             tasks.charge = charge
         self._charges[charge] = None
-        self.long_lease_counts[lane.user] += _is_long(charge)
+        self.long_lease_counts[lane.charged_user] += _is_long(charge)
         # A larger advance would decay while its lease still runs.
         self._set_charge(charge, min(expected_duration or MIN_CHARGE, MAX_LEASE_DURATION))
+
+    def record_blocked(self, charge: LeaseCharge, is_blocked: bool) -> None:
+        """A parent's expected duration includes that of its nested tasks, which are charged themselves."""
+        charge.is_blocked = is_blocked
+        self._set_charge(charge, min(charge.charged_duration, charge.age))
 
     def advance_time(self, elapsed: float, claims: Iterable[TaskSet], slot_count: float) -> None:
         """Charge for `claims`, which are all that workers hold, and raise their lanes' `running_time`.
@@ -65,14 +70,14 @@ class Usage:
                 self._set_charge(charge, min(charge.charged_duration, charge.age + 2 * elapsed))
         self._charges = running
         self.long_lease_counts.clear()
-        for charge in running:
+        for charge in [charge for charge in running if not charge.is_blocked]:
             charge.age += elapsed
             charge.lane.running_time = max(charge.lane.running_time, charge.age)
             self._set_charge(charge, max(charge.charged_duration, charge.age - CLAIM_OVERHEAD))
-            self.long_lease_counts[charge.lane.user] += _is_long(charge)
+            self.long_lease_counts[charge.lane.charged_user] += _is_long(charge)
 
     def _set_charge(self, charge: LeaseCharge, duration: float) -> None:
-        user, increase = charge.lane.user, duration - charge.charged_duration
+        user, increase = charge.lane.charged_user, duration - charge.charged_duration
         self._slot_seconds[user] = max(self.get_slot_seconds(user) + increase, 0.0)
         charge.charged_duration = duration
 

@@ -9,6 +9,8 @@ from recell.execution.protocol import ExtraSlotOffer
 SLOTS_PER_EXTRA_SLOT = 4
 # This many users can have all their extra slots at once, so a task that turns out long blocks nobody else.
 MAX_EXTRA_USER_COUNT = 3
+# Parents that wait for nested tasks keep their processes. This many may have started in each extra slot.
+MAX_BLOCKED_PER_EXTRA_SLOT = 4
 
 
 class Capacity:
@@ -24,7 +26,10 @@ class Capacity:
         self.extra_leases: dict[Hashable, None] = {}
         self._waiting: dict[Hashable, None] = {}
         self._users: dict[Hashable, str] = {}
-        self._blocked_extra_leases: set[Hashable] = set()
+        self._blocked_leases: dict[Hashable, bool] = {}  # With whether each had an extra slot.
+
+    def list_blocked_users(self) -> frozenset[str]:
+        return frozenset(map(self._users.__getitem__, self._blocked_leases))
 
     def add_lease(self, lease: Hashable, user: str, is_extra: bool) -> None:
         self._users[lease] = user
@@ -36,7 +41,7 @@ class Capacity:
     def remove_lease(self, lease: Hashable) -> None:
         """Forget `lease`. `release_slot` frees its slot."""
         self._users.pop(lease, None)
-        self._blocked_extra_leases.discard(lease)
+        self._blocked_leases.pop(lease, None)
 
     def request_slot(self, lease: Hashable) -> bool:
         """Return whether `lease` runs now. Otherwise it waits until `release_slot` returns it."""
@@ -48,14 +53,12 @@ class Capacity:
 
     def block_lease(self, lease: Hashable) -> None:
         """If `lease` has an extra slot, its nested tasks may have that once it is released."""
-        if lease in self.extra_leases:
-            self._blocked_extra_leases.add(lease)
+        self._blocked_leases[lease] = lease in self.extra_leases
 
     def force_slot(self, lease: Hashable) -> None:
         """Count `lease` as running, even if that oversubscribes the slots."""
         self.running.add(lease)
-        if lease in self._blocked_extra_leases:
-            self._blocked_extra_leases.remove(lease)
+        if self._blocked_leases.pop(lease, False):
             self.extra_leases[lease] = None
             self._promote_extra_leases()
 
@@ -76,15 +79,25 @@ class Capacity:
         user_limit = -(-self.slot_count // SLOTS_PER_EXTRA_SLOT)
         if len(self.extra_leases) >= MAX_EXTRA_USER_COUNT * user_limit:
             return None
-        extra_counts = Counter(
-            self._users[lease] for lease in (*self.extra_leases, *self._blocked_extra_leases)
+        extra_counts = Counter(map(self._users.__getitem__, self.extra_leases))
+        blocked_counts = Counter(
+            self._users[lease] for lease, is_extra in self._blocked_leases.items() if is_extra
         )
-        regular_counts = Counter(self._users.values()) - extra_counts
-        equal_share = self.slot_count / max(len(regular_counts), 2)
-        excluded_users = {user for user, count in regular_counts.items() if count >= equal_share}
-        excluded_users |= {user for user, count in extra_counts.items() if count >= user_limit}
-        return ExtraSlotOffer(frozenset(excluded_users), accepts_nested=bool(self._blocked_extra_leases))
+        regular_counts = Counter(
+            user for lease, user in self._users.items() if lease not in self._blocked_leases
+        )
+        regular_counts -= extra_counts
+        excluded_users = (
+            _select_users(regular_counts, self.slot_count / max(len(regular_counts), 2))
+            | _select_users(extra_counts, user_limit)
+            | _select_users(blocked_counts, MAX_BLOCKED_PER_EXTRA_SLOT * user_limit)
+        )
+        return ExtraSlotOffer(excluded_users, _select_users(extra_counts + blocked_counts, user_limit))
 
     def _promote_extra_leases(self) -> None:
         while self.extra_leases and len(self.running) - len(self.extra_leases) < self.slot_count:
             del self.extra_leases[next(iter(self.extra_leases))]
+
+
+def _select_users(counts: Counter[str], min_count: float) -> frozenset[str]:
+    return frozenset(user for user, count in counts.items() if count >= min_count)

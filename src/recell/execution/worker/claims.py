@@ -71,6 +71,10 @@ class Claims:
     def report_stall(self, stall: protocol.Stall) -> None:
         self.execute_instructions(self.table.record_stall(stall))
 
+    def report_blocked(self, task_id: TaskId, is_blocked: bool) -> None:
+        if record := self._records.get(task_id):
+            _get_connection(record).notify(protocol.REPORT_BLOCKED, protocol.BlockedTask(task_id, is_blocked))
+
     async def win_race(self, task_id: TaskId, concedes: bool = False) -> bool:
         """Return whether the queue confirms that the attempt of `task_id` is now the only one."""
         with contextlib.suppress(RecellError):

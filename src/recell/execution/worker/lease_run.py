@@ -92,7 +92,7 @@ class LeaseRun:
         self._kill_reason = ""
         self._finished_count = 0
         self._expected_duration = 0.0
-        self._has_large_download = self._is_cancelled = False
+        self._has_large_download = self._is_cancelled = self.is_blocked = False
         self._fork_clients: list[ForkClient] = []
         self._report_tasks: list[asyncio.Task[None]] = []
         self._loop = asyncio.get_running_loop()
@@ -199,7 +199,14 @@ class LeaseRun:
         elif len(self._lease.calls) > 1:
             self._release_last(len(self._lease.calls) - 1)
 
+    def report_blocked(self) -> None:
+        """Tell the queue, which charges nothing while the task waits for nested tasks."""
+        if task_id := self._find_running_task():
+            self._resources.claims.report_blocked(task_id, self.is_blocked)
+
     def set_blocked(self, is_blocked: bool) -> None:
+        self.is_blocked = is_blocked
+        self.report_blocked()
         if is_blocked:
             self._resources.slots.block_lease(self, self._lease.depth)
         else:
@@ -299,6 +306,7 @@ class LeaseRun:
                 [call.id for call in calls],
                 [call.ancestors for call in calls] if depth else [],
                 depth,
+                self._lease.user,
             )
             process.start_batch(self._group.id, batch, self)
             kill_reason = await self._supervise_batch(process, overrun_time) or self._kill_reason

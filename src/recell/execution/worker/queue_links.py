@@ -74,6 +74,7 @@ class QueueLinks:
         self._with_work: dict[Connection, protocol.Grant | None] = {}
         self._urgent: dict[Connection, None] = {}  # Those of `_with_work` that precede the rotation.
         self._min_depth = 0
+        self._bounded_users: frozenset[str] = frozenset()
         self._pulls: dict[Connection, tuple[int, asyncio.TimerHandle]] = {}
         # The queues that have asked for an extra slot, in rotation, and when the unanswered offer expires.
         self._with_short_work: dict[Connection, None] = {}
@@ -124,13 +125,14 @@ class QueueLinks:
         max_duration: float,
         preferred_groups: Sequence[protocol.GroupId] = (),
         min_depth: int = 0,
+        bounded_users: frozenset[str] = frozenset(),
     ) -> None:
         """Pull until `lease_count` leases are on their way, or every queue is known to be empty."""
         lease_count -= sum(count for count, _ in self._pulls.values())
         if lease_count > 0:
-            if min_depth < self._min_depth:
+            if min_depth < self._min_depth or bounded_users != self._bounded_users:
                 self._with_work |= dict.fromkeys(self._connections.values())
-            self._min_depth = min_depth
+            self._min_depth, self._bounded_users = min_depth, bounded_users
         while lease_count > 0 and self._with_work:
             connection = next(iter(self._urgent), None) or self._choose_queue()
             self._urgent.pop(connection, None)
@@ -142,7 +144,7 @@ class QueueLinks:
             connection.notify(
                 protocol.PULL,
                 protocol.PullRequest(
-                    count, len(self._connections), max_duration, preferred_groups, min_depth
+                    count, len(self._connections), max_duration, preferred_groups, min_depth, bounded_users
                 ),
             )
             lease_count -= count

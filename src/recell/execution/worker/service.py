@@ -45,6 +45,7 @@ from recell.rpc.pool import ConnectionPool
 MAX_PENDING_REPORTS = 16
 ENVIRONMENT_CHECK_INTERVAL = 1.0
 CACHE_CHECK_INTERVAL = 1.0
+BLOCKED_REPORT_INTERVAL = 5.0
 QUEUES_PER_CACHE_CHECK = 3
 
 
@@ -139,6 +140,7 @@ class Worker:
             self._background.start_task(self._watch_environment())
             self._background.start_task(self._maintain_cache())
             self._background.start_task(self._watch_stalls())
+            self._background.start_task(self._repeat_blocked_reports())
             await self._links.run()
         finally:
             self._is_draining = True
@@ -185,6 +187,14 @@ class Worker:
             await watch.check_tasks()
             self._links.quarantine.record_tasks(self._counters["tasks_total"] - task_count, self._loop.time())
             task_count = self._counters["tasks_total"]
+
+    async def _repeat_blocked_reports(self) -> None:
+        """A claim may have moved to a queue that has not heard of it."""
+        while True:
+            await wait_for_tick(BLOCKED_REPORT_INTERVAL)
+            for run in self._runs:
+                if run.is_blocked:
+                    run.report_blocked()
 
     async def _watch_extra_lease(self, run: LeaseRun) -> None:
         while run in self._runs:
@@ -235,6 +245,7 @@ class Worker:
                 resources.slots.max_lease_duration,
                 resources.processes.list_preferred_groups(),
                 max(resources.slots.min_depth, min_depth),
+                frozenset() if self._is_draining else resources.slots.bounded_users,
             )
 
     def _create_extra_offer(self) -> ExtraSlotOffer | None:

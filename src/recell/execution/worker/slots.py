@@ -7,6 +7,7 @@ The children of the deepest blocked task are then accepted everywhere. One gap r
 an equal task of a lower depth, whose children every worker refuses. A worker that is idle because of the
 bound therefore accepts one more nested task of any depth after a delay. That grows with the number of such
 tasks at the depth of the last one, so a chain of calls advances steadily and a wide level stays bounded.
+The bound applies only to the users of the blocked tasks, who would otherwise have the worker to themselves.
 """
 
 import asyncio
@@ -29,6 +30,8 @@ TRANSFER_RATE = 50e6
 # A longer lease is prefetched too if fetching its inputs takes this fraction of its duration.
 MIN_PREFETCH_FRACTION = 0.02
 BLOCKED_LEASES_PER_SLOT = 2
+# Each further user may block one task beyond that bound. With more users than this, it applies to all.
+MAX_BOUNDED_USER_COUNT = 4
 # The delay before the nth task of one depth beyond that bound is this many seconds times the square of n.
 STALL_DELAY = 0.05
 
@@ -45,6 +48,7 @@ class Slots:
         self._blocked_depths: dict[Hashable, int] = {}
         self._parent_depths: dict[Hashable, int] = {}
         self._excess_leases: dict[Hashable, int] = {}  # With their depths, oldest first.
+        self._exempt_leases: set[Hashable] = set()  # Those of other users than `bounded_users`.
         self._stall_timer: asyncio.TimerHandle | None = None
         self._is_stalled = False
         self._loop = asyncio.get_running_loop()
@@ -82,6 +86,12 @@ class Slots:
         return 1 if self._is_stalled else sorted(self._blocked_depths.values())[-limit] + 1
 
     @property
+    def bounded_users(self) -> frozenset[str]:
+        """The users to whom `min_depth` applies, or none if it applies to all."""
+        users = self._capacity.list_blocked_users() if self.min_depth else frozenset()
+        return users if len(users) <= MAX_BOUNDED_USER_COUNT else frozenset()
+
+    @property
     def min_nested_depth(self) -> int | None:
         """The lowest nesting depth of the tasks that the leases have submitted, if there are any."""
         return min(self._parent_depths.values()) + 1 if self._parent_depths else None
@@ -117,10 +127,13 @@ class Slots:
     def add_lease(self, lease: Hashable, depth: int, user: str = "", is_extra: bool = False) -> None:
         self._update_clock()
         self._capacity.add_lease(lease, user, is_extra)
+        self._counted.add(lease)
+        if (bounded_users := self.bounded_users) and user not in bounded_users:
+            self._exempt_leases.add(lease)
+            return
         self._is_stalled = False
         if depth < self.min_depth:
             self._excess_leases[lease] = depth
-        self._counted.add(lease)
         self._restart_stall_timer()
 
     async def acquire_slot(
@@ -150,6 +163,7 @@ class Slots:
         """Free the slot of a lease whose task waits for nested tasks."""
         self._blocked_depths[lease] = self._parent_depths[lease] = depth
         self._capacity.block_lease(lease)
+        self._exempt_leases.discard(lease)
         self._free_slot(lease)
 
     def resume_lease(self, lease: Hashable) -> None:
@@ -166,6 +180,7 @@ class Slots:
         self._excess_leases.pop(lease, None)
         self._capacity.remove_lease(lease)
         self._free_slot(lease)
+        self._exempt_leases.discard(lease)
 
     def _update_clock(self) -> None:
         """Call this before `cpu_share` changes."""
@@ -183,14 +198,15 @@ class Slots:
 
     def _discount_lease(self, lease: Hashable) -> None:
         self._counted.discard(lease)
-        self._restart_stall_timer()
+        if lease not in self._exempt_leases:
+            self._restart_stall_timer()
         self._on_change()
 
     def _restart_stall_timer(self) -> None:
         if self._stall_timer:
             self._stall_timer.cancel()
         self._stall_timer, self._is_stalled = None, False
-        if not self._counted and self.min_depth > 1:
+        if self._counted <= self._exempt_leases and self.min_depth > 1:
             depths = list(self._excess_leases.values())
             delay = STALL_DELAY * (depths.count(depths[-1]) + 1 if depths else 1) ** 2
             self._stall_timer = self._loop.call_later(delay, self._declare_stall)

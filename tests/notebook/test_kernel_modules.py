@@ -167,6 +167,7 @@ def test_autoreload_makes_no_module_an_input_of_other_cells(project):
 def test_results_under_a_profile_are_shared_only_with_that_profile(project, files):
     cells = [f"import numpy as np\nname = {project.name!r}", "name\nnp.ones(1) / 3"]
     project.run(cells[:1])
+    save_notebook(project, cells)
     write_profile(project, files)
     for expected_status in ("executed", "restored"):
         with open_kernel(project) as kernel:

@@ -102,20 +102,21 @@ def test_result_after_an_omitted_replay_is_not_shared(project, seed, omission):
 
 
 # recell cannot see this library's state, which is in the operating system.
-DESCRIPTOR_LIBRARY = """import os
+DESCRIPTOR_LIBRARY = """import fcntl, os
 _descriptor = os.pipe()[0]
-def toggle_blocking(count):
+_initial_size = fcntl.fcntl(_descriptor, fcntl.F_GETPIPE_SZ)
+def toggle_size(count):
     for _ in range(count):
-        os.set_blocking(_descriptor, not get_blocking())
-def get_blocking(): return os.get_blocking(_descriptor)"""
-TOGGLING_CELLS = ["import spool", "spool.toggle_blocking(int(open('level.txt').read()))"]
+        fcntl.fcntl(_descriptor, fcntl.F_SETPIPE_SZ, _initial_size // (2 if has_initial_size() else 1))
+def has_initial_size(): return fcntl.fcntl(_descriptor, fcntl.F_GETPIPE_SZ) == _initial_size"""
+TOGGLING_CELLS = ["import spool", "spool.toggle_size(int(open('level.txt').read()))"]
 
 
 def test_replacing_execution_leaves_the_library_state_of_a_fresh_run(project, tmp_path):
     install_library(tmp_path / "site-packages", "spool", "1.0", DESCRIPTOR_LIBRARY)
     with restore_and_change_input(project, TOGGLING_CELLS) as kernel:
         kernel.execute_cell(TOGGLING_CELLS[1], "id1")
-        assert kernel.execute_cell("print(spool.get_blocking())", "new").text == "True\n"  # 22 toggles.
+        assert kernel.execute_cell("print(spool.has_initial_size())", "new").text == "True\n"  # 22 toggles.
 
 
 @pytest.mark.parametrize("edit", ["", "\nis_toggled = True"])
@@ -123,16 +124,16 @@ def test_library_cannot_be_used_until_its_refused_cell_executes(project, tmp_pat
     install_library(tmp_path / "site-packages", "spool", "3.0", DESCRIPTOR_LIBRARY)
     with restore_and_change_input(project, TOGGLING_CELLS) as kernel:
         for _ in range(2):
-            reply = kernel.execute_cell("print(spool.get_blocking())", "new", "error").reply
+            reply = kernel.execute_cell("print(spool.has_initial_size())", "new", "error").reply
             assert "Cell 2 cannot be replayed, because level.txt has changed" in reply["evalue"]
         assert kernel.execute_cell("print(1)", "other").text == "1\n"
         kernel.execute_cell(TOGGLING_CELLS[1] + edit, "id1")
-        assert kernel.execute_cell("print(spool.get_blocking())", "new").text == "True\n"
+        assert kernel.execute_cell("print(spool.has_initial_size())", "new").text == "True\n"
 
 
 def test_object_is_not_rebuilt_after_an_omitted_replay(project, tmp_path):
     install_library(tmp_path / "site-packages", "spool", "4.0", DESCRIPTOR_LIBRARY)
-    cells = [*TOGGLING_CELLS, "modes = (item for item in [spool.get_blocking()])", "print(*modes)"]
+    cells = [*TOGGLING_CELLS, "modes = (item for item in [spool.has_initial_size()])", "print(*modes)"]
     with restore_and_change_input(project, cells[:3]) as kernel:
         kernel.execute_cell(cells[3], "id3", "error")
         project.write_file("level.txt", "1")
@@ -158,7 +159,7 @@ del level"""
 
 def test_continuation_says_that_it_omits_a_cell_whose_input_is_absent(project, tmp_path):
     install_library(tmp_path / "site-packages", "spool", "2.0", DESCRIPTOR_LIBRARY)
-    reader = "print(spool.get_blocking())"
+    reader = "print(spool.has_initial_size())"
     project.run(TOGGLING_CELLS)
     assert project.run([*TOGGLING_CELLS, reader], "--from-cell", "3").texts[-1] == "False\n"
     (project.directory / "level.txt").unlink()

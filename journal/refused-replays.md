@@ -96,3 +96,9 @@ repeats. The replay instead compares the results of the tasks that failed or wer
 **No fix: an absent input.** A cheap cell under an import or `--from-cell` is left out of a replay if its input is absent and no library change was seen.
 Only executing it could show an unseen change, and that needs the input. Refusing, or not saving, would stop the edits of every partner whose
 notebook opens its data with a library outside the core. The run names the cell, and the manual states the limit.
+
+## An edit of the refused cell
+
+An independent test found that a refusal ended only if the cell ran with its old source. After an edit, the cell itself failed with
+the error that asked to run it, and so did every user of its libraries. A request with the same cell id and another source now ends
+the refusal before its lookup, because the edited cell may be restored instead of executed.

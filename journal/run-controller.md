@@ -81,3 +81,15 @@ What remains is about 4 µs in the child and 6 µs in the controller for each ev
 
 A checkpoint has only the finished cells, so a failed run looked like a shorter one. A dead process cannot record its death, and the controller has no session.
 So every commit lists the notebook's later cells too, the next one as `unfinished`, and the last commit after an exception calls it `failed`. Only the exception's type is stored, since its message may hold a secret.
+
+## An independent test
+
+38 cases ran with 0.3.0 and with the controller: process pools, signals, closed and full streams, 60 MB of output, parameters,
+`--from-cell`, resource limits and nested runs. Two were worse with the controller, and are fixed.
+
+- A SIGUSR1 to the process group ran a cell's handler twice. A second call of a handler that exits aborts the cleanup after the
+  first. The cell process now reports every forwarded signal that a Python handler receives, as it did for SIGINT. A signal to the
+  controller alone therefore arrives 50 ms later. One count for all signals was rejected: a SIGTERM just after a SIGUSR1 would be dropped.
+- A full disk under standard output ended the controller with a traceback, killed the cell, and wrote no `-o`. The run now finishes first.
+
+The workers of a `multiprocessing.Pool` outlive a SIGTERM or SIGKILL to the command alone, as in 0.3.0 and in plain Python.

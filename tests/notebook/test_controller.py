@@ -13,7 +13,7 @@ import psutil
 import pytest
 
 from recell.notebook import events
-from recell.notebook.controller.protocol import INTERRUPT_BYTE, read_event_batches, write_message
+from recell.notebook.controller.protocol import SIGNAL_BYTES, read_event_batches, write_message
 from recell.notebook.records import Message
 from tests.support.cluster import wait_until
 from tests.support.notebooks import Project
@@ -25,7 +25,7 @@ try:
     {REPORT_START}    print('waiting')
     time.sleep(600)
 finally:
-    time.sleep(0.5)  # A second SIGINT would end this.
+    time.sleep(0.5)  # A second signal would end this.
     print('cleaned up')"""
 
 
@@ -139,6 +139,27 @@ def test_cell_receives_an_interrupt_once(project, send_signal):
         assert stdout.endswith("cleaned up\n") and run.get_text(2) == stdout
 
 
+@pytest.mark.parametrize("send_signal", [os.kill, os.killpg])
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGUSR1])
+def test_handler_of_a_cell_runs_once(project, send_signal, number):
+    handler = f"import signal, sys\nsignal.signal({number:d}, lambda *arguments: sys.exit(3))\n"
+    with start_run(project, [handler + WAITING_CELL]) as run:
+        run.wait_for_cell_process()
+        send_signal(run.process.pid, number)
+        stdout, stderr = run.process.communicate(timeout=60)
+        assert run.process.returncode == 1 and "SystemExit: 3" in stderr
+        assert stdout.endswith("cleaned up\n")
+
+
+def test_full_disk_for_standard_output_fails_the_run_at_its_end(project):
+    cells = ["print('x' * 100_000)", "print(2)"]
+    with open("/dev/full", "w") as full_device, start_run(project, cells, stdout=full_device) as run:
+        _, stderr = run.process.communicate(timeout=60)
+        assert run.process.returncode == 1 and "Traceback" not in stderr
+        assert stderr.endswith("Error: Cannot write to standard output: No space left on device\n")
+        assert (run.list_statuses(), run.get_text(2)) == (["executed", "executed"], "2\n")
+
+
 @pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGHUP])
 def test_terminated_run_writes_its_files_and_dies_of_the_signal(project, number):
     with start_run(project, ["print(1)", WAITING_CELL]) as run:
@@ -230,9 +251,14 @@ def test_events_survive_an_incomplete_line_and_an_interrupt_inside_a_line():
     event = events.OutputProduced(Message("stream", {"text": "\udc80\x03\n", "size": 2**70}))
     os.write(writer, b'\n{"event":"Notice","te')
     write_message(writer, event)
-    os.write(writer, b'\n{"event":"Notice",' + INTERRUPT_BYTE + b'"text":"a"}\n')
+    os.write(writer, b'\n{"event":"Notice",' + SIGNAL_BYTES[signal.SIGUSR1] + b'"text":"a"}\n')
     write_message(writer, events.Notice("\udc80"))
     os.close(writer)
     received = [item for batch in read_event_batches(reader) for item in batch]
     os.close(reader)
-    assert received == [events.InterruptHandled(), event, events.Notice("a"), events.Notice("\udc80")]
+    assert received == [
+        events.SignalHandled(signal.SIGUSR1),
+        event,
+        events.Notice("a"),
+        events.Notice("\udc80"),
+    ]

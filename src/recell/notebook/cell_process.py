@@ -12,8 +12,8 @@ from recell.cluster.catalog_messages import is_run_pending
 from recell.formats.errors import InvalidInputError, RecellError
 from recell.notebook import events
 from recell.notebook.checkpoints import start_notebook_session
-from recell.notebook.controller.protocol import INTERRUPT_BYTE, read_request, write_message
-from recell.notebook.interrupts import interrupt_listeners, record_interrupts
+from recell.notebook.controller.protocol import SIGNAL_BYTES, read_request, write_message
+from recell.notebook.interrupts import record_interrupts, signal_listeners
 from recell.notebook.process_exit import close_writable_files, exit_without_finalizing
 from recell.notebook.runner import NotebookRunner
 from recell.notebook.spools import Spool
@@ -33,9 +33,9 @@ class ControllerConnection:
             with self._lock:
                 write_message(self._event_writer, event)
 
-    def report_interrupt(self) -> None:
+    def report_signal(self, signal_number: int) -> None:
         if os.getpid() == self._process_id:
-            os.write(self._event_writer, INTERRUPT_BYTE)
+            os.write(self._event_writer, SIGNAL_BYTES[signal_number])
 
     def open_spool(self, spool_index: int, path: str) -> Spool:
         file = open(path, "a+b", buffering=0)  # noqa: SIM115
@@ -63,7 +63,7 @@ def run_cell_process(request_reader: int, event_writer: int) -> None:
     atexit.register(close_writable_files)
     runner = None
     try:
-        interrupt_listeners.append(connection.report_interrupt)
+        signal_listeners.update(dict.fromkeys(SIGNAL_BYTES, connection.report_signal))
         record_interrupts()
         if request.cluster_file is not None:
             os.environ["RECELL_CLUSTER"] = request.cluster_file

@@ -102,8 +102,10 @@ class SpoolRead(_Event):
     offset: int
 
 
-class InterruptHandled(_Event):
-    """The process has received a SIGINT."""
+class SignalHandled(_Event):
+    """The process has called its Python handler for `signal_number`."""
+
+    signal_number: int
 
 
 class ProcessExited(_Event):
@@ -134,7 +136,7 @@ Event: TypeAlias = (
     | RunEnded
     | RestartRequested
     | SpoolRead
-    | InterruptHandled
+    | SignalHandled
     | ProcessExited
 )
 EventSink: TypeAlias = Callable[[Event], None]

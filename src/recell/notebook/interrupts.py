@@ -12,8 +12,8 @@ from typing import Any
 from recell.tracing.hooks.faults import INTERRUPTED, fault_reasons
 from recell.tracing.hooks.patching import Function, wrap_permanently
 
-# Each is called for every SIGINT that has a handler in Python.
-interrupt_listeners: list[Callable[[], None]] = []
+# By signal number, what is called before each call of the signal's handler in Python.
+signal_listeners: dict[int, Callable[[int], None]] = {}
 # The signal numbers that the outermost `ignore_first_interrupt` has received, while there is one.
 _held_signals: list[int] | None = None
 
@@ -23,9 +23,11 @@ class _RecordingHandler:
         self.handler = handler
 
     def __call__(self, signal_number: int, frame: FrameType | None) -> None:
-        for listener in interrupt_listeners:
-            listener()
-        if _held_signals is not None and not _held_signals:
+        if listener := signal_listeners.get(signal_number):
+            listener(signal_number)
+        if signal_number != signal.SIGINT:
+            self.handler(signal_number, frame)
+        elif _held_signals is not None and not _held_signals:
             _held_signals.append(signal_number)
         else:
             fault_reasons.append(INTERRUPTED)
@@ -78,7 +80,7 @@ def _install_hooks() -> None:
 
 
 def _set_handler(original: Function, signalnum: int, handler: Any) -> Any:
-    if signalnum == signal.SIGINT and callable(handler):
+    if (signalnum == signal.SIGINT or signalnum in signal_listeners) and callable(handler):
         handler = _RecordingHandler(handler)
     return _unwrap_handler(original(signalnum, handler))
 

@@ -58,9 +58,12 @@ class RunController:
         elif exit_event.status:
             self._terminal.write_line(f"Error: After the run, the cell process {exit_event.describe()}")
         self._terminal.flush_streams()
+        if write_error := self._terminal.write_error:
+            self._terminal.write_line(f"Error: {write_error}")
+            self._terminal.flush_streams()
         if -exit_event.status in received_signals - {signal.SIGINT}:
             return exit_event.status
-        return self._exit_status or int(bool(exit_event.status))
+        return self._exit_status or int(bool(exit_event.status or write_error))
 
     def _follow_process(
         self, process: CellProcess, request: RunRequest
@@ -79,8 +82,8 @@ class RunController:
             for batch in read_event_batches(process.event_reader):
                 for event in batch:
                     match event:
-                        case events.InterruptHandled():
-                            self._signals.reported_interrupt_count += 1
+                        case events.SignalHandled():
+                            self._signals.reported_counts[event.signal_number] += 1
                         case events.RestartRequested():
                             progress = event.progress
                         case events.RunEnded():

@@ -11,10 +11,11 @@ from typing import Any
 
 import msgspec
 
-from recell.notebook.events import Event, InterruptHandled
+from recell.notebook.controller.signals import FORWARDED_SIGNALS
+from recell.notebook.events import Event, SignalHandled
 
-# A signal handler sends InterruptHandled as this byte, which JSON escapes, so it may interrupt a line.
-INTERRUPT_BYTE = b"\x03"
+# A signal handler sends SignalHandled as one of these bytes, which JSON escapes, so it may interrupt a line.
+SIGNAL_BYTES = {int(number): bytes([index]) for index, number in enumerate(sorted(FORWARDED_SIGNALS), 1)}
 
 _READ_SIZE = 2**16
 # Unlike msgspec's encoder, it accepts all that a cell can print or display, such as lone surrogates and NaN.
@@ -64,8 +65,12 @@ def read_event_batches(descriptor: int) -> Iterator[list[Event]]:
     """Yield the events that each read completes."""
     line_parts: list[bytes] = []
     while data := os.read(descriptor, _READ_SIZE):
-        events: list[Event] = [InterruptHandled()] * data.count(INTERRUPT_BYTE)
-        *line_ends, remainder = data.replace(INTERRUPT_BYTE, b"").split(b"\n")
+        events: list[Event] = []
+        for number, byte in SIGNAL_BYTES.items():
+            if byte in data:
+                events += [SignalHandled(number)] * data.count(byte)
+                data = data.replace(byte, b"")
+        *line_ends, remainder = data.split(b"\n")
         for line_end in line_ends:
             line, line_parts = b"".join([*line_parts, line_end]), []
             if line and (event := _decode_event(line)):

@@ -4,13 +4,14 @@ import contextlib
 import os
 import signal
 import threading
+from collections import Counter
 from collections.abc import Callable
 from types import FrameType
 
 TERMINATING_SIGNALS = frozenset({signal.SIGINT, signal.SIGTERM, signal.SIGHUP})
 FORWARDED_SIGNALS = TERMINATING_SIGNALS | {signal.SIGQUIT, signal.SIGUSR1, signal.SIGUSR2}
-# The seconds for which a cell process may report that it received the same SIGINT.
-INTERRUPT_REPORT_TIMEOUT = 0.05
+# The seconds for which a cell process may report that it received the same signal.
+SIGNAL_REPORT_TIMEOUT = 0.05
 # The seconds for which a reader of the output can delay the exit after SIGTERM or SIGHUP.
 OUTPUT_TIMEOUT = 5
 
@@ -18,8 +19,8 @@ OUTPUT_TIMEOUT = 5
 class SignalForwarder:
     """Handles FORWARDED_SIGNALS, except those that the command inherited as ignored, as under `nohup`.
 
-    Ctrl-C signals the whole process group, and `kill` only the controller. A second SIGINT would abort the
-    cleanup after the first, so SIGINT is forwarded only if the cell process has not reported it in time.
+    Ctrl-C and `timeout` signal the whole process group, and `kill` only the controller. A second signal would
+    abort the cleanup after the first, so it is forwarded unless the cell process reports it in time.
     If native code delayed that report, Python merges the two signals.
 
     `discard_output` is called if the controller is still running OUTPUT_TIMEOUT after a terminated process.
@@ -28,7 +29,7 @@ class SignalForwarder:
     def __init__(self, process_id: int, discard_output: Callable[[], None]) -> None:
         self.process_id: int | None = process_id
         self.received_signals: set[int] = set()
-        self.reported_interrupt_count = 0
+        self.reported_counts = Counter[int]()
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # If it is ignored, a child has no exit status.
         signal.signal(signal.SIGALRM, lambda number, frame: discard_output())
         for number in FORWARDED_SIGNALS:
@@ -44,17 +45,11 @@ class SignalForwarder:
         self.received_signals.add(number)
         if self.process_id is None:
             self.handle_exit()
-        elif number == signal.SIGINT:
-            count = self.reported_interrupt_count
-            threading.Timer(INTERRUPT_REPORT_TIMEOUT, self._forward_interrupt, [count]).start()
         else:
-            self._send_signal(number)
+            arguments = [number, self.reported_counts[number]]
+            threading.Timer(SIGNAL_REPORT_TIMEOUT, self._forward_signal, arguments).start()
 
-    def _forward_interrupt(self, earlier_count: int) -> None:
-        if self.reported_interrupt_count == earlier_count:
-            self._send_signal(signal.SIGINT)
-
-    def _send_signal(self, number: int) -> None:
-        if (process_id := self.process_id) is not None:
+    def _forward_signal(self, number: int, earlier_count: int) -> None:
+        if self.reported_counts[number] == earlier_count and (process_id := self.process_id) is not None:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(process_id, number)

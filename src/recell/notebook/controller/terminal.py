@@ -18,6 +18,7 @@ class Terminal:
     """Prints the events of a run of `cell_count` cells. Without `shows_outputs`, only tracebacks appear."""
 
     def __init__(self, cell_count: int, shows_outputs: bool) -> None:
+        self.write_error = ""  # Describes the first write that failed, as on a full disk.
         self._cell_count = cell_count
         self._shows_outputs = shows_outputs
         self._stdout, self._stderr = (
@@ -56,7 +57,7 @@ class Terminal:
         self._write_text(self._stderr, "\n" * self._has_partial_line + text + "\n")
 
     def flush_streams(self) -> None:
-        with _ignore_closed_stream():
+        with self._record_write_error(self._buffered_stream):
             self._buffered_stream.flush()
 
     def discard_output(self) -> None:
@@ -92,15 +93,15 @@ class Terminal:
             self._buffered_stream = stream
         if text:
             self._has_partial_line = stream in self._terminals and not text.endswith("\n")
-            with _ignore_closed_stream():
+            with self._record_write_error(stream):
                 stream.write(text)
 
-
-@contextlib.contextmanager
-def _ignore_closed_stream() -> Iterator[None]:
-    """A closed pipe, as in `recell run ... | head`, or a terminal that has hung up must not end the run."""
-    try:
-        yield
-    except OSError as error:
-        if error.errno not in (errno.EPIPE, errno.EIO):
-            raise
+    @contextlib.contextmanager
+    def _record_write_error(self, stream: TextIO) -> Iterator[None]:
+        """No failed write ends the run. A closed pipe, as after `| head`, or a hangup is no error."""
+        try:
+            yield
+        except OSError as error:
+            if error.errno not in (errno.EPIPE, errno.EIO):
+                name = "output" if stream is self._stdout else "error"
+                self.write_error = self.write_error or f"Cannot write to standard {name}: {error.strerror}"

@@ -64,7 +64,7 @@ def measure_design(design: str, options: argparse.Namespace, directory: Path) ->
         threshold = random.random() / 2
         saved, local = (ANALYSES[name](field[first_member:], threshold) for field in fields)
         start_times, start, client_start = read_cpu_times(directory), time.perf_counter(), time.process_time()
-        with session.record_tasks() as log:
+        with session.submitter.record_tasks() as log:
             actual = saved.compute(scheduler=recell.dask_get)
         times = {"wall": time.perf_counter() - start, "client": time.process_time() - client_start}
         times |= read_cpu_times(directory) - start_times

@@ -98,7 +98,7 @@ def run_storm(options: argparse.Namespace, user: str) -> Samples:
 
     client.lookup = count_lookups
     start_time = time.perf_counter()
-    with get_session().record_tasks() as log:
+    with get_session().submitter.record_tasks() as log:
         refs = submit_uniform_tasks(options, f"{options.salt}/{user}")
     while sum(answered_counts) < len(refs):
         time.sleep(0.01)

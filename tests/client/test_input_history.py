@@ -16,15 +16,16 @@ from recell.formats.records import encode_record
 from recell.formats.trace import Observation, ObservationKind, View, compute_variant
 from recell.tracing.environment.variables import get_variable_state
 from recell.tracing.files.digests import FileDigests
+from recell.tracing.observations.assumptions import Assumptions
 from recell.tracing.observations.validation import Validator
 from tests.support.notebooks import Project
 
 
 class History:
-    """One key, whose work reads environment variables. It is also the session that `find_matches` needs."""
+    """One key, whose work reads environment variables. It is also the FileView that `find_matches` needs."""
 
     def __init__(self, store):
-        self.store = store
+        self.store, self.assumptions = store, Assumptions()
         self.key = make_key(EntryKind.TASK, os.urandom(32))
 
     def create_validator(self, view):

@@ -9,11 +9,11 @@ from recell.client.session import Session
 def test_overlapping_first_uses_share_one_evaluator(cluster, tmp_path, monkeypatch):
     create_evaluator, overlapping_results = evaluator.Evaluator, []
 
-    def create_after_another_use(session):
+    def create_after_another_use(*arguments):
         monkeypatch.setattr(evaluator, "Evaluator", create_evaluator)
-        overlapping_results.append(session.evaluator)
-        return create_evaluator(session)
+        overlapping_results.append(session.submitter.evaluator)
+        return create_evaluator(*arguments)
 
     monkeypatch.setattr(evaluator, "Evaluator", create_after_another_use)
     with contextlib.closing(Session(cluster.config, str(tmp_path))) as session:
-        assert session.evaluator is overlapping_results[0]
+        assert session.submitter.evaluator is overlapping_results[0]

@@ -30,7 +30,7 @@ def source(session):
 
 
 def measure_saved_size(session, collection):
-    with session.record_tasks() as log:
+    with session.submitter.record_tasks() as log:
         collection.compute()
     refs = [ref for batch in log.batches for ref in RefList.from_column(batch)]
     refs += [
@@ -52,7 +52,7 @@ def test_input_blocks_of_a_user_function_are_not_saved(session, source):
 
 
 def test_slice_reads_only_its_part_of_a_block(session, source):
-    with session.record_tasks() as log:
+    with session.submitter.record_tasks() as log:
         da.from_zarr(source, chunks=(64, -1, -1))[70].compute()
     subjects = {observation.subject for observation in log.summarize().observations}
     name = "17.0.0" if zarr.__version__.startswith("2.") else "c/17/0/0"
@@ -73,7 +73,7 @@ def test_block_that_changes_after_it_is_hashed_fails_its_task(session, source):
 
 def test_cheap_blocks_reach_the_client_without_being_saved(session, source):
     array = xr.DataArray(da.from_zarr(source, chunks=(64, -1, -1)) - 1)
-    with session.record_tasks() as log:
+    with session.submitter.record_tasks() as log:
         np.testing.assert_equal(array.values, source[:] - 1)
         array.to_netcdf("output.nc")
     assert not log.batches
@@ -159,7 +159,7 @@ def test_days_of_a_climatology_are_saved_by_a_few_tasks(session, monkeypatch):
     days = xr.DataArray(values, {"day": ("time", np.arange(800) % 50)}, ["time", "lat"]).groupby("day")
     with xr.set_options(use_flox=False):
         result = (days - days.mean()).coarsen(time=50).max()
-    with session.record_tasks() as log:
+    with session.submitter.record_tasks() as log:
         xr.testing.assert_identical(result.compute(), result.compute(scheduler="sync"))
     part_lists = RefList.from_column(log.batches[0]).result()
     assert sum(map(len, part_lists)) == 50

@@ -92,7 +92,7 @@ def test_each_task_reads_one_tile_wherever_the_selection_starts(blocks, monkeypa
 def test_graph_that_stops_at_a_summary_has_the_same_tiles(session, blocks):
     serialize_variables({"blocks": blocks}, {"__name__": "__main__"})
     blocks[1:].sum((0, 1)).compute()
-    with session.record_tasks() as log:
+    with session.submitter.record_tasks() as log:
         blocks[1:].sum((0, 1)).compute()
     assert log.get_counts().executed == 0 < log.get_counts().reused
 
@@ -126,7 +126,7 @@ def test_repeated_subtrees_have_the_tasks_of_a_whole_plan(
         subtree_roots.clear()
         np.testing.assert_equal(analyze(blocks).compute(), analyze(blocks).compute(scheduler="sync"), name)
         root_counts[name] = len(subtree_roots)
-        with monkeypatch.context() as patch, session.record_tasks() as log:
+        with monkeypatch.context() as patch, session.submitter.record_tasks() as log:
             patch.setattr(SubtreePlanner, "create_root", lambda planner, key: None)
             analyze(blocks).compute()
         assert log.get_counts().executed == 0, name
@@ -135,7 +135,7 @@ def test_repeated_subtrees_have_the_tasks_of_a_whole_plan(
 
 def test_subtree_with_a_lost_task_is_computed_again(session, blocks, subtree_roots, monkeypatch):
     monkeypatch.setattr(costs, "WINDOW_LENGTH", 100)
-    with session.record_tasks() as log:
+    with session.submitter.record_tasks() as log:
         blocks.blocks[5, 5].compute()
     key = make_key(EntryKind.TASK, log.batches[-1].fingerprints[0])
     session.store.run(session.store.client.discard([(key, session.store.lookup([key])[0][0])]))

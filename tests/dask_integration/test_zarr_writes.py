@@ -25,7 +25,7 @@ VALUES = np.arange(1.0, 71).reshape(10, 7)
 )
 def test_each_chunk_has_one_writer(session, layout, block_shape, task_file_count):
     target = create_array("output.zarr", shape=VALUES.shape, dtype="f8", **layout)
-    with session.record_tasks() as log:
+    with session.submitter.record_tasks() as log:
         da.store(da.from_array(VALUES, chunks=block_shape) * 2, target, lock=False)
     np.testing.assert_equal(target[:], VALUES * 2)
     summary = log.summarize()

@@ -79,13 +79,13 @@ def test_idle_kernel_keeps_its_checkpoint_after_the_notebook_is_deleted(session,
 
 def test_idle_kernel_keeps_its_session_while_tasks_are_pending(session, tmp_path, monkeypatch):
     monkeypatch.setattr(kernel_checkpoints, "IDLE_TIMEOUT", 0.01)
-    monkeypatch.setattr(session.evaluator, "pending_batches", {object()})
+    monkeypatch.setattr(session.submitter.evaluator, "pending_batches", {object()})
     notebook = kernel_checkpoints.SavedNotebook(str(tmp_path))
     with contextlib.closing(kernel_checkpoints.KernelCheckpoints(session, "busy", notebook)) as checkpoints:
         checkpoints.commit_steps([], is_idle=True)
         checkpoints._release_session(checkpoints._commit)
         has_session = session.catalog.session is not None
-        session.evaluator.pending_batches.clear()
+        session.submitter.evaluator.pending_batches.clear()
         assert has_session
         wait_until(lambda: session.catalog.session is None)
 

@@ -31,7 +31,10 @@ def test_run_shows_only_the_task_failures_that_no_code_received(cluster, tmp_pat
 
 
 def test_scheduling_error_is_reported_unless_the_cell_raised():
-    tasks, error = TaskLog(session=None), EnvironmentMismatchError("numpy is not installed")
+    tasks, error = (
+        TaskLog(file_view=None, get_evaluator=None),
+        EnvironmentMismatchError("numpy is not installed"),
+    )
     tasks.batches = [SimpleNamespace(name="load", errors={0: error, 1: error}, withdrawn_indices=set())]
     assert tasks.describe_unread_failures(has_raised=False) == [
         "a call of load failed with EnvironmentMismatchError: numpy is not installed"

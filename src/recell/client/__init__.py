@@ -4,7 +4,7 @@ import contextlib
 from collections.abc import Sequence
 from typing import TYPE_CHECKING
 
-from recell.client.current_session import current
+from recell.client.result_source import current
 from recell.cluster.process_store import set_process_store_factory
 from recell.formats.content import Content, missing_content_finders
 
@@ -21,11 +21,11 @@ def _get_session() -> "Session":
 
 def _find_missing_contents(contents: Sequence[Content]) -> list[Content]:
     """The I/O thread cannot wait for the store."""
-    if current.session is None:
+    if current.source is None:
         return []
     import asyncio
 
-    store = current.session.store
+    store = current.source.store
     with contextlib.suppress(RuntimeError):
         if asyncio.get_running_loop() is store.loop:
             return []
@@ -33,5 +33,5 @@ def _find_missing_contents(contents: Sequence[Content]) -> list[Content]:
 
 
 missing_content_finders.append(_find_missing_contents)
-current.get_or_start = _get_session
+current.get_or_start = lambda: _get_session().submitter
 set_process_store_factory(lambda: _get_session().store, is_default=True)

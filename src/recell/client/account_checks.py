@@ -15,7 +15,7 @@ WORKER_TIMEOUT = 10.0
 
 def list_account_problems() -> list[str]:
     """Return a sentence for each problem that one worker has with the working directory or a data root."""
-    view = get_session().get_view()
+    view = get_session().file_view.get_view()
     ref = task(cache=False)(_examine_directories).submit([view.directory, *view.roots.values()])
     try:
         return list(ref.result(WORKER_TIMEOUT))

@@ -25,7 +25,8 @@ def has_unawaited_poll(polls: dict[object, set[int]], awaited: Iterable[tuple[ob
 
 def _iterate_inputs(column: ResultColumn, index: int) -> Iterator[tuple[object, range]]:
     if column.parent is not None:
-        yield from get_segments(column.parent)
+        parent_column, parent_index = column.parent
+        yield parent_column, range(parent_index, parent_index + 1)
     if isinstance(column, Batch):
         for argument in (*column.keywords.values(), *(values[index] for values in column.arguments)):
             yield from get_segments(argument)

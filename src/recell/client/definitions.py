@@ -1,11 +1,14 @@
 """Captures a task's function and options at submit time."""
 
-from typing import TYPE_CHECKING, Any
+from collections.abc import Callable
+from typing import Any, Protocol
 
 import msgspec
 
 from recell.client.batch import TaskDefinition
 from recell.client.capture import Capture, record_locators
+from recell.client.file_view import FileView
+from recell.cluster.catalog_client import CatalogClient
 from recell.execution.messages import TaskGroup
 from recell.fingerprint.edited_packages import hash_environment_edits
 from recell.fingerprint.snapshot import FunctionSnapshot, snapshot_function
@@ -17,9 +20,16 @@ from recell.tracing.locations.path_literals import source_paths
 from recell.tracing.scope import suspend_tracing
 from recell.tracing.view import hash_settings
 
-if TYPE_CHECKING:
-    from recell.client.session import Session
-    from recell.client.task import Task
+
+class TaskSpecification(Protocol):
+    """The attributes of a Task that its definition depends on."""
+
+    function: Callable[..., Any]
+    name: str
+    retries: int
+    timeout: float | None
+    version: str
+    cache: bool
 
 
 class CapturedDefinition(msgspec.Struct, frozen=True):
@@ -34,44 +44,58 @@ class CapturedDefinition(msgspec.Struct, frozen=True):
     settings: tuple[object, ...]
 
 
-def capture_definition(task: "Task[Any, Any]", session: "Session") -> CapturedDefinition:
-    """Return the same object as the last call for `task.name` if nothing has changed.
+class DefinitionCache:
+    """The last definition of each task name."""
 
-    A loop of submits then shares one group, and copies and uploads the function's globals once. They are
-    still hashed on every call.
-    """
-    view = session.get_task_view()
-    previous = session.definitions.get(task.name)
-    try:
-        with suspend_tracing():
-            snapshot = snapshot_function(
-                task.function, previous.snapshot if previous else None, source_paths.get_portable_roots(view)
-            )
-    except SerializationError as error:
-        raise SerializationError(f"A value that {task.name} uses: {error}") from None
-    record_locators(snapshot.locators)
-    if previous is None or previous.snapshot is not snapshot:
-        view = session.get_task_view()  # Loading the globals may have imported a library that has options.
-    # An upload is protected from GC only for the registration that made it.
-    settings = (view, task.version, task.retries, task.timeout, task.cache, session.catalog.session)
-    if previous and previous.snapshot is snapshot and previous.settings == settings:
-        return previous
-    capture = Capture(session.store)
-    group = TaskGroup(
-        task.name,
-        capture.capture_payloads([snapshot.payload])[0],
-        view,
-        snapshot.environment,
-        snapshot.modules,
-        retries=task.retries,
-        timeout=task.timeout,
-        cache=task.cache and not view.sandbox,
-        library_edits=hash_environment_edits(tuple(snapshot.environment)),
-        library_settings=snapshot.settings,
-        needs_fresh_imports=not all(map(is_session_variable, snapshot.assigned_variables)),
-    )
-    identity = hash_parts(snapshot.identity, task.version.encode(), hash_settings(view))
-    definition = TaskDefinition(identity, group, snapshot.components)
-    captured = CapturedDefinition(definition, capture.trees, snapshot, settings)
-    session.definitions[task.name] = captured
-    return captured
+    def __init__(self, file_view: FileView, catalog: CatalogClient) -> None:
+        self._file_view, self._catalog = file_view, catalog
+        self._definitions: dict[str, CapturedDefinition] = {}
+
+    def clear(self) -> None:
+        self._definitions.clear()
+
+    def capture_definition(self, task: TaskSpecification) -> CapturedDefinition:
+        """Return the same object as the last call for `task.name` if nothing has changed.
+
+        A loop of submits then shares one group, and copies and uploads the function's globals once. They are
+        still hashed on every call.
+        """
+        view = self._file_view.get_task_view()
+        previous = self._definitions.get(task.name)
+        try:
+            with suspend_tracing():
+                snapshot = snapshot_function(
+                    task.function,
+                    previous.snapshot if previous else None,
+                    source_paths.get_portable_roots(view),
+                )
+        except SerializationError as error:
+            raise SerializationError(f"A value that {task.name} uses: {error}") from None
+        record_locators(snapshot.locators)
+        if previous is None or previous.snapshot is not snapshot:
+            view = (
+                self._file_view.get_task_view()
+            )  # Loading the globals may have imported a library that has options.
+        # An upload is protected from GC only for the registration that made it.
+        settings = (view, task.version, task.retries, task.timeout, task.cache, self._catalog.session)
+        if previous and previous.snapshot is snapshot and previous.settings == settings:
+            return previous
+        capture = Capture(self._file_view.store)
+        group = TaskGroup(
+            task.name,
+            capture.capture_payloads([snapshot.payload])[0],
+            view,
+            snapshot.environment,
+            snapshot.modules,
+            retries=task.retries,
+            timeout=task.timeout,
+            cache=task.cache and not view.sandbox,
+            library_edits=hash_environment_edits(tuple(snapshot.environment)),
+            library_settings=snapshot.settings,
+            needs_fresh_imports=not all(map(is_session_variable, snapshot.assigned_variables)),
+        )
+        identity = hash_parts(snapshot.identity, task.version.encode(), hash_settings(view))
+        definition = TaskDefinition(identity, group, snapshot.components)
+        captured = CapturedDefinition(definition, capture.trees, snapshot, settings)
+        self._definitions[task.name] = captured
+        return captured

@@ -6,21 +6,23 @@ import functools
 import itertools
 from collections.abc import Callable, Sequence
 from concurrent.futures import CancelledError
-from typing import TYPE_CHECKING
 
 from recell.client.background import ResultProducers
 from recell.client.batch import Batch
+from recell.client.definitions import DefinitionCache
 from recell.client.dependencies import DependencyTracker
+from recell.client.file_view import FileView
 from recell.client.lineage import Lineage
+from recell.client.random_notices import RandomNotices
 from recell.client.refs import Ref, RefList, is_finished
 from recell.client.resolver import Resolver
 from recell.client.results import ResultColumn, Segment
+from recell.client.task_output import TaskOutput
 from recell.execution.submission import compute_round_size
 from recell.fingerprint.values import deserialize
+from recell.formats.content import Content
+from recell.formats.digest import Buffer
 from recell.tracing import scope
-
-if TYPE_CHECKING:
-    from recell.client.session import Session
 
 # A map's first lookup is short and runs alone, so that workers start while the rest is fingerprinted.
 FIRST_LOOKUP_DIVISOR = 4
@@ -31,12 +33,20 @@ MAX_CALL_DELAY = 0.005
 
 
 class Evaluator:
-    def __init__(self, session: "Session") -> None:
-        self._store = session.store
-        self._loop = session.store.loop
+    def __init__(
+        self,
+        file_view: FileView,
+        definitions: DefinitionCache,
+        task_output: TaskOutput,
+        random_notices: RandomNotices,
+    ) -> None:
+        self._store = file_view.store
+        self._loop = file_view.store.loop
         self._background = ResultProducers()
-        self.lineage = Lineage(session.store, self._start_batch)
-        self.resolver = Resolver(session, self.lineage, self._background)
+        self.lineage = Lineage(file_view.store, self._start_batch)
+        self.resolver = Resolver(
+            file_view, definitions, task_output, random_notices, self.lineage, self._background
+        )
         self.pending_batches: set[Batch] = set()
         self._sequence_numbers = itertools.count()
         self._ready: collections.deque[tuple[Batch, list[int]]] = collections.deque()
@@ -56,22 +66,29 @@ class Evaluator:
             else:
                 self._add_call(batch)
 
-    def add_callback(self, ref: Ref, callback: Callable[[Ref], object]) -> None:
+    def add_callback(self, column: ResultColumn, index: int, callback: Callable[[], object]) -> None:
         def schedule_callback() -> None:
-            self._loop.call_soon(callback, ref)
+            self._loop.call_soon(callback)
 
         def register_callback() -> None:
-            if is_finished(ref):
+            if is_finished(Ref(column, index)):
                 schedule_callback()
             else:
-                ref.column.index_listeners.setdefault(ref.index, []).append(schedule_callback)
+                column.index_listeners.setdefault(index, []).append(schedule_callback)
 
         self._loop.call_soon_threadsafe(register_callback)
 
-    def split_result(self, ref: Ref, count: int) -> ResultColumn:
-        column = ResultColumn(ref.column.name, [None] * count, parent=ref)
-        self.add_callback(ref, functools.partial(self._queue_split, column))
-        return column
+    def split_result(self, column: ResultColumn, index: int, count: int) -> ResultColumn:
+        parts = ResultColumn(column.name, [None] * count, parent=(column, index))
+        self.add_callback(column, index, functools.partial(self._queue_split, parts, Ref(column, index)))
+        return parts
+
+    def recover_contents(self, contents: list[Content]) -> list[list[Buffer]]:
+        """Fetch `contents`, and recompute those that the store has lost."""
+        return self._store.run(self.lineage.fetch_contents(contents))
+
+    def flag_incomplete_calls(self) -> None:
+        self._store.run(self.lineage.flag_incomplete_calls())
 
     def cancel_segments(self, segments: Sequence[Segment]) -> None:
         async def cancel_tasks() -> None:

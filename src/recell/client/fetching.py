@@ -6,9 +6,9 @@ import contextlib
 import ctypes
 import itertools
 from collections.abc import Iterable, Iterator
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
-from recell.client.current_session import find_session
+from recell.client.result_source import ResultSource, current
 from recell.cluster.blocking_store import EventLoopStore
 from recell.cluster.process_store import get_process_store
 from recell.execution.task_context import get_task_context
@@ -18,9 +18,6 @@ from recell.formats.digest import Buffer
 from recell.formats.errors import ClusterError, ContentMissingError
 from recell.formats.merkle import CHUNK_SIZE
 from recell.tracing.scope import mark_volatile
-
-if TYPE_CHECKING:
-    from recell.client.session import Session
 
 # Each batch hands the GIL between threads several times (journal/client-speed.md).
 PREFETCH_BATCH_SIZE = 8 * 1024 * 1024
@@ -42,16 +39,16 @@ def fetch_values(blocks: Iterable[list[Content]]) -> list[Any]:
         for contents in blocks:
             if not get_roots(contents):
                 values += deserialize_inline(contents)
-            elif session := find_session():
-                values += map(deserialize, _stream_frames(session, itertools.chain([contents], blocks)))
+            elif source := current.source:
+                values += map(deserialize, _stream_frames(source, itertools.chain([contents], blocks)))
             else:
                 values += map(deserialize, get_process_store().get(contents))
     except ClusterError:
         mark_volatile("could not fetch a result")
         raise
     finally:
-        if session := find_session():
-            session.print_task_output()
+        if source := current.source:
+            source.print_task_output()
     return values
 
 
@@ -59,8 +56,8 @@ def load_value(frames: list[Buffer]) -> Any:
     """As `fetch_values`, for one result whose `frames` are already here."""
     from recell.fingerprint.values import deserialize
 
-    if session := find_session():
-        session.print_task_output()
+    if source := current.source:
+        source.print_task_output()
     return deserialize(frames)
 
 
@@ -98,19 +95,19 @@ class _Download:
         ctypes.memset(reservation, 0, len(reservation))  # type: ignore[arg-type]
 
 
-def _stream_frames(session: "Session", blocks: Iterable[list[Content]]) -> Iterator[list[Buffer]]:
+def _stream_frames(source: ResultSource, blocks: Iterable[list[Content]]) -> Iterator[list[Buffer]]:
     batches = _split_blocks(blocks)
     downloads: collections.deque[_Download] = collections.deque()
     try:
         for batch in batches:
             if batch:
-                downloads.append(_Download(session.store, batch))
+                downloads.append(_Download(source.store, batch))
             while len(downloads) >= (PREFETCH_DEPTH if batch else 1):
                 try:
                     frames = downloads[0].wait_for_frames()
                 except ContentMissingError:
                     started = [download.contents for download in downloads]
-                    yield from _recover_frames(session, itertools.chain(started, batches))
+                    yield from _recover_frames(source, itertools.chain(started, batches))
                     return
                 downloads.popleft()
                 yield from frames
@@ -126,10 +123,10 @@ def _split_blocks(blocks: Iterable[list[Content]]) -> Iterator[list[Content]]:
     yield []
 
 
-def _recover_frames(session: "Session", batches: Iterable[list[Content]]) -> Iterator[list[Buffer]]:
+def _recover_frames(source: ResultSource, batches: Iterable[list[Content]]) -> Iterator[list[Buffer]]:
     """A long request finds many lost results, so that their producers rerun in parallel."""
     remaining = itertools.chain.from_iterable(batches)
     while contents := list(itertools.islice(remaining, RECOVERY_BATCH_LENGTH)):
         with context.release_slot() if (context := get_task_context()) else contextlib.nullcontext():
-            frame_lists = session.store.run(session.evaluator.lineage.fetch_contents(contents))
+            frame_lists = source.evaluator.recover_contents(contents)
         yield from frame_lists

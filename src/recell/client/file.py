@@ -10,9 +10,9 @@ from typing import Any
 
 import msgspec
 
-from recell.client.current_session import find_session
 from recell.client.file_cache import FileCache
 from recell.client.live_references import add_holder
+from recell.client.result_source import current
 from recell.cluster.process_store import get_process_store
 from recell.formats.content import NO_CONTENT, Content, Links, get_size, pack_links
 from recell.formats.digest import hash_parts
@@ -70,8 +70,8 @@ class File(os.PathLike[str]):
                     self._copy_path = _materialize_members(self._members)
                 except Exception as error:
                     mark_volatile("could not create the local copy of a recell.File")
-                    if isinstance(error, ContentMissingError) and (session := find_session()):
-                        session.store.run(session.evaluator.lineage.flag_incomplete_calls())
+                    if isinstance(error, ContentMissingError) and (source := current.source):
+                        source.evaluator.flag_incomplete_calls()
                     raise
         return self._copy_path
 

@@ -3,9 +3,9 @@
 import asyncio
 import contextlib
 import itertools
-from typing import TYPE_CHECKING
 
 from recell.client.failures import TaskError
+from recell.client.file_view import FileView
 from recell.client.lost_results import discard_tasks, load_task_results
 from recell.client.matching import find_matches
 from recell.cluster.imports import wait_for_task_entries
@@ -21,15 +21,12 @@ from recell.formats.entry import SHARED_NAMESPACE, EntryKind, make_key
 from recell.formats.errors import ContentMissingError
 from recell.formats.trace import View
 
-if TYPE_CHECKING:
-    from recell.client.session import Session
-
 
 class ForcedTasks:
     """Keeps the results of the execution `force_id`, and those that are newer than its `invalidate`."""
 
-    def __init__(self, session: "Session", force_id: bytes) -> None:
-        self._session, self._force_id = session, force_id
+    def __init__(self, file_view: FileView, force_id: bytes) -> None:
+        self._file_view, self._force_id = file_view, force_id
         self._lock = asyncio.Lock()
         self._marker = make_execution_marker(self._force_id)
         self._is_nested = get_task_context() is not None
@@ -37,27 +34,27 @@ class ForcedTasks:
 
     def end_execution(self) -> None:
         """Keep obsolete attempts of the cell's tasks, such as those on a paused worker, from discarding."""
-        store = self._session.store
+        store = self._file_view.store
         store.run(store.client.discard([self._marker]))  # Another process may have published it.
 
     async def discard_results(self, fingerprints: list[Digest], view: View) -> None:
         """Discard the results that would answer `fingerprints` in `view`, and those of their nested tasks."""
         async with self._lock:
             if not (self._is_nested or self._has_marker):
-                await self._session.store.client.publish([self._marker])
+                await self._file_view.store.client.publish([self._marker])
                 self._has_marker = True
-            namespaces = {self._session.namespace, SHARED_NAMESPACE}
+            namespaces = {self._file_view.namespace, SHARED_NAMESPACE}
             for namespace in namespaces:
-                await wait_for_task_entries(self._session.store.client, namespace)
+                await wait_for_task_entries(self._file_view.store.client, namespace)
                 await self._discard_matches(list(dict.fromkeys(fingerprints)), view, namespace, namespaces)
 
     async def _discard_matches(
         self, fingerprints: list[Digest], view: View, namespace: str, namespaces: set[str]
     ) -> None:
-        store, visited = self._session.store, set[tuple[Digest, bytes]]()
+        store, visited = self._file_view.store, set[tuple[Digest, bytes]]()
         while fingerprints:  # Several entries of one call can hold.
             keys = [make_key(EntryKind.TASK, item, namespace) for item in fingerprints]
-            matches = await asyncio.to_thread(find_matches, self._session, view, keys)
+            matches = await asyncio.to_thread(find_matches, self._file_view, view, keys)
             entries = {
                 (fingerprint, match[0].variant): match[0]
                 for fingerprint, match in zip(fingerprints, matches, strict=True)

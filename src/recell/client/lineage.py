@@ -87,8 +87,7 @@ class Lineage:
         for column in list(self._columns):
             for index, result in enumerate(column.results):
                 if result and is_stored(result) and (digest := get_digest(result)) in lost:
-                    parent = column.parent
-                    batch, index = (parent.column, parent.index) if parent else (column, index)
+                    batch, index = column.parent or (column, index)
                     if isinstance(batch, Batch) and index not in batch.volatile_reasons:
                         producers.setdefault(batch, set()).add(index)
                         lost.remove(digest)

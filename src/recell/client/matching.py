@@ -2,11 +2,11 @@
 
 import itertools
 from collections.abc import Sequence
-from typing import TYPE_CHECKING
 
 import msgspec
 
 from recell.client.batch import Batch
+from recell.client.file_view import FileView
 from recell.client.history import archive_histories, expand_histories, replace_changes
 from recell.client.lost_results import find_outdated_trees
 from recell.formats.content import NO_CONTENT, Content
@@ -18,9 +18,6 @@ from recell.formats.trace import EffectKind, Effects, Observation, ObservationKi
 from recell.tracing.locations.paths import is_covered, iterate_ancestors, strip_selector
 from recell.tracing.observations.validation import Validator
 from recell.tracing.outputs.errors import OutputConflictError
-
-if TYPE_CHECKING:
-    from recell.client.session import Session
 
 _TASK_PREFIX = make_key(EntryKind.TASK, b"")
 
@@ -70,36 +67,36 @@ class Candidate(Selection):
         return [item.tasks for item in entries if item.tasks]
 
 
-def match_candidates(candidates: list[Candidate], session: "Session") -> None:
+def match_candidates(candidates: list[Candidate], file_view: FileView) -> None:
     """Select each candidate's entry and install the files that it wrote. This blocks."""
     by_view: dict[int, list[Candidate]] = {}
     for candidate in candidates:
         by_view.setdefault(id(candidate.batch.definition.group.view), []).append(candidate)
     for group in by_view.values():
         view = group[0].batch.definition.group.view
-        _select_entries(group, view, session)
-        _install_effects([item for item in group if item.match and item.match.effects], view, session)
-        for item in group if session.assumptions else ():
-            item.missed_inputs = session.assumptions.find_missed_inputs(
+        _select_entries(group, view, file_view)
+        _install_effects([item for item in group if item.match and item.match.effects], view, file_view)
+        for item in group if file_view.assumptions else ():
+            item.missed_inputs = file_view.assumptions.find_missed_inputs(
                 [*item.observations, *item.searches], view
             )
 
 
 def find_matches(
-    session: "Session", view: View, keys: Sequence[Key]
+    file_view: FileView, view: View, keys: Sequence[Key]
 ) -> list[tuple[Entry, list[Observation]] | None]:
     """Look up `keys`, and return the oldest entry of each that holds in `view`. This blocks."""
     selections = [Selection() for _ in keys]
-    _fill_selections(selections, keys, session.store.lookup(keys), view, session)
+    _fill_selections(selections, keys, file_view.store.lookup(keys), view, file_view)
     return [(item.match, item.observations) if item.match else None for item in selections]
 
 
-def _select_entries(candidates: list[Candidate], view: View, session: "Session") -> None:
+def _select_entries(candidates: list[Candidate], view: View, file_view: FileView) -> None:
     keys = [_TASK_PREFIX + item.batch.fingerprints[item.index] for item in candidates]
-    records = _fill_selections(candidates, keys, [item.entries for item in candidates], view, session)
+    records = _fill_selections(candidates, keys, [item.entries for item in candidates], view, file_view)
     rejected = [item for item in candidates if item.is_executed and not (item.match or item.lost_entry)]
     contents = filter(None, (item.entries[-1].effects for item in rejected))
-    effects = load_available_records(session.store, contents, Effects) if rejected else {}
+    effects = load_available_records(file_view.store, contents, Effects) if rejected else {}
     for item in rejected:
         record = effects.get(item.entries[-1].effects)
         # The date changes while a task runs, and a local call would keep the one that it had read too.
@@ -118,13 +115,13 @@ def _fill_selections(
     keys: Sequence[Key],
     entry_lists: list[list[Entry]],
     view: View,
-    session: "Session",
+    file_view: FileView,
 ) -> dict[Content, list[Observation]]:
     """Return the records of observations that were checked."""
-    store, validator = session.store, session.create_validator(view)
+    store, validator = file_view.store, file_view.create_validator(view)
     records: dict[Content, list[Observation]] = {NO_CONTENT: []}
     changed: set[Observation] = set()
-    omitted_outputs = session.assumptions.omitted_outputs
+    omitted_outputs = file_view.assumptions.omitted_outputs
 
     def check_new_records() -> None:
         contents = {entry.observations: None for entries in entry_lists for entry in entries}
@@ -133,7 +130,7 @@ def _fill_selections(
             records.update(loaded)
             changed.update(validator.find_changes(dict.fromkeys(itertools.chain(*loaded.values()))))
             if reads := omitted_outputs.select_unwritten_reads(itertools.chain(*loaded.values())):
-                changed.update(Validator(view, session.files).find_changes(reads))
+                changed.update(Validator(view, file_view.files).find_changes(reads))
 
     def observe_examples(contents: list[Content]) -> dict[Content, list[Observation] | None]:
         return replace_changes(
@@ -199,10 +196,10 @@ def _are_changes_of_siblings(changes: list[Observation], effects: Effects) -> bo
     )
 
 
-def _install_effects(candidates: list[Candidate], view: View, session: "Session") -> None:
+def _install_effects(candidates: list[Candidate], view: View, file_view: FileView) -> None:
     """Publish `candidates` together, but check again one whose precondition an earlier one may change."""
     records = load_available_records(
-        session.store, (item.match.effects for item in candidates if item.match), Effects
+        file_view.store, (item.match.effects for item in candidates if item.match), Effects
     )
 
     group: list[Candidate] = []
@@ -215,32 +212,32 @@ def _install_effects(candidates: list[Candidate], view: View, session: "Session"
         )
         subjects = (strip_selector(item.subject) for item in preconditions)
         if any(item in changed_directories or is_covered(item, changed_subjects) for item in subjects):
-            _publish_group(group, records, view, session)
+            _publish_group(group, records, view, file_view)
             group, candidate.match, candidate.rejected_variants = [], None, []
-            _select_entries([candidate], view, session)
+            _select_entries([candidate], view, file_view)
         if match := candidate.match:
             if match.effects not in records:
-                records |= load_available_records(session.store, filter(None, [match.effects]), Effects)
+                records |= load_available_records(file_view.store, filter(None, [match.effects]), Effects)
             group += [candidate] if match.effects else []
             files = records.get(match.effects, Effects()).files
             changed_subjects.update(item.path for item in files if item.kind is not EffectKind.MAKE_DIRECTORY)
             for directory in {item.path.rpartition("/")[0] for item in files} - changed_directories:
                 changed_directories.update(iterate_ancestors(directory + "/"))
             changed_directories.update(item.path for item in files if item.kind is EffectKind.MAKE_DIRECTORY)
-    _publish_group(group, records, view, session)
+    _publish_group(group, records, view, file_view)
 
 
 def _publish_group(
-    group: list[Candidate], records: dict[Content, Effects], view: View, session: "Session"
+    group: list[Candidate], records: dict[Content, Effects], view: View, file_view: FileView
 ) -> None:
     try:
         effects = [records[item.match.effects] for item in group if item.match]
         if files := [file for record in effects for file in record.files]:
-            session.install_effects(files, view, min(item.submission_time for item in group))
+            file_view.install_effects(files, view, min(item.submission_time for item in group))
     except (KeyError, ContentMissingError, OutputConflictError) as error:
         if len(group) > 1:
             for item in group:
-                _publish_group([item], records, view, session)
+                _publish_group([item], records, view, file_view)
         elif isinstance(error, OutputConflictError):
             group[0].match, group[0].conflicting_path = None, error.args[0]
             group[0].has_type_conflict = True

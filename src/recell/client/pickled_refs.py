@@ -16,7 +16,7 @@ from recell.tracing.scope import suspend_tracing
 def retain_pickled_values(name: str, contents: list[Content]) -> None:
     """Add `contents` to the tasks of the running cell or task, under `name`."""
     session, fingerprints = get_session(), [hash_parts(b"pickled value", content) for content in contents]
-    group = TaskGroup(name, NO_CONTENT, session.get_task_view())
+    group = TaskGroup(name, NO_CONTENT, session.file_view.get_task_view())
     with suspend_tracing():
         keys = (make_key(EntryKind.TASK, fingerprint) for fingerprint in fingerprints)
         session.store.publish(
@@ -25,4 +25,4 @@ def retain_pickled_values(name: str, contents: list[Content]) -> None:
     batch = Batch(TaskDefinition(b"", group, {}), len(contents), [], {}, [], session.namespace)
     batch.fingerprints = fingerprints
     batch.set_results(range(len(contents)), contents)
-    session.add_batch(batch)
+    session.submitter.add_batch(batch)

@@ -3,7 +3,7 @@
 import contextlib
 from collections.abc import Iterable
 
-from recell.client.current_session import find_session
+from recell.client.result_source import current
 from recell.client.results import ResultColumn
 from recell.cluster.content_client import ContentClient
 from recell.formats.content import Content, get_size, is_stored
@@ -33,8 +33,8 @@ def prefetch_results(positions: Iterable[tuple[ResultColumn, int]]) -> None:
             if size > READ_AHEAD_SIZE:
                 break
             contents[column, index] = content
-    if len(contents) > 1 and (session := find_session()):
-        session.store.run(_fetch_frames(session.store.contents, contents))
+    if len(contents) > 1 and (source := current.source):
+        source.store.run(_fetch_frames(source.store.contents, contents))
 
 
 async def _fetch_frames(client: ContentClient, contents: dict[tuple[ResultColumn, int], Content]) -> None:

@@ -10,11 +10,13 @@ import functools
 import os
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, NamedTuple
+from typing import NamedTuple
 
 from recell.client.file import copy_saved_file
+from recell.client.file_view import FileView
 from recell.client.live_references import add_holder
 from recell.client.pickled_inputs import PickledInputs, UnreadFiles, hash_directory, predates_commit
+from recell.cluster.catalog_client import CatalogClient
 from recell.cluster.catalog_messages import Run
 from recell.cluster.imports import load_import_details
 from recell.cluster.process_store import get_process_store
@@ -43,9 +45,6 @@ from recell.tracing.locations.paths import (
     strip_selector,
 )
 from recell.tracing.scope import make_absolute, mark_volatile, suspend_tracing
-
-if TYPE_CHECKING:
-    from recell.client.session import Session
 
 # A cell with one of these reasons may have changed files that its effects do not list.
 _UPDATE_KINDS = IN_PLACE_KINDS | {VolatileKind.OPEN_FILE}
@@ -93,25 +92,29 @@ class CheckpointInputs:
     """The files as they were after `cells`, which are the entries of the first cells of `run`.
 
     Each entry comes with its volatile reasons. `name_suffix` is unique to those versions.
+    The caller must have protected the checkpoint from GC.
     """
 
     __recell_immutable__ = True
 
     def __init__(
-        self, session: "Session", run: Run, cells: Sequence[tuple[Entry, Sequence[VolatileReason]]]
+        self,
+        file_view: FileView,
+        catalog: CatalogClient,
+        run: Run,
+        cells: Sequence[tuple[Entry, Sequence[VolatileReason]]],
     ) -> None:
-        self._store, self._mapper = session.store, PathMapper(session.get_view())
-        self._catalog = session.catalog
-        self.namespace, self._create_validator = run.namespace, session.create_validator
-        session.protect_checkpoint(run)
-        later_cells = load_record(session.store, run.checkpoint, Checkpoint).cells
+        self._store, self._mapper = file_view.store, PathMapper(file_view.get_view())
+        self._catalog = catalog
+        self.namespace, self._create_validator = run.namespace, file_view.create_validator
+        later_cells = load_record(file_view.store, run.checkpoint, Checkpoint).cells
         entries, self._reasons = [entry for entry, _ in cells], [reasons for _, reasons in cells]
         self._cells = [*entries, *(cell for cell in later_cells if cell not in entries)]
         # The times of this site's files say nothing about a run at another site.
         self._commit_time = 0.0 if run.namespace else run.committed_at
         self._complete_directories: set[str] = set()
         self._deleted_later: set[str] = set()
-        digest = hash_parts(run.checkpoint, b"%d" % len(cells), os.fsencode(session.get_view().directory))
+        digest = hash_parts(run.checkpoint, b"%d" % len(cells), os.fsencode(file_view.get_view().directory))
         self.name_suffix = f"-{digest[:8].hex()}"
         add_holder(self)
 

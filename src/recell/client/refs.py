@@ -8,11 +8,11 @@ from typing import Any, cast, overload
 
 import msgspec
 
-from recell.client.current_session import current
 from recell.client.failures import DeferredFailure, TaskError
 from recell.client.fetching import fetch_values, load_value
 from recell.client.polls import record_poll
 from recell.client.read_ahead import record_read
+from recell.client.result_source import current
 from recell.client.results import ResultColumn, Segment, wait_for_segments
 from recell.cluster.process_store import get_process_store
 from recell.fingerprint.input_binding import bind_inputs, get_binding
@@ -72,11 +72,13 @@ class Ref:
         if is_finished(self):
             callback(self)
         else:
-            current.get_or_start().evaluator.add_callback(self, callback)
+            current.get_or_start().evaluator.add_callback(self.column, self.index, lambda: callback(self))
 
     def split(self, count: int) -> list["Ref"]:
         """Return at once the Refs in this result, which must be a sequence of `count` Refs."""
-        return list(RefList.from_column(current.get_or_start().evaluator.split_result(self, count)))
+        return list(
+            RefList.from_column(current.get_or_start().evaluator.split_result(self.column, self.index, count))
+        )
 
     def __eq__(self, other: object) -> bool:
         """Refs are equal if their results are, as they are after a restore. Blocks until both are saved."""

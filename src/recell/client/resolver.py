@@ -4,7 +4,6 @@ import asyncio
 import functools
 import time
 from concurrent.futures import ThreadPoolExecutor
-from typing import TYPE_CHECKING
 
 import msgspec
 
@@ -12,12 +11,16 @@ from recell.client.abandoned_tasks import AbandonedTasks
 from recell.client.background import ResultProducers
 from recell.client.batch import Batch
 from recell.client.batch_workers import BatchWorkers
+from recell.client.definitions import DefinitionCache
 from recell.client.failures import DeferredFailure, InputMismatchError, TaskError, add_argument_reprs
+from recell.client.file_view import FileView
 from recell.client.lineage import Lineage
 from recell.client.lost_results import flag_entries
 from recell.client.matching import Candidate, match_candidates
 from recell.client.private_worker import PrivateWorker
+from recell.client.random_notices import RandomNotices
 from recell.client.sick_workers import SickWorkers, take_doubtful_outcomes
+from recell.client.task_output import TaskOutput
 from recell.cluster.embedded import restart_embedded_worker
 from recell.cluster.imports import wait_for_task_entries
 from recell.execution.messages import Call, Failed, Failure, Outcomes, TaskGroup, Volatile
@@ -34,9 +37,6 @@ from recell.tracing.observations.assumptions import AbsentInputError
 from recell.tracing.outputs.accounts import ACCOUNT_REMEDY, find_account_mismatch
 from recell.tracing.scope import suspend_thread
 
-if TYPE_CHECKING:
-    from recell.client.session import Session
-
 # Times that one task is enqueued again because its inputs were missing, or differed from this client's.
 MAX_RETRY_COUNT = 3
 MAX_EXPLAINED_CHANGES = 5
@@ -48,14 +48,23 @@ Misses = dict[Batch, dict[int, tuple[bytes, ...]]]
 
 
 class Resolver:
-    def __init__(self, session: "Session", lineage: Lineage, background: ResultProducers) -> None:
+    def __init__(
+        self,
+        file_view: FileView,
+        definitions: DefinitionCache,
+        task_output: TaskOutput,
+        random_notices: RandomNotices,
+        lineage: Lineage,
+        background: ResultProducers,
+    ) -> None:
         self.unlogged_failures: dict[int, list[DeferredFailure]] = {}
-        self.private_worker = PrivateWorker(session.config, session.notify)
+        self.private_worker = PrivateWorker(file_view.store.client.config, file_view.notify)
         self._abandoned = AbandonedTasks(self.private_worker)
-        self._sick_workers = SickWorkers(session.store.client)
-        self._batch_workers = BatchWorkers(session.notify)
-        self._session = session
-        self._store = session.store
+        self._sick_workers = SickWorkers(file_view.store.client)
+        self._batch_workers = BatchWorkers(file_view.notify)
+        self._file_view, self._definitions = file_view, definitions
+        self._task_output, self._random_notices = task_output, random_notices
+        self._store = file_view.store
         self._lineage = lineage
         self._background = background
         self._submissions: dict[Batch, set[Submission]] = {}
@@ -71,7 +80,7 @@ class Resolver:
 
     @cached_property
     def _queue(self) -> QueueClient:
-        restart_worker = functools.partial(restart_embedded_worker, self._session.config)
+        restart_worker = functools.partial(restart_embedded_worker, self._store.client.config)
         return QueueClient(self._store.client, provide_worker=restart_worker)
 
     def count_running_tasks(self, batches: list[Batch]) -> int:
@@ -198,7 +207,7 @@ class Resolver:
         self._batch_workers.follow_request(group.view)
         fail_tasks = functools.partial(batch.set_error, indices)
         submissions = self._submissions.setdefault(batch, set())
-        submission = self._queue.submit(group, calls, receive_outcomes, fail_tasks, self._session.notify)
+        submission = self._queue.submit(group, calls, receive_outcomes, fail_tasks, self._file_view.notify)
         submissions.add(submission)
 
     async def _review_outcomes(
@@ -223,7 +232,7 @@ class Resolver:
         self, batch: Batch, indices: list[int], calls: list[Call], outcomes: Outcomes, submission_time: float
     ) -> None:
         if outcomes.volatile or outcomes.failed:  # They may have written in place.
-            self._session.files.invalidate_all()
+            self._file_view.files.invalidate_all()
         finished_indices, results, forced_indices = [], [], []
         for saved in outcomes.saved:
             entry = saved.entries[0]
@@ -290,7 +299,7 @@ class Resolver:
         self._start_matching()
 
     async def _recover_inputs(self, batch: Batch, indices: list[int], error: ContentMissingError) -> None:
-        self._session.definitions.clear()  # The next submit uploads its function again.
+        self._definitions.clear()  # The next submit uploads its function again.
         if not all([_count_retry(batch, index) for index in indices]):  # noqa: C419
             raise error
         await self._store.contents.put_trees(batch.trees)
@@ -309,7 +318,7 @@ class Resolver:
     async def _match_candidates(self, candidates: list[Candidate]) -> None:
         try:
             await asyncio.wrap_future(
-                self._matching_thread.submit(match_candidates, candidates, self._session)
+                self._matching_thread.submit(match_candidates, candidates, self._file_view)
             )
         finally:
             self._is_matching = False
@@ -336,11 +345,11 @@ class Resolver:
                     shared_samples.setdefault(batch, []).append(index)
                     continue
                 if is_random:
-                    self._session.add_random_task(batch, index)
+                    self._random_notices.add_task(batch.name, batch.fingerprints[index])
                 if candidate.effects:
                     batch.effects[index] = candidate.effects
                     batch.file_effects[index] = hash_parts(match.effects)
-                    self._session.add_task_output(batch, index)
+                    self._task_output.add_output(batch, index)
                 hits.setdefault(batch, {})[index] = match.result
             elif candidate.is_executed and await self._repeat_unreadable(candidate):
                 continue
@@ -424,7 +433,7 @@ class Resolver:
                 f"The store keeps losing the files or inputs that a {name} task recorded"
             )
         change = candidate.changes[0]
-        description = self._session.create_validator(candidate.batch.definition.group.view).describe_change(
+        description = self._file_view.create_validator(candidate.batch.definition.group.view).describe_change(
             change
         )
         return InputMismatchError(

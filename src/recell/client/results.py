@@ -6,7 +6,7 @@ import os
 import threading
 import time
 from collections.abc import Callable, Iterable, Sequence
-from typing import TYPE_CHECKING, TypeAlias
+from typing import TypeAlias
 
 from recell.client.live_references import add_holder
 from recell.execution.task_context import TaskContext, get_task_context
@@ -16,9 +16,6 @@ from recell.formats.context_variables import use_value
 from recell.formats.digest import Buffer
 from recell.formats.errors import RecellError, SerializationError
 from recell.formats.idle_work import run_idle_work
-
-if TYPE_CHECKING:
-    from recell.client.refs import Ref
 
 _is_waiting_forbidden = contextvars.ContextVar("is_waiting_forbidden", default=False)
 
@@ -32,12 +29,14 @@ class ResultColumn:
     """`results[index]` is None while pending and NO_CONTENT after `errors[index]`. It is set once.
 
     `listeners` receive each group of newly finished indices, and `index_listeners` the end of one
-    index. Only the I/O thread changes a column or its listeners. `parent` is the task that
-    produced all the results of a column made by `Ref.split`. `prefetched_frames` and `next_read_index`
-    belong to the threads that read results (read_ahead.py).
+    index. Only the I/O thread changes a column or its listeners. `parent` is the column and index of the
+    task that produced all the results of a column made by `Ref.split`. `prefetched_frames` and
+    `next_read_index` belong to the threads that read results (read_ahead.py).
     """
 
-    def __init__(self, name: str, results: Sequence[Content | None], parent: "Ref | None" = None) -> None:
+    def __init__(
+        self, name: str, results: Sequence[Content | None], parent: "tuple[ResultColumn, int] | None" = None
+    ) -> None:
         self.name = name
         self.parent = parent
         # The checkpoint to whose files the lazy values among the results are bound, if any.

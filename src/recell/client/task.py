@@ -9,7 +9,6 @@ from typing import Any, Generic, ParamSpec, TypeVar, cast, overload
 
 from recell.client.batch import Batch
 from recell.client.capture import Capture, CapturedArgument
-from recell.client.definitions import capture_definition
 from recell.client.local_calls import run_calls_locally
 from recell.client.pickled_refs import retain_pickled_values
 from recell.client.refs import PUT_NAME, Ref, RefList, put_value_retainers
@@ -84,15 +83,15 @@ class Task(Generic[P, R]):
 
     def _start_batch(self, iterables: Sequence[Iterable[Any]], kwargs: dict[str, Any]) -> RefList:
         session = get_session()
-        captured = capture_definition(self, session)
+        captured = session.submitter.definitions.capture_definition(self)
         capture = Capture(session.store, captured.snapshot.scopes)
-        session.library_notices.check_modules(self.name, captured.snapshot.modules)
+        session.submitter.library_notices.check_modules(self.name, captured.snapshot.modules)
         roots = source_paths.get_portable_roots(captured.definition.group.view)
 
         def capture_values(values: Sequence[Any], parameter: int | str) -> Sequence[CapturedArgument]:
             if not isinstance(values, RefList):
                 module_names = map(get_class_module, set(map(type, values)))
-                session.library_notices.check_modules(self.name, module_names)
+                session.submitter.library_notices.check_modules(self.name, module_names)
             return capture.capture_parameter(parameter, values, self.function, roots)
 
         keywords = {name: capture_values([value], name)[0] for name, value in kwargs.items()}
@@ -115,7 +114,7 @@ class Task(Generic[P, R]):
             )
         trees = captured.trees + capture.trees
         batch = Batch(captured.definition, length, columns, keywords, trees, session.namespace)
-        session.add_batch(batch)
+        session.submitter.add_batch(batch)
         return RefList.from_column(batch)
 
     def _run_uncached(

@@ -1,12 +1,14 @@
 """The tasks that one cell, or one task with nested submits, used."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import CancelledError
 from typing import TYPE_CHECKING, cast
 
 import msgspec
 
 from recell.client.failures import DeferredFailure, describe_unread_failures
+from recell.client.file_view import FileView
+from recell.client.lost_results import was_result_discarded
 from recell.client.polls import UNFINISHED_POLL_REASON
 from recell.client.results import Segment, wait_for_segments
 from recell.client.written_files import WrittenFiles
@@ -19,7 +21,7 @@ from recell.formats.volatility import VolatileKind, VolatileReason, sort_reasons
 
 if TYPE_CHECKING:
     from recell.client.batch import Batch, ResultDiscarder
-    from recell.client.session import Session
+    from recell.client.evaluator import Evaluator
 
 
 class TaskCounts(msgspec.Struct):
@@ -51,7 +53,7 @@ class TaskSummary(msgspec.Struct):
 
 
 class TaskLog:
-    def __init__(self, session: "Session") -> None:
+    def __init__(self, file_view: FileView, get_evaluator: Callable[[], "Evaluator"]) -> None:
         self.batches: list[Batch] = []
         # Index entries that the work used, other than those of its tasks.
         self.tables: list[TaskTable] = []
@@ -61,7 +63,7 @@ class TaskLog:
         self.force_id = b""
         self.unfinished_polls: dict[object, set[int]] = {}
         self.awaited_segments: set[tuple[object, range]] = set()  # Only those after an unfinished poll.
-        self._session = session
+        self._file_view, self._get_evaluator = file_view, get_evaluator
 
     def get_counts(self) -> TaskCounts:
         return self._count_tasks(self.batches)
@@ -102,7 +104,7 @@ class TaskLog:
 
     def cancel(self) -> None:
         if self.batches:
-            self._session.evaluator.cancel_segments(self._get_segments())
+            self._get_evaluator().cancel_segments(self._get_segments())
 
     def summarize(self) -> TaskSummary:
         """Wait for the tasks, store their tree and merge what they read and wrote."""
@@ -154,7 +156,12 @@ class TaskLog:
         for batch in self.batches:
             batches_by_name.setdefault(batch.name, []).append(batch)
         tables = [_build_table(name, batches) for name, batches in batches_by_name.items()] + self.tables
-        return self._session.store.put([encode_task_tree(tables)])[0] if tables else NO_CONTENT
+        return self._file_view.store.put([encode_task_tree(tables)])[0] if tables else NO_CONTENT
+
+    def _was_discarded(self, fingerprint: Digest) -> bool:
+        """Return whether an earlier result of the task `fingerprint` was invalidated."""
+        store = self._file_view.store
+        return store.run(was_result_discarded(store.client, fingerprint, self._file_view.namespace))
 
     def _get_segments(self) -> list[Segment]:
         return [(batch, range(len(batch.results))) for batch in self.batches if batch.pending_count]
@@ -169,7 +176,7 @@ class TaskLog:
             counts.reused += max(saved_count - batch.executed_count, 0)
             counts.failed += len(batch.errors) - withdrawn_count
         if pending_batches := [batch for batch in batches if batch.pending_count]:
-            counts.running = self._session.evaluator.resolver.count_running_tasks(pending_batches)
+            counts.running = self._get_evaluator().resolver.count_running_tasks(pending_batches)
         return counts
 
     def _summarize_group(self, name: str, batches: "list[Batch]") -> GroupSummary:
@@ -180,7 +187,7 @@ class TaskLog:
                 components[f"argument {keyword}"] = hash_parts(msgspec.msgpack.encode(argument))
         changes = next((batch.changed_observations for batch in batches if batch.changed_observations), [])
         missed = next(filter(None, (batch.first_missed_fingerprint for batch in batches)), None)
-        was_discarded = missed is not None and not changes and self._session.was_result_discarded(missed)
+        was_discarded = missed is not None and not changes and self._was_discarded(missed)
         return GroupSummary(
             name, components, self._count_tasks(batches), list(dict.fromkeys(changes)), was_discarded
         )

@@ -38,7 +38,7 @@ class CellFiles:
         """Bring the files to the state after `cells`, with nothing postponed."""
         self.apply_deletions()
         if effects := self._load_effects(cells):
-            self._session.install_effects(effects)
+            self._session.file_view.install_effects(effects)
 
     def reinstall_effects(self, cells: list[SavedCell]) -> None:
         """As `install_effects`, for `cells` of this run. Their log files keep their content."""
@@ -47,7 +47,7 @@ class CellFiles:
         subjects = {subject for cell in cells for subject in cell.record.logged_texts}
         paths = {resolve_log_path(mapper.require_path(subject)) for subject in subjects}
         if effects := self._load_effects(cells):
-            self._session.install_effects([*effects, *self._save_files(paths)])
+            self._session.file_view.install_effects([*effects, *self._save_files(paths)])
 
     def save_updated_outputs(
         self, cells: Iterable[SavedCell], effects: list[FileEffect], updated_paths: Iterable[str]
@@ -60,7 +60,7 @@ class CellFiles:
 
         entries, trees = collapse_effects([*self._load_effects(cells), *effects], self._create_mapper())
         files = {path: item for path, item in entries.items() if item.kind is EffectKind.WRITE}
-        versions = zip(files, self._session.digests.get_versions(list(files)), strict=True)
+        versions = zip(files, self._session.file_view.digests.get_versions(list(files)), strict=True)
         paths = {path for path, item in versions if item and item.digest != get_digest(files[path].content)}
         return self._save_files(paths | {path for path in updated_paths if is_covered(path, trees)})
 
@@ -78,16 +78,18 @@ class CellFiles:
             return None
         from recell.notebook.temporary_directories import claim_directories
 
-        path = claim_directories(cell.record, self._session.get_view())
+        path = claim_directories(cell.record, self._session.file_view.get_view())
         if cell.record.exclusive_directories:
-            self._session.files.invalidate_all()
+            self._session.file_view.files.invalidate_all()
         return path
 
     def find_open_output(self, cell: SavedCell) -> str | None:
         """Return a file that this process has open for reading, and that restoring `cell` would replace."""
         if not cell.entry.effects:
             return None
-        return find_replaced_file(self._load_effects([cell]), self._session.get_view(), self._session.digests)
+        return find_replaced_file(
+            self._load_effects([cell]), self._session.file_view.get_view(), self._session.file_view.digests
+        )
 
     def restore_files(self, cell: SavedCell) -> None:
         if not cell.entry.effects:
@@ -113,7 +115,7 @@ class CellFiles:
             self.install_effects([cell])
             return
         if entries:
-            self._session.install_effects(list(entries.values()))
+            self._session.file_view.install_effects(list(entries.values()))
         if removals or self._obsolete_paths:
             self._obsolete_paths |= _resolve_parents(removals)
             self._obsolete_paths -= list_kept_paths(_resolve_parents(kept_paths))
@@ -121,10 +123,10 @@ class CellFiles:
     def apply_deletions(self) -> None:
         paths, self._obsolete_paths = self._obsolete_paths, set()
         if paths:
-            self._session.install_effects(
+            self._session.file_view.install_effects(
                 [FileEffect(EffectKind.DELETE, path) for path in sorted(paths)[::-1]]
             )
-            self._session.files.invalidate_all()
+            self._session.file_view.files.invalidate_all()
 
     def apply_deletions_seen_by(self, outcome: SavedCell | Miss) -> bool:
         """Return True, after `apply_deletions`, if the lookup that gave `outcome` must be repeated."""
@@ -148,7 +150,7 @@ class CellFiles:
     def restore_logs(self, cell: SavedCell) -> None:
         for handler, text in self._pair_log_texts(cell):
             write_log_text(handler, text)
-            self._session.files.invalidate([handler.baseFilename])
+            self._session.file_view.files.invalidate([handler.baseFilename])
 
     def _pair_log_texts(self, cell: SavedCell) -> list[tuple[Any, str]]:
         return [
@@ -171,7 +173,7 @@ class CellFiles:
         return [item for cell in cells for item in load_record(store, cell.entry.effects, Effects).files]
 
     def _create_mapper(self) -> PathMapper:
-        return PathMapper(self._session.get_view())
+        return PathMapper(self._session.file_view.get_view())
 
 
 def _resolve_parents(paths: Iterable[str]) -> set[str]:

@@ -282,14 +282,14 @@ class CellIndex:
     def has_absent_file(self, entry: Entry, *, includes_variables: bool = False) -> bool:
         """With `includes_variables`, an environment variable that stems from an absent file counts too."""
         kinds = [ObservationKind.FILE, *(READER_KINDS if includes_variables else ())]
-        validator = self._session.create_validator()
+        validator = self._session.file_view.create_validator()
         validator.find_changes(self.load_observations(entry))
         return any(item.kind in kinds for item in validator.used_assumptions)
 
     def _find_changes(self, observations: Content) -> list[Observation]:
         if not observations:
             return []
-        validator = self._session.create_validator()
+        validator = self._session.file_view.create_validator()
         changes = validator.find_record_changes(self._session.store.get([observations])[0], self.on_wait)
         if not changes:
             self.used_assumptions |= validator.used_assumptions
@@ -304,15 +304,20 @@ class CellIndex:
     def _exclude_own_outputs(self, entry: Entry, changes: list[Observation]) -> list[Observation]:
         """Return no `changes` if restoring `entry` made them all, and this site lacks its input file."""
         session = self._session
-        if not (session.assumptions and changes and entry.effects):
+        if not (session.file_view.assumptions and changes and entry.effects):
             return changes
         if not (all(map(is_absence_observation, changes)) and self.has_absent_file(entry)):
             return changes
-        effects, validator = load_record(session.store, entry.effects, Effects), session.create_validator()
-        if not has_only_own_outputs(changes, effects.files, validator, PathMapper(session.get_view())):
+        effects, validator = (
+            load_record(session.store, entry.effects, Effects),
+            session.file_view.create_validator(),
+        )
+        if not has_only_own_outputs(
+            changes, effects.files, validator, PathMapper(session.file_view.get_view())
+        ):
             return changes
         observations = self.load_observations(entry)
-        if session.assumptions.find_missed_inputs(observations, session.get_view()):
+        if session.file_view.assumptions.find_missed_inputs(observations, session.file_view.get_view()):
             return changes
         validator.find_changes(observations)
         self.used_assumptions |= validator.used_assumptions
@@ -328,7 +333,11 @@ class CellIndex:
                 changes[example] = find_changes(example)
         records = load_available_records(self._session.store, filter(changes.get, changes), list[Observation])
         all_changes = list(itertools.chain.from_iterable(changes.values()))
-        present = replace_changes(records, all_changes, self._session.create_validator()) if records else {}
+        present = (
+            replace_changes(records, all_changes, self._session.file_view.create_validator())
+            if records
+            else {}
+        )
         return dict.fromkeys(itertools.filterfalse(changes.get, changes)) | present
 
     def _observe_during(
@@ -338,7 +347,7 @@ class CellIndex:
 
         The cell may have changed its own inputs since, so only the others are observed now.
         """
-        store, validator = self._session.store, self._session.create_validator()
+        store, validator = self._session.store, self._session.file_view.create_validator()
         own = {identify_input(item): item for item in load_record(store, own_record, list[Observation])}
         states = {}
         for example, record in load_available_records(store, examples, list[Observation]).items():
@@ -428,10 +437,10 @@ class CellIndex:
 
     def _find_unwritten_inputs(self, cell: SavedCell, state: State) -> list[Observation]:
         """Return the assumed observations of `cell` for omitted outputs that no cell of `state` wrote."""
-        writers = self._session.assumptions.omitted_output_writers
+        writers = self._session.file_view.assumptions.omitted_output_writers
         if not (paths := list_unwritten_paths(writers, cell.record, state)):
             return []
-        validator = self._session.create_validator()
+        validator = self._session.file_view.create_validator()
         validator.find_changes(select_dependent_observations(self.load_observations(cell.entry), paths))
         self.used_assumptions -= validator.used_assumptions
         return [item for item in sorted(validator.used_assumptions) if item.subject not in self.pending_paths]

@@ -176,7 +176,7 @@ class CellRecorder:
         Its waits for tasks are used for the deferred imports that the cells `later_sources` may need.
         """
         markers = select_invalidation_markers(self._sequence.index, self._sequence.name, source)
-        assumptions = self._session.assumptions
+        assumptions = self._session.file_view.assumptions
         assumptions.omitted_outputs.reused_paths.clear()
         assumptions.omitted_outputs.select_unwritten_reads = lambda observations: select_unwritten_reads(
             assumptions, self._sequence.state, observations
@@ -188,11 +188,13 @@ class CellRecorder:
         execution = CellExecution(self.interpreter, self._sequence.state, source)
         view = capture_view(self._session.directory)
         with contextlib.ExitStack() as scopes, contextlib.ExitStack() as file_scope:
-            changes = file_scope.enter_context(CellFileChanges()) if self._session.assumptions else None
+            changes = (
+                file_scope.enter_context(CellFileChanges()) if self._session.file_view.assumptions else None
+            )
             scopes.callback(execution.stop_observing)
             execution.tracker.read_variables(find_history_holders(self.interpreter, history_names))
             execution.tracker.read_variables(self._list_transformer_globals())
-            tasks = scopes.enter_context(self._session.record_tasks())
+            tasks = scopes.enter_context(self._session.submitter.record_tasks())
             forced = None
             if (source.is_forced or markers) and not view.sandbox:
                 forced = ForcedExecution(self._session, source, markers, tasks)
@@ -256,13 +258,13 @@ class CellRecorder:
             cell.tasks.cancel()
             self._shell.cell_error, is_finished = KeyboardInterrupt(), cell.tasks.wait()
         cell.execution.measure_cost(has_pending_tasks=not is_finished)
-        self._session.print_task_output()
+        self._session.submitter.print_task_output()
         self._shell.flush_outputs()
         return is_finished
 
     def _check_assumed_inputs(self, cell: RunningCell) -> None:
         """Fail the stopped `cell` if it succeeded without an input that the import in use assumes."""
-        if not (assumptions := self._session.assumptions):
+        if not (assumptions := self._session.file_view.assumptions):
             return
         log, mapper = self._tracer.log or AccessLog(), PathMapper(cell.view)
         created_paths = list_implicit_creations(log)
@@ -270,7 +272,7 @@ class CellRecorder:
             mapper.require_path(item.path) for item in cell.tasks.list_updated_files() if not item.signature
         )
         recreated = assumptions.select_recreated_inputs(created_paths, cell.view)
-        backups = Backups(cell.view, self._session.store, self._session.files, 0.0)
+        backups = Backups(cell.view, self._session.store, self._session.file_view.files, 0.0)
         if self._shell.cell_error is None:
             missed = assumptions.find_missed_inputs(self._list_searches(cell, log), cell.view)
             if missed or recreated:
@@ -291,7 +293,7 @@ class CellRecorder:
         elif cell.file_changes:
             cell.file_changes.accept_changes()
         if recreated or is_invalid:
-            self._session.files.invalidate_all()
+            self._session.file_view.files.invalidate_all()
         if backups.paths:
             self._session.notify(
                 f"Moved the files that the failed cell created to {join_phrases(backups.paths)}"
@@ -319,9 +321,9 @@ class CellRecorder:
         messages = self._shell.output_recorder.get_messages()
         log, earlier_cells = self._tracer.log, (step.cell for step in self._sequence.steps)
         updates = convert_updates(
-            log, lambda: self._sequence.files.get_outputs(earlier_cells), self._session.digests
+            log, lambda: self._sequence.files.get_outputs(earlier_cells), self._session.file_view.digests
         )
-        capture = cell.execution.capture_cell(messages, log, cell.view, self._session.digests)
+        capture = cell.execution.capture_cell(messages, log, cell.view, self._session.file_view.digests)
         add_updated_inputs(capture.trace, updates)
         observe_handles(
             capture.record,
@@ -329,9 +331,11 @@ class CellRecorder:
             capture.trace.observations,
             log,
             cell.view,
-            self._session.digests,
+            self._session.file_view.digests,
         )
-        capture.record.omitted_outputs = sorted(self._session.assumptions.omitted_outputs.reused_paths)
+        capture.record.omitted_outputs = sorted(
+            self._session.file_view.assumptions.omitted_outputs.reused_paths
+        )
         if log:
             cell.log = log
         if log and log.import_inputs:
@@ -384,7 +388,7 @@ class CellRecorder:
         texts = collect_logged_texts(self._sequence, first_index, self._tracer.log if cell else None)
         for path, text in texts.items():
             remove_log_suffix(path, text)
-        self._session.files.invalidate(list(texts))
+        self._session.file_view.files.invalidate(list(texts))
 
     def build_cell(self, capture: CellCapture, cell: RunningCell | None) -> SavedCell:
         """Wait for the tasks of `cell`, and return `capture` as `CellSequence.store_cell` takes it."""
@@ -408,7 +412,7 @@ class CellRecorder:
             record.volatile_reasons += summary.volatile_reasons
             add_task_options(record, capture.initial_state, observations)
             record.task_count = cell.tasks.get_counts().submitted
-            describe_change = self._session.create_validator().describe_change
+            describe_change = self._session.file_view.create_validator().describe_change
             cell.task_groups = explain_task_groups(
                 summary.groups, self._sequence.list_earlier_records(), describe_change
             )
@@ -487,7 +491,7 @@ class CellRecorder:
         if not (has_new_settings or execution.has_accessed_state()):
             return None
         capture = execution.capture_cell(
-            [], None, capture_view(self._session.directory), self._session.digests
+            [], None, capture_view(self._session.directory), self._session.file_view.digests
         )
         self.interpreter.replayer.add_execution(capture.initial_state, capture.record)
         return capture if capture.record.list_written_names() or capture.record.settings else None

@@ -90,7 +90,7 @@ class CellSequence:
         self.session, self.emit, self.is_interactive = session, emit, is_interactive
         self.name = name
         session.on_notice = self.emit_notice
-        session.files.begin_period()
+        session.file_view.files.begin_period()
         self._prefetcher: ImportPrefetcher | None = None
         self.index = CellIndex(session)
         self.files = CellFiles(session)
@@ -356,15 +356,15 @@ class CellSequence:
         )
 
     def describe_inputs(self, changed_inputs: list[Observation]) -> str:
-        describe_change = self.session.create_validator().describe_change
+        describe_change = self.session.file_view.create_validator().describe_change
         changes = list({item.subject: item for item in reversed(changed_inputs)}.values())[::-1]
         return join_phrases([describe_change(item) for item in changes[:MAX_LISTED_CHANGES]], len(changes))
 
     def suggest_import(self, source: CellSource) -> None:
         """Tell the user how this site differs from the import in use, or that an unused one has `source`."""
-        session, validator = self.session, self.session.create_validator()
+        session, validator = self.session, self.session.file_view.create_validator()
         if changes := sorted(
-            set(map(validator.describe_change, validator.find_changes(session.site_inputs)))
+            set(map(validator.describe_change, validator.find_changes(session.file_view.site_inputs)))
         ):
             self.emit_notice(
                 f"Work that uses these reruns, because they differ from the imported bundle's: "

@@ -35,8 +35,12 @@ class CheckpointMapping(Mapping[str, Any]):
         self._variables = self._state.get_variables()
         self._store = session.store
         self._cells = [cell for _, cell in checkpoint.list_cells(last_index)]
+        session.protect_checkpoint(checkpoint.run)
         self._inputs = LoadedInputs(
-            session, checkpoint.run, [(cell.entry, cell.record.volatile_reasons) for cell in self._cells]
+            session.file_view,
+            session.catalog,
+            checkpoint.run,
+            [(cell.entry, cell.record.volatile_reasons) for cell in self._cells],
         )
         self._loaded_bindings: set[Binding] = set()
         self._errors: dict[str, SerializationError] = {}

@@ -34,7 +34,8 @@ class Continuation:
         entries = [cell.entry for _, cell in self.cells]
         self._earlier_binding, self._earlier_state = get_binding(), sequence.initial_state
         cells = [(cell.entry, cell.record.volatile_reasons) for _, cell in self.cells]
-        set_process_binding(CheckpointInputs(session, checkpoint.run, cells))
+        session.protect_checkpoint(checkpoint.run)
+        set_process_binding(CheckpointInputs(session.file_view, session.catalog, checkpoint.run, cells))
         identity = hash_parts(*(entry.result + entry.variant for entry in entries))
         sequence.initial_state = State(
             settings=self._earlier_state.settings | {CONTINUED_CHECKPOINT: identity}

@@ -55,7 +55,10 @@ def mark_replaced_inputs(sequence: CellSequence, read_names: Iterable[str], log:
     lineage = {item for binding in set(bindings) for item in _list_lazy_lineage(binding)}
     if not (subjects := {subject for item in lineage for subject in _list_marked_files(item)}):
         return
-    mapper, written_paths = PathMapper(sequence.session.get_view()), {item.path for item in log.writes}
+    mapper, written_paths = (
+        PathMapper(sequence.session.file_view.get_view()),
+        {item.path for item in log.writes},
+    )
     if paths := {path: item for item in subjects if (path := mapper.to_path(item) or "") in written_paths}:
         for path in sorted(
             paths.keys() - sequence.files.get_outputs(step.cell for step in sequence.steps).keys()
@@ -109,7 +112,7 @@ def _iterate_read_versions(
         observations = batch.observations.copy()
         yield from ((item.subject, item.state) for item in observations if item.kind is ObservationKind.FILE)
     # A failed task reports no observations. An import has its own check of absent files.
-    if any(batch.errors for batch in tasks.batches) and not sequence.session.assumptions:
-        mapper = PathMapper(sequence.session.get_view())
+    if any(batch.errors for batch in tasks.batches) and not sequence.session.file_view.assumptions:
+        mapper = PathMapper(sequence.session.file_view.get_view())
         paths = {subject: path for subject in subjects if (path := mapper.to_path(subject))}
         yield from zip(paths, get_file_states(list(paths.values())), strict=True)

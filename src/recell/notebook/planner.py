@@ -106,7 +106,7 @@ def _list_mutable_names(state: State, read_names: set[str]) -> set[str]:
 
 def _list_missing_inputs(sequence: CellSequence, cell: SavedCell) -> list[str]:
     observations = load_record(sequence.session.store, cell.entry.observations, list[Observation])
-    validator = sequence.session.create_validator()
+    validator = sequence.session.file_view.create_validator()
     changes = validator.find_changes(item for item in observations if item.kind is ObservationKind.FILE)
     absent = [item for item in validator.observe_again(changes) if item.state == ABSENT]
     subjects = {

@@ -89,7 +89,9 @@ def command(
         _print_exports([store.run(abort_export(store.client, aborted_id))], as_json)
     elif name and is_dry_run:
         run = find_checkpoint(session, name).run
-        summary = store.run(preview_export(store.client, run, ExportOptions(**options), session.get_view()))
+        summary = store.run(
+            preview_export(store.client, run, ExportOptions(**options), session.file_view.get_view())
+        )
         print_json(summary) if as_json else print_summary(summary)
     elif name and bundle:
         _export_bundle(session, name, bundle, ExportOptions(**options), as_json)
@@ -97,7 +99,7 @@ def command(
 
 def _export_bundle(session: Session, name: str, url: str, options: ExportOptions, as_json: bool) -> None:
     store = session.store
-    exporter = Exporter(store.client, name, url, options, session.get_view())
+    exporter = Exporter(store.client, name, url, options, session.file_view.get_view())
     if run := store.run(exporter.find_pinned_run()):
         print_line(
             f"Resuming the export of checkpoint {get_digest(run.checkpoint).hex()[:12]}", is_notice=True

@@ -97,7 +97,9 @@ class Semaphore:
         session.resume()
         return make_key(
             EntryKind.TASK,
-            hash_parts(b"semaphore", os.fsencode(session.get_view().directory), str(self.name).encode()),
+            hash_parts(
+                b"semaphore", os.fsencode(session.file_view.get_view().directory), str(self.name).encode()
+            ),
         )
 
     async def _take_lease(self, client: StoreClient, key: Key, deadline: float) -> _Lease | None:

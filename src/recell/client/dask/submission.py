@@ -115,7 +115,7 @@ class Submission:
             extend_summaries(self._saved_blocks, self._builder.sources, self._refs, graph.grids)
         retain_summaries(self._saved_blocks.summaries)
         if should_wait:
-            get_session().print_task_output(can_raise=True)
+            get_session().submitter.print_task_output(can_raise=True)
         return results
 
     @pause_cyclic_gc()

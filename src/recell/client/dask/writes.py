@@ -69,7 +69,7 @@ def distribute_writes(graph: Graph, writes: list[Write]) -> None:
     with suspend_tracing():
         list_names = functools.cache(list_directory)
         # A task saves no file of an untracked directory, so reusing it would write nothing.
-        untracked = {"/dev", *map(os.path.realpath, get_session().get_view().ignored_paths)}
+        untracked = {"/dev", *map(os.path.realpath, get_session().file_view.get_view().ignored_paths)}
         writes = [
             write
             for write in writes

@@ -138,7 +138,7 @@ class InteractiveEngine:
         """Restore the cell and return None, or start observing its execution."""
         sequence, report, self._request = self.sequence, request.report, request
         request.document = self.notebook.load_document()
-        sequence.session.files.begin_period()
+        sequence.session.file_view.files.begin_period()
         request.status_line.start_progress(sequence.session.store.loop, lambda: self._notices)
         self._rekey_redefined_classes(request.source)
         self.leave_idle_state(has_new_settings=self._release_array_labels(request))
@@ -396,7 +396,7 @@ class InteractiveEngine:
         except (RecellError, KeyboardInterrupt) as error:
             return self._append_unsaved_cell(cell.index, cell.source.text, capture, error)
         step = self.recorder.append_cell(cell.index, cell.source.text, capture, provisional_cell)
-        self.sequence.session.task_output.withhold_output(cell.tasks.batches)
+        self.sequence.session.submitter.task_output.withhold_output(cell.tasks.batches)
         warning_filters = list(warnings.filters)
         is_saved, lookup = threading.Event(), self.sequence.index.lookups[cell.source.digest]
 
@@ -449,7 +449,7 @@ class InteractiveEngine:
     ) -> list[Message]:
         """Add to `capture`, and return, what the tasks of `cell` printed after it had returned."""
         outputs, shown_lines = OutputRecorder(), set[str]()
-        for effects in self.sequence.session.task_output.take_withheld_output(cell.tasks.batches):
+        for effects in self.sequence.session.submitter.task_output.take_withheld_output(cell.tasks.batches):
             for name, text in (
                 ("stdout", effects.stdout),
                 ("stderr", format_stderr(effects.stderr, filters, shown_lines)),

@@ -180,11 +180,13 @@ class KernelCheckpoints:
         with self._lock, contextlib.suppress(RecellError, CancelledError):
             if self._idle_commit is not commit:
                 return
-            if not session.evaluator.pending_batches:
+            if not session.submitter.evaluator.pending_batches:
                 contents = set(list_live_references()[0])
                 self._pin_checkpoint(commit.result())
                 session.release()
-                if not session.evaluator.pending_batches and contents.issuperset(list_live_references()[0]):
+                if not session.submitter.evaluator.pending_batches and contents.issuperset(
+                    list_live_references()[0]
+                ):
                     self._has_released_session = True
                     return
                 session.resume()

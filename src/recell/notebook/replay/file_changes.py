@@ -32,12 +32,14 @@ class FileAccesses(NamedTuple):
 
 def collect_accesses(sequence: CellSequence, log: AccessLog, tasks: TaskLog, view: View) -> FileAccesses:
     """Describe a cell that has stopped and will not become a step."""
-    sequence.session.files.invalidate_all()
-    trace = resolve_trace(log, view, sequence.session.digests)
+    sequence.session.file_view.files.invalidate_all()
+    trace = resolve_trace(log, view, sequence.session.file_view.digests)
     observations = set(trace.observations).union(*(batch.observations for batch in tasks.batches))
     return FileAccesses(
         trace.volatile_reasons + tasks.list_task_reasons(),
-        sequence.session.create_validator().find_changes(filter(_is_file_observation, observations)),
+        sequence.session.file_view.create_validator().find_changes(
+            filter(_is_file_observation, observations)
+        ),
         bool(log.writes or tasks.written_files.list_changed_paths()),
     )
 
@@ -46,7 +48,7 @@ def collect_logged_texts(
     sequence: CellSequence, first_index: int, failed_log: AccessLog | None
 ) -> dict[str, str]:
     """Return, by path, what the steps from `first_index` on and the cell of `failed_log` logged."""
-    mapper, texts = PathMapper(sequence.session.get_view()), defaultdict[str, str](str)
+    mapper, texts = PathMapper(sequence.session.file_view.get_view()), defaultdict[str, str](str)
     for step in sequence.steps[first_index - 1 :]:
         for subject, text in step.cell.record.logged_texts.items():
             texts[resolve_log_path(mapper.require_path(subject))] += text
@@ -62,8 +64,8 @@ def list_unrepeatable_changes(
 
     `logged_texts` is the result of `collect_logged_texts` for those cells.
     """
-    sequence.session.files.invalidate_all()
-    view, descriptions = sequence.session.get_view(), list[str]()
+    sequence.session.file_view.files.invalidate_all()
+    view, descriptions = sequence.session.file_view.get_view(), list[str]()
     mapper = PathMapper(view)
     has_writes = bool(failed and failed.has_writes) or any(
         step.cell.entry.effects for step in sequence.steps[first_index - 1 :]

@@ -75,7 +75,7 @@ def check_replay_files(sequence: CellSequence, origin: Origin) -> dict[str, str]
     copies: dict[str, str] = {}
     for change in sequence.index.find_changed_inputs(step.cell.entry):
         if change.kind is ObservationKind.FILE and not origin.record.task_count:  # Tasks read the real files.
-            path = PathMapper(sequence.session.get_view()).to_path(change.subject)
+            path = PathMapper(sequence.session.file_view.get_view()).to_path(change.subject)
             if path and (location := input_copies.find_copy(path, change.state)):
                 copies[path] = location
                 continue
@@ -196,10 +196,10 @@ def _discard_writes(
                 raise ReplayError(f"its files cannot be told from those of {join_phrases(writers)}", [origin])
             else:
                 pause.close()
-        with sequence.session.record_tasks() as tasks:
+        with sequence.session.submitter.record_tasks() as tasks:
             yield work
         tasks.wait()
-        sequence.session.print_task_output()
+        sequence.session.submitter.print_task_output()
         on_tasks(tasks)
 
 
@@ -215,7 +215,7 @@ def _writes_only_files(sequence: CellSequence, origin: Origin) -> bool:
 def _describe_concurrent_work(
     sequence: CellSequence, origin: Origin, threads: list[threading.Thread], has_busy_thread: bool
 ) -> ConcurrentWork:
-    view, entry = sequence.session.get_view(), sequence.steps[origin.position].cell.entry
+    view, entry = sequence.session.file_view.get_view(), sequence.steps[origin.position].cell.entry
     effects = load_record(sequence.session.store, entry.effects, Effects).files
     subjects = (item.path for item in effects if item.kind is not EffectKind.MAKE_DIRECTORY)
     paths = [*map(PathMapper(view).to_path, subjects), *list_directory_paths(origin.record, view)]
@@ -251,7 +251,7 @@ def _stage_writes(
     add_handles(tracer.log, capture_view(sequence.session.directory))
     on_inputs(tracer.log.inputs if tracer.log else [])
     # The saved execution found its own temporary directories empty.
-    directories = list_directory_paths(origin.record, sequence.session.get_view())
+    directories = list_directory_paths(origin.record, sequence.session.file_view.get_view())
     for item in tracer.log.inputs if tracer.log and directories else ():
         if is_covered(item.subject, directories) and _has_found_entry(item, directories):
             raise ReplayError(f"a later cell has written to {item.subject}", [origin])

@@ -98,7 +98,7 @@ class InputGuard:
         names: dict[str, set[str]] = {}
         for name in predict_nested_reads(self._source, state)[1].intersection(state.bindings):
             for origin in self._interpreter.replayer.list_required_origins(state, state.bindings[name]):
-                mapper = PathMapper(sequence.session.get_view())
+                mapper = PathMapper(sequence.session.file_view.get_view())
                 for item in sequence.index.load_observations(sequence.steps[origin.position].cell.entry):
                     if item.kind is ObservationKind.FILE and (path := mapper.to_path(item.subject)):
                         names.setdefault(os.path.realpath(path), set()).add(name)

@@ -18,7 +18,7 @@ def find_unused_settings(sequence: CellSequence, origin: Origin, settings: list[
     if kinds & {ObservationKind.PROGRAM, ObservationKind.LIBRARIES}:
         return set()
     variables = {get_variable_name(name): name for name in filter(is_variable_setting, settings)}
-    inputs = LibraryInputs(sequence.session.get_view())
+    inputs = LibraryInputs(sequence.session.file_view.get_view())
     read_names = set(filter(is_session_variable, variables))  # A library's reads of these are not recorded.
     for item in observations:
         is_name = item.kind is ObservationKind.ENVIRONMENT_VARIABLE

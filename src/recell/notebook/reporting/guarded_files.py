@@ -43,7 +43,9 @@ class GuardedFiles:
             return []
         notices = []
         for item in step.guarded_files:
-            changes = self._sequence.session.create_validator().find_changes([item.content, *item.inputs])
+            changes = self._sequence.session.file_view.create_validator().find_changes(
+                [item.content, *item.inputs]
+            )
             causes = describe_changes(step.origin.state, item.dependencies)
             if item.content not in changes and (causes or changes):
                 causes += [self._sequence.describe_inputs(changes)] if changes else []

@@ -77,7 +77,7 @@ class ForcedExecution:
         tasks.force_id = (
             os.urandom(FORCE_ID_SIZE) if source.is_forced else markers[-1].variant[-FORCE_ID_SIZE:]
         )
-        self._forced_tasks = ForcedTasks(session, tasks.force_id)
+        self._forced_tasks = ForcedTasks(session.file_view, tasks.force_id)
         tasks.discard_results = self._forced_tasks.discard_results
 
     def finish_execution(self, has_raised: bool) -> None:

@@ -48,9 +48,11 @@ class FreshExecution:
         run = self._checkpoint.run
         pipeline = CellPipeline(session, run.name, run.namespace, _print_notice, self._start_shell)
         self._sequence, self._recorder = pipeline.sequence, pipeline.recorder
-        start_tracer().observe(session.get_view())
+        start_tracer().observe(session.file_view.get_view())
         self._files = NotebookFiles(session)
-        self._resolver = session.evaluator.resolver = SamplingResolver(session, self._files, request)
+        self._resolver = session.submitter.evaluator.resolver = SamplingResolver(
+            session, self._files, request
+        )
         self._saved_state = State()
 
     def _start_shell(self) -> tuple[HeadlessShell, None]:

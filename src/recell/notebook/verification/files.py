@@ -74,7 +74,7 @@ class NotebookFiles:
 
         `later_subjects` are the guarded files of later cells, which this cell may only test for.
         """
-        mapper, store = PathMapper(self._session.get_view()), self._session.store
+        mapper, store = PathMapper(self._session.file_view.get_view()), self._session.store
         written = {item.path for item in load_record(store, saved.entry.effects, Effects).files}
         paths = [
             mapper.require_path(item.subject)
@@ -84,7 +84,9 @@ class NotebookFiles:
         # The first cell that observes a guarded file computes it, and later ones only read it.
         guarded_files = [item for item in guarded_files if item.path not in self._hidden_subjects]
         # A guarded file that has been replaced is an input.
-        changes = self._session.create_validator().find_changes(item.content for item in guarded_files)
+        changes = self._session.file_view.create_validator().find_changes(
+            item.content for item in guarded_files
+        )
         subjects = [item.path for item in guarded_files if item.content not in changes]
         self._hidden_subjects.update(subjects)
         guarded_paths = list(map(mapper.require_path, subjects))
@@ -93,7 +95,7 @@ class NotebookFiles:
             item for item in self._guarded_effects if is_covered(item.path, self._deferred_subjects)
         ] + self._describe_existing_files(guarded_paths, mapper)
         self._deferred_subjects = later_subjects & self._deferred_subjects.union(subjects)
-        install_files({}, paths + guarded_paths, store, self._session.digests)
+        install_files({}, paths + guarded_paths, store, self._session.file_view.digests)
         send_command(Command.BEGIN)
 
     def has_deferred_files(self) -> bool:
@@ -115,13 +117,13 @@ class NotebookFiles:
             FileEffect(
                 EffectKind.WRITE, mapper.to_subject(path), make_stored_content(digest, os.path.getsize(path))
             )
-            for path, digest in hash_files(paths, self._session.digests).items()
+            for path, digest in hash_files(paths, self._session.file_view.digests).items()
             if digest
         ]
 
     def finish_cell(self, saved: SavedCell, result: CellVerification) -> None:
         """Add the differences of the files to `result`, and continue with the files of `saved`."""
-        session, mapper = self._session, PathMapper(self._session.get_view())
+        session, mapper = self._session, PathMapper(self._session.file_view.get_view())
         self._deferred_subjects = {
             subject
             for subject in self._deferred_subjects
@@ -143,7 +145,8 @@ class NotebookFiles:
         paths = [path for path, item in changes.items() if item.kind in (EffectKind.WRITE, EffectKind.DELETE)]
         paths += [path for path, state in expected.items() if state == DELETED and not os.path.lexists(path)]
         actual = {
-            path: digest.hex() or DELETED for path, digest in hash_files(paths, session.digests).items()
+            path: digest.hex() or DELETED
+            for path, digest in hash_files(paths, session.file_view.digests).items()
         }
         log_paths = set(map(mapper.to_path, saved.record.logged_texts))
         for path in sorted(actual.keys() - expected.keys()):
@@ -158,7 +161,7 @@ class NotebookFiles:
         entries = {path: item for path, item in entries.items() if locate_file(path) not in open_files}
         obsolete_paths = [path for path in actual.keys() - expected.keys() if is_covered(path, deleted_trees)]
         obsolete_paths += [path for path, state in expected.items() if state == DELETED]
-        install_files(entries, obsolete_paths, session.store, session.digests)
+        install_files(entries, obsolete_paths, session.store, session.file_view.digests)
 
     def find_changed_inputs(self, observations: set[Observation], view: View) -> set[Observation]:
         """Return those of `observations` that may not hold in the sandbox."""
@@ -170,8 +173,8 @@ class NotebookFiles:
             and (path := mapper.to_path(item.subject)) in private_paths
             and path
         }
-        digests = hash_files(list(paths.values()), self._session.digests)
-        changes = self._session.create_validator(view).find_changes(observations - paths.keys())
+        digests = hash_files(list(paths.values()), self._session.file_view.digests)
+        changes = self._session.file_view.create_validator(view).find_changes(observations - paths.keys())
         return {item for item, path in paths.items() if digests[path] != item.state}.union(changes)
 
     def save_initial_files(
@@ -202,7 +205,7 @@ class NotebookFiles:
         file_paths = [path for path in used_paths if entries[path].kind is EffectKind.WRITE]
         effects = {path: FileEffect(entries[path].kind, path) for path in used_paths.difference(file_paths)}
         sink = BatchedFiles(store, store.put_trees)
-        for path, digest in hash_files(file_paths, self._session.digests).items():
+        for path, digest in hash_files(file_paths, self._session.file_view.digests).items():
             with contextlib.suppress(FileNotFoundError):  # The cell is still running.
                 if not digest or digest not in self._uploads:
                     self._uploads[digest] = sink.put_file(entries[path].source)

@@ -70,7 +70,15 @@ class SamplingResolver(Resolver):
     """Must be created by a thread that sees the sandbox."""
 
     def __init__(self, session: Session, files: NotebookFiles, request: Request) -> None:
-        super().__init__(session, session.evaluator.lineage, ResultProducers())
+        submitter = session.submitter
+        super().__init__(
+            session.file_view,
+            submitter.definitions,
+            submitter.task_output,
+            submitter.random_notices,
+            submitter.evaluator.lineage,
+            ResultProducers(),
+        )
         self._files, self._request = files, request
         self._result = CellVerification(0)
         self._variants: dict[Digest, bytes] = {}
@@ -87,7 +95,7 @@ class SamplingResolver(Resolver):
         """Draw the sample from the tasks of `saved`. Their differences will be added to `result`."""
         self._result, self._sample, self._ambiguous_fingerprints = result, set(), set()
         variants: dict[Digest, bytes] = {}
-        for table in load_record(self._session.store, saved.entry.tasks, list[TaskTable]):
+        for table in load_record(self._store, saved.entry.tasks, list[TaskTable]):
             if table.name != SUMMARY_TABLE_NAME:
                 self._sample.update(self._draw_sample(list(set(table.fingerprints))))
                 for fingerprint, variant, _ in table.iterate_rows():
@@ -259,7 +267,7 @@ class SamplingResolver(Resolver):
 
     def _install_files(self, batch: Batch, tasks: list[_Task]) -> None:
         if files := [file for task in tasks for file in task.effects.files]:
-            self._session.install_effects(files, batch.definition.group.view)
+            self._file_view.install_effects(files, batch.definition.group.view)
             self._installation_count += 1
             paths = (item.path for item in files if item.kind is EffectKind.WRITE)
             self._installation_numbers.update(dict.fromkeys(paths, self._installation_count))
@@ -268,7 +276,7 @@ class SamplingResolver(Resolver):
         for task in results:
             if task.effects != Effects():
                 batch.effects[task.index] = task.effects
-                self._session.add_task_output(batch, task.index)
+                self._task_output.add_output(batch, task.index)
         batch.set_results([task.index for task in results], list(results.values()))
 
     def _add_differences(self, batch: Batch, task: _Task, differences: list[Difference]) -> None:

@@ -122,7 +122,7 @@ def _create_batch_cluster(scheduler_name: str, /, *arguments: Any, **options: An
 
     if options.get("asynchronous"):
         return None
-    if not get_session().get_view().environ.get("RECELL_CLUSTER"):
+    if not get_session().file_view.get_view().environ.get("RECELL_CLUSTER"):
         get_session().notify(
             "batch jobs cannot reach the embedded cluster, so these will run Dask's own workers. "
             "Set RECELL_CLUSTER to run recell workers in them"

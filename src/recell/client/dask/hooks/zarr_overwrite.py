@@ -38,7 +38,7 @@ def _wait_for_dask_tasks() -> None:
     from recell.client.refs import RefList
     from recell.client.session import get_session
 
-    for batch in list(get_session().evaluator.pending_batches):
+    for batch in list(get_session().submitter.evaluator.pending_batches):
         if batch.name.startswith("dask:"):
             RefList.from_column(batch).wait()
 

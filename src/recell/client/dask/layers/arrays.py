@@ -103,7 +103,7 @@ def _create_segment(graph: Any, output: str, session: Session | None) -> Segment
     if session is None:
         return packer.create_inline_segment(output)
     return packer.create_stored_segment(
-        output, list(PathMapper(session.get_view()).root_directories.values())
+        output, list(PathMapper(session.file_view.get_view()).root_directories.values())
     )
 
 

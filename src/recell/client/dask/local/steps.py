@@ -58,7 +58,7 @@ def evaluate_nodes(graph: Graph, results: dict[Node, Ref], outputs: list[Node]) 
             steps.appendleft(node)
             use_counts.update(node.operands)
     if any(node.operation.profile.kind is Kind.READ for node in steps):
-        get_session().add_task_table(TaskTable(LOCAL_READS_TABLE_NAME, [], [], []))
+        get_session().submitter.add_task_table(TaskTable(LOCAL_READS_TABLE_NAME, [], [], []))
     uses = [*(operand for node in steps for operand in node.operands), *outputs]
     known = {
         node: value for node, value in graph.loaded_values.items() if node in results

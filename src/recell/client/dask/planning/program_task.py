@@ -6,7 +6,6 @@ from typing import Any
 from recell.client.batch import Batch
 from recell.client.capture import Capture, CapturedArgument, PendingComposite, Unhashed
 from recell.client.dask.program import CallOptions
-from recell.client.definitions import capture_definition
 from recell.client.refs import Ref, RefList
 from recell.client.samples import SampleSequence
 from recell.client.session import get_session
@@ -27,7 +26,7 @@ class ProgramTask(Task[..., Any]):
         """As `map`, with the same fingerprints. The blocks of a layer mostly share one code."""
         session = get_session()
         session.store.start_connections()
-        capture, definition = Capture(session.store), capture_definition(self, session)
+        capture, definition = Capture(session.store), session.submitter.definitions.capture_definition(self)
         distinct_codes = list(set(codes))
         code_contents = dict(zip(distinct_codes, capture.capture_arguments(distinct_codes), strict=True))
         templates: dict[object, Any] = {}
@@ -59,7 +58,7 @@ class ProgramTask(Task[..., Any]):
         trees = definition.trees + capture.trees
         batch = Batch(definition.definition, len(codes), columns, {}, trees, session.namespace)
         batch.samples, batch.affinities = samples.add_batch(batch.fingerprints, batch.results), affinities
-        session.add_batch(batch)
+        session.submitter.add_batch(batch)
         return RefList.from_column(batch)
 
 

@@ -56,7 +56,7 @@ class Summary:
 def load_summaries(segments: Sequence[Segment], emulates_threads: bool) -> list[Summary]:
     """Return a Summary for each of `segments` that can have one. A segment follows its ancestors."""
     session = get_session()
-    if session.get_view().sandbox:  # A verification must see every task, and publishes nothing.
+    if session.file_view.get_view().sandbox:  # A verification must see every task, and publishes nothing.
         return []
     session.resume()
     summaries = _create_summaries(session, segments, emulates_threads)
@@ -69,7 +69,7 @@ def load_summaries(segments: Sequence[Segment], emulates_threads: bool) -> list[
             versions = _list_checkpoint_summaries(session, binding).get(summary.identity, [])
         if versions:
             summary.fingerprint, summary.variant, content = versions[-1]
-            if session.is_forced():  # The new summary will supersede this one.
+            if session.submitter.is_forced():  # The new summary will supersede this one.
                 continue
             try:
                 tables = load_record(session.store, content, SummaryRecord).tables
@@ -116,7 +116,9 @@ def publish_summaries(summaries: Sequence[Summary], trees: list[ContentTree]) ->
 def retain_summaries(summaries: Sequence[Summary]) -> None:
     """Make the running cell reference `summaries`, so that GC keeps them and an export includes them."""
     if rows := [(item.fingerprint, item.variant, item.content) for item in summaries if item.content]:
-        get_session().add_task_table(TaskTable(SUMMARY_TABLE_NAME, *map(list, zip(*rows, strict=True))))
+        get_session().submitter.add_task_table(
+            TaskTable(SUMMARY_TABLE_NAME, *map(list, zip(*rows, strict=True)))
+        )
 
 
 def _list_checkpoint_summaries(
@@ -138,7 +140,7 @@ def _load_table(session: Session, content: Content) -> Table:
 
 
 def _create_summaries(session: Session, segments: Sequence[Segment], emulates_threads: bool) -> list[Summary]:
-    view = session.get_task_view()
+    view = session.file_view.get_task_view()
     settings = msgspec.msgpack.encode(
         (SUMMARY_TABLE_NAME, FINGERPRINT_VERSION, hash_settings(view), emulates_threads)
     )

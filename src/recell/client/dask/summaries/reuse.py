@@ -192,7 +192,7 @@ class SavedBlocks:
     def _record_tasks(self, row_sets: list[RowSet], effects: dict[Content, Effects]) -> None:
         """Do for each task what a hit does: log it with its inputs, and replay its files and output."""
         session = get_session()
-        view = session.get_task_view()
+        view = session.file_view.get_task_view()
         groups: defaultdict[RowGroup, list[RowSet]] = defaultdict(list)
         for row_set in row_sets:
             groups[row_set.group].append(row_set)
@@ -216,16 +216,16 @@ class SavedBlocks:
                 batch.effects = {index: effects[content] for index, content in enumerate(contents) if content}
             batches.append(batch)
         if files := [file for batch in batches for item in batch.effects.values() for file in item.files]:
-            session.install_effects(files)
+            session.file_view.install_effects(files)
         for batch in batches:
-            session.add_batch(batch)
+            session.submitter.add_batch(batch)
             if batch.written_files:
                 batch.written_files.add_task_reads(batch.observations, view)
                 batch.written_files.add_task_writes(
                     [file for item in batch.effects.values() for file in item.files], view
                 )
             for index in batch.effects:
-                session.add_task_output(batch, index)
+                session.submitter.task_output.add_output(batch, index)
         self.batches += batches
 
 

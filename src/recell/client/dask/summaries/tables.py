@@ -134,7 +134,11 @@ def _find_outdated_tasks(row_sets: list[RowSet], unchanged: set[Observation]) ->
     versions = {item: observe_versions(item) for item in set(list_column(row_sets, "group.environment"))}
     observations = set[Observation]().union(*versions.values(), *map(RowSet.iterate_observations, row_sets))
     session = get_session()
-    changed = set(session.create_validator(session.get_task_view()).find_changes(observations - unchanged))
+    changed = set(
+        session.file_view.create_validator(session.file_view.get_task_view()).find_changes(
+            observations - unchanged
+        )
+    )
     unchanged |= observations - changed
     for item in row_sets if changed else ():
         indices = {

@@ -54,6 +54,10 @@ analysis cannot follow them. It counts only once it is converted to a date, or a
 - pandas reads the clock for reasons of its own too. Its reading counts only if one of its frames holds `"today"` or `"now"`.
 - A Python wrapper is bound as a method, which would break `logging.Formatter.converter = time.gmtime`. A callable object is not, but the
   serializer and the library watch treat it differently from a function. The wrapper drops the bound instance instead.
+- time-machine overwrites a pointer in each C function of the clock, without checking the type. With the wrappers its clock did not move, and Python crashed at
+  the next collection. The original functions are now in place while it patches and unpatches. freezegun needed nothing.
+- With and without the hooks, 29 expressions on `np.datetime64`, `datetime` and `time` were compared on Python 3.11 and 3.13, including pickling, subclasses, numba and reference counts.
+  A warning of `np.datetime64` or `utcnow` now names recell's file, and `np.datetime64.__new__(int, ...)` no longer raises. Nothing else differed.
 - A wrong guess: that the hooks would not disturb the shifted clock of `verify`. It identifies user code by the calling frame, and took the new wrappers for a library.
 
 The digests of `time.time`, `time.strftime`, `datetime.now`, `date.today` and `np.datetime64` are the same with and without the hooks.

@@ -223,3 +223,13 @@ def test_clock_functions_behave_as_in_plain_python(project):
             "try: np.datetime64('never')\nexcept ValueError as error: print(error)\nnp.datetime64(1, 'D')",
         ]
     )
+
+
+def test_time_machine_sets_the_clock(project):
+    pytest.importorskip("time_machine")
+    travel = (
+        "with time_machine.travel(10**9, tick=False):\n"
+        "    print(time.time(), datetime.datetime.now().year, date.today().year, strftime('%Y'))"
+    )
+    result = project.run([IMPORTS, "import time_machine", travel, "print(time.time() > 10**9)"])
+    assert result.texts[2:] == ["1000000000.0 2001 2001 2001\n", "True\n"]

@@ -33,7 +33,7 @@ def patch_class_method(owner: type, name: str, wrapper: Function) -> None:
     def call_method(cls: type, /, *arguments: Any, **keywords: Any) -> Any:
         return wrapper(descriptor.__get__(None, cls), *arguments, **keywords)
 
-    _set_attribute(owner, name, classmethod(call_method))
+    set_type_attribute(owner, name, classmethod(call_method))
 
 
 def patch_method(owner: type, name: str, wrapper: Function) -> None:
@@ -44,7 +44,7 @@ def patch_method(owner: type, name: str, wrapper: Function) -> None:
     def call_method(*arguments: Any, **keywords: Any) -> Any:
         return wrapper(original, *arguments, **keywords)
 
-    _set_attribute(owner, name, call_method)
+    set_type_attribute(owner, name, call_method)
 
 
 def patch_constructor(owner: type, wrapper: Function) -> None:
@@ -55,13 +55,13 @@ def patch_constructor(owner: type, wrapper: Function) -> None:
     def create_instance(cls: type, /, *arguments: Any, **keywords: Any) -> Any:
         return wrapper(lambda *args, **kwargs: create_native(cls, args, kwargs), *arguments, **keywords)
 
-    _set_attribute(owner, "__new__", staticmethod(create_instance))
+    set_type_attribute(owner, "__new__", staticmethod(create_instance))
     word_count = type.__basicsize__ // ctypes.sizeof(ctypes.c_void_p)
     words = (ctypes.c_void_p * word_count).from_address(id(owner))
     slot_index = next(index for index in range(word_count) if words[index] == address)
     words[slot_index] = _get_slot(_PythonConstructor, _TP_NEW_SLOT)
 
 
-def _set_attribute(owner: type, name: str, value: object) -> None:
+def set_type_attribute(owner: type, name: str, value: object) -> None:
     gc.get_referents(vars(owner))[0][name] = value
     ctypes.pythonapi.PyType_Modified(ctypes.py_object(owner))

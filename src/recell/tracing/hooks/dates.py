@@ -23,6 +23,7 @@ from recell.tracing.dates.notebook_code import name_call
 from recell.tracing.dates.readings import LOCAL_ZONE, format_time, truncate_to_date
 from recell.tracing.dates.scopes import SyntaxIndex
 from recell.tracing.hooks.callers import is_library_code
+from recell.tracing.hooks.time_travel import support_time_machine
 from recell.tracing.recording.access_log import NoteKind
 from recell.tracing.scope import add_note, is_recording, state, suspend_tracing
 
@@ -72,6 +73,7 @@ _usages: dict[tuple[CodeType, str, int, Form], _Usage] = {}
 
 
 def install_date_hooks() -> None:
+    support_time_machine(_TIME_FUNCTIONS)
     for name, properties in _TIME_FUNCTIONS.items():
         replace_function("time", name, functools.partial(_wrap_time_function, *properties))
     patch_class_method(datetime.datetime, "now", functools.partial(_read_datetime, LOCAL_ZONE))

@@ -29,6 +29,7 @@ class cached_property(functools.cached_property[_Value]):  # noqa: TID251
                     value = values[self.attrname]
                 else:
                     # After an exception the lock stays in `_locks`, because other threads may wait for it.
-                    value = values[self.attrname] = self.func(instance)
+                    # If the computation reads the attribute again, the first finished value stands.
+                    value = values.setdefault(self.attrname, self.func(instance))
                 _locks.pop(key, None)
                 return value

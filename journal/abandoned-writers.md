@@ -18,6 +18,14 @@ are not waited for, so an interrupted map still resumes at once.
 **Cost.** One request to a store node that is already connected, before the first executed cell or submission and then at most once per second.
 A worker sends each queue one message when a directory gains its first writer, and one within a second of the last.
 
-**What it gives up.** The marks also covered a later run in another directory that truncates the same absolute path. Waiting for every abandoned
-writer of the cluster would let one user's log file block everybody, so that case is now the same as two concurrent runs. A queue that has
-just restarted also knows no writers until the workers have registered again, which takes up to 0.2 s.
+**Runs in other directories.** The first version deleted the marks, which lost the protection of a later run in another directory that truncates
+the same absolute path. A review counted that as a regression, and the marks are back beside the wait:
+
+| Option | Result |
+| --- | --- |
+| Wait for every abandoned writer of the cluster, or of the user | Not built: one log file would block unrelated notebooks. |
+| Wait in the supervisor until a mark is gone | Not built: the mark of a killed worker never goes, and the wait looks like a stall. |
+| Mark the open files, and give a marked path a new inode on truncation | Chosen. It now covers `w+` and appends too. Only writers are polled, twice a second; 0.3.0 polled every lease that had passed a gate. |
+
+So a hard-linked or locked file, a file system without attributes and the first 0.5 s are protected only within one directory. The hard link is an expected failure.
+A queue that has just restarted knows no writers until the workers have registered again, which takes up to 0.2 s.

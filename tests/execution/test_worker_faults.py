@@ -11,6 +11,7 @@ import textwrap
 import nbformat
 import pytest
 
+from recell.tracing.outputs.orphaned_files import ORPHAN_ATTRIBUTE
 from tests.support.cluster import RECELL_COMMAND, wait_until
 
 # A task records each start in `signals`, which is not tracked, and runs until `signals/gate` exists.
@@ -185,6 +186,54 @@ def test_task_of_a_killed_client_keeps_the_output_of_a_later_run(create_client, 
     )
     assert (client.directory / "result.txt").read_text() == "new"
     assert "write_result (process " in notice
+
+
+@pytest.mark.parametrize(
+    ("mode", "is_notebook", "has_hard_link"),
+    [
+        ("w", False, False),
+        ("w+", True, False),
+        ("a", True, False),
+        pytest.param(
+            "w",
+            True,
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the inode cannot be replaced"
+            ),
+        ),
+    ],
+)
+def test_task_of_a_killed_client_keeps_the_output_of_a_run_in_another_directory(
+    create_client, mode, is_notebook, has_hard_link
+):
+    cluster, client = create_client(stores=1, workers=2)
+    path, directory = client.directory / "result.txt", client.directory / "later"
+    directory.mkdir()
+    try:
+        os.setxattr(directory, "user.test", b"")
+    except OSError:
+        pytest.skip("the file system has no extended attributes")
+    task = textwrap.dedent(UNSTAGED_TASK).replace('"result.txt"', repr(str(path)))
+    script = client.start_script(task + DIRECT_CALL % mode)
+    wait_until(lambda: client.count_starts() == 1)
+    script.kill()
+    script.wait()
+    wait_until(lambda: ORPHAN_ATTRIBUTE in os.listxattr(path))
+    if has_hard_link:
+        os.link(path, client.directory / "link.txt")
+    if is_notebook:
+        cell = nbformat.v4.new_code_cell(f"with open({str(path)!r}, 'w') as file: file.write('new')")
+        nbformat.write(nbformat.v4.new_notebook(cells=[cell]), directory / "later.ipynb")
+        read_output(client.start_process(*RECELL_COMMAND, "run", directory / "later.ipynb"))
+    else:
+        read_output(client.start_script(f"os.chdir('later'){task}write_result.submit('new', 'w').result()"))
+    client.open_gate()
+    wait_until(
+        lambda: not any(node["metrics"].get("worker_busy_slots") for node in cluster.get_statuses().values())
+    )
+    wait_until(lambda: ORPHAN_ATTRIBUTE not in os.listxattr(path))
+    assert path.read_text() == "new"
 
 
 def test_run_waits_for_no_writer_of_a_living_run_or_of_another_directory(create_client):

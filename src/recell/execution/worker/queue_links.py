@@ -108,6 +108,7 @@ class QueueLinks:
         self._store.add_placement_callback(self._follow_placement)
         self._follow_placement()
         self._background.start_task(self._store.watch_second_node())
+        self._background.start_task(self.writers.mark_abandoned_files())
         try:
             while True:
                 await wait_for_tick(protocol.HEARTBEAT_INTERVAL)

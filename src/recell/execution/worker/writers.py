@@ -1,5 +1,9 @@
-"""Tracks the attempts that change real files, so that a later run can wait for those of a killed run."""
+"""Tracks the attempts that change real files, to protect later runs from those of a killed run.
 
+A run in the same directory waits for them. For all other runs, their open files are marked.
+"""
+
+import asyncio
 import itertools
 from collections.abc import Callable
 
@@ -7,6 +11,9 @@ from recell.cluster.concurrency import run_concurrently
 from recell.execution.protocol import TaskId
 from recell.execution.worker.attempts import AttemptRecord, AttemptState
 from recell.execution.worker.claims import Claims
+from recell.execution.worker.orphan_marks import OrphanMarks, list_written_files
+
+MARK_INTERVAL = 0.5
 
 
 class Writers:
@@ -18,11 +25,13 @@ class Writers:
         self._node_id = node_id
         self._on_addition = on_addition
         self._writers: dict[AttemptRecord, tuple[TaskId, str, int]] = {}
+        self._has_writers = asyncio.Event()
 
     def add_writer(self, task_id: TaskId, directory: str, process_id: int) -> None:
         if record := self._claims.table.records.get(task_id):
             self._writers[record] = task_id, directory, process_id
             self.directories |= {directory}
+            self._has_writers.set()
             self._on_addition()
 
     def remove_finished(self) -> None:
@@ -39,6 +48,27 @@ class Writers:
         }
         are_abandoned = await run_concurrently(map(self._claims.has_run_ended, writers))
         return list(itertools.compress(writers.values(), are_abandoned))
+
+    async def mark_abandoned_files(self) -> None:
+        """Until cancelled, mark the files that running writers whose run has ended have open for writing."""
+        marks = OrphanMarks()
+        try:
+            while True:
+                if not self._writers:
+                    marks.set_marks([])
+                    self._has_writers.clear()
+                    await self._has_writers.wait()
+                await asyncio.sleep(MARK_INTERVAL)
+                running = [item for record, item in self._writers.items() if self._is_running(record)]
+                are_abandoned = await run_concurrently(
+                    self._claims.has_run_ended(item[0]) for item in running
+                )
+                process_ids = [process_id for *_, process_id in itertools.compress(running, are_abandoned)]
+                marks.set_marks(
+                    await asyncio.to_thread(list_written_files, process_ids) if process_ids else []
+                )
+        finally:
+            marks.set_marks([])
 
     def _is_running(self, record: AttemptRecord) -> bool:
         is_held = self._claims.table.records.get(self._writers[record][0]) is record

@@ -16,6 +16,7 @@ from recell.formats.volatility import VolatileKind, VolatileReason
 from recell.tracing.files.states import ABSENT, get_signature, get_status
 from recell.tracing.outputs.accounts import AccountError, is_foreign
 from recell.tracing.outputs.hidden_entries import remove_directory
+from recell.tracing.outputs.orphaned_files import detach_orphaned_writer
 from recell.tracing.outputs.update_gate import UpdateRequest, is_write_only_update
 from recell.tracing.recording.recorder import Recorder
 from recell.tracing.seccomp.kernel import read_process_fields
@@ -147,6 +148,8 @@ class StagingBoundary:
             if self.is_staging and path in self._updates and self._is_unused(path):
                 del self._updates[path]
             self.prepare_change(path)
+            if not (self.is_staging or flags & os.O_EXCL or self._recorder.outputs.is_determined(path)):
+                detach_orphaned_writer(path)
         elif flags & os.O_EXCL or self._recorder.outputs.is_determined(path) or is_write_only_update(flags):
             self.prepare_change()
 

@@ -20,6 +20,8 @@ from benchmarks.harness import RECELL_COMMAND, print_record, run_timed, summariz
 from tests.support.cluster import LocalCluster, wait_until
 
 SCENARIOS = ("edits", "share", "nested-share", "throughput", "no-op")
+# A backlog is cancelled after this many seconds, which limits the wait of an edit behind it.
+BACKLOG_TIMEOUT = 70.0
 WORK_SOURCE = """
 def work(duration):
     with open({log_path!r}, "a") as log:
@@ -177,7 +179,7 @@ class Deployment:
         """Time a map of tasks of 1.5 to 4.5 s, while another user edits, with pauses of 3 s."""
         self._measure_edit("script", "plain")
         previous_count, latencies = len(self._list_executions()), []
-        with self._start_backlog("frank", 8, 3, spread=0.5) as backlog:
+        with self._start_backlog("frank", 8, 3, spread=0.5, timeout=3600) as backlog:
             while backlog.poll() is None:
                 with contextlib.suppress(subprocess.TimeoutExpired):
                     backlog.wait(3)
@@ -211,7 +213,7 @@ class Deployment:
         tasks_per_slot: int,
         duration: float,
         spread: float = 0.0,
-        timeout: float = 3600.0,
+        timeout: float = BACKLOG_TIMEOUT,
         function_name: str = "run_backlog_task",
     ) -> Iterator[subprocess.Popen[str]]:
         """The function is new to the cluster. Leaving the context interrupts its tasks."""

@@ -25,7 +25,7 @@ were not alternated.
 | Each worker shuffles its rotation | 31, 400 | 1,000 | 0.26 | 1.59 | 1.75 |
 | Home workers and lease sizes from the queue (a751697) | 32, 400 | 1,000 | 0.27 | 1.04 | 1.89 |
 
-At first an edit waited until 60 new users, all with no recent lease, had received one each.
+[fair-shares.md](fair-shares.md) has since replaced the lease counts with slot-seconds. At first an edit waited until 60 new users, all with no recent lease, had received one each.
 
 The remaining 7 s was blamed on store nodes that were busy with lookups. That was wrong, and the larger cluster
 showed it: the maximum followed the number of queues. All workers were woken in the same order and kept it, so

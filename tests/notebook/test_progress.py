@@ -52,6 +52,16 @@ def test_kernel_shows_a_failure_while_other_tasks_run(cluster, tmp_path):
         kernel.execute_cell("%recell cancel")
 
 
+def test_kernel_shows_a_notice_while_its_cell_waits(cluster, tmp_path):
+    with start_kernel(tmp_path, {}) as kernel:
+        kernel.send_cell(
+            "from recell.client.session import find_session\n"
+            "find_session().notify('waiting for a writer')\ninput()"
+        )
+        wait_for_display(kernel, "waiting for a writer")
+        kernel.client.input("")
+
+
 def test_run_reports_an_outage(create_cluster, tmp_path):
     cluster, project = create_cluster(stores=2, workers=0), Project(tmp_path)
     project.write_notebook([FAILING_TASK, "invert.submit(1).result()"])

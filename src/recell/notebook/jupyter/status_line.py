@@ -107,8 +107,8 @@ class StatusLine:
         start_time = time.monotonic()
         while not self._is_finished.is_set():
             await asyncio.sleep(REFRESH_INTERVAL)
-            has_tasks = self.tasks and self.tasks.batches
-            if self._display_id or has_tasks or describe_file_activity() or describe_outage():
+            has_news = (self.tasks and self.tasks.batches) or self._list_pending_notices()
+            if self._display_id or has_news or describe_file_activity() or describe_outage():
                 self.show_progress(self.tasks, time.monotonic() - start_time)
 
     def _display_line(self, text: str, markup: str, notices: list[str], metadata: dict[str, Any]) -> None:

@@ -159,7 +159,10 @@ def test_fallback_of_a_task_that_cannot_repeat_becomes_an_error(site):
     assert {path.read_text() for path in site.root.glob("project/*.log")} == {"x"}
 
 
-@pytest.mark.parametrize("statement", ["1 / 0", "open('../inputs/absent')", "open('../inputs')"])
+@pytest.mark.parametrize(
+    "statement",
+    ["1 / 0", "open('../inputs/absent')", "open('../inputs')", "import h5py; h5py.File('../inputs/absent')"],
+)
 def test_bug_in_a_task_runs_once_and_names_its_worker(site, statement):
     site.mount_on_sick_worker("inputs")
     fault_count = site.get_queue_metric("worker_faults_total")

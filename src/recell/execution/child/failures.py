@@ -45,10 +45,8 @@ def name_system_error(causes: Sequence[BaseException], absent_paths: Collection[
     A file of `absent_paths` is none: the client can tell without another attempt whether it should exist.
     """
     for cause in causes:
-        if isinstance(cause, FileNotFoundError) and isinstance(cause.filename, str | bytes | os.PathLike):
-            path = os.path.abspath(os.fsdecode(cause.filename))
-            if any(f"{path}/".startswith(f"{item}/") for item in absent_paths):
-                return ""
+        if isinstance(cause, FileNotFoundError) and _concerns_any_path(cause, absent_paths):
+            return ""
         if isinstance(cause, OSError) and cause.errno and cause.errno not in _ARGUMENT_ERRORS:
             return f"OSError {cause.errno}"
         if isinstance(cause, MemoryError) or (
@@ -56,6 +54,15 @@ def name_system_error(causes: Sequence[BaseException], absent_paths: Collection[
         ):
             return type(cause).__name__
     return ""
+
+
+def _concerns_any_path(error: FileNotFoundError, paths: Collection[str]) -> bool:
+    """Native libraries, such as h5py and pyarrow, name the file only in the message."""
+    if not isinstance(error.filename, str | bytes | os.PathLike):
+        message = str(error)
+        return any(name and name in message for name in map(os.path.basename, paths))
+    path = os.path.abspath(os.fsdecode(error.filename))
+    return any(f"{path}/".startswith(f"{item}/") for item in paths)
 
 
 def _format_value(value: object) -> str:

@@ -48,6 +48,7 @@ class QueueDriver:
         timeout=None,
         parent_attempt_id=b"",
         charged_user="",
+        **call_fields,
     ):
         group = protocol.EncodedGroup(group_id, "f", environment or {}, 0, True, b"data", timeout=timeout)
         self.batch_count += 1
@@ -60,6 +61,7 @@ class QueueDriver:
                 call_id,
                 (affinities or {}).get(number),
                 [Ancestor(0, parent_attempt_id, charged_user)] if parent_attempt_id or charged_user else (),
+                **call_fields,
             )
             for call_id, number in enumerate(numbers, first_id)
         ]

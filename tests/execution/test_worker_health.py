@@ -89,6 +89,21 @@ def test_failure_is_final_on_its_own_worker_if_no_other_becomes_free():
     assert len(driver.outcomes["alice"]) == 1
 
 
+@pytest.mark.parametrize(("excluded_workers", "expected"), [((), ["a1"]), (("a1",), [])])
+def test_task_returns_to_an_avoided_worker_unless_that_lacks_its_input(excluded_workers, expected):
+    driver = HealthDriver("b1", "a1")
+    driver.submit_calls("bob", [1], avoided_workers=("a1",), excluded_workers=excluded_workers)
+    driver.answer_lookups()
+    for _ in range(3 * int(STRICT_EXCLUSION_DURATION)):
+        driver.queue.record_heartbeat("b1")
+        driver.queue.advance_time(1)
+    assert driver.list_takers("a1") == expected
+    if excluded_workers:
+        driver.queue.remove_worker("b1")
+        driver.queue.advance_time(0.1)
+        assert driver.list_takers("a1") == ["a1"]
+
+
 def test_retry_avoids_its_worker_only_briefly():
     driver = HealthDriver("a1", "b1")
     driver.complete_attempts("a1", protocol.TaskFailure(TASK_ID, Failure("killed"), crashed=True))

@@ -40,19 +40,22 @@ class SickWorkers:
     def __init__(self, client: StoreClient) -> None:
         self._client = client
         self._avoided_workers: dict[tuple[int, int], tuple[str, ...]] = {}
+        self._lacking_workers: dict[int, set[str]] = {}  # Those that have lacked a path, by batch.
         self._local_paths: set[str] = set()  # Those that this machine has, and no worker that was asked.
 
     def apply_avoidance(self, batch: Batch, indices: list[int], calls: list[Call]) -> None:
-        """Set `avoided_workers` in the `calls` of the tasks at `indices`."""
+        """Set `avoided_workers` and `excluded_workers` in the `calls` of the tasks at `indices`."""
+        lacking_workers = self._lacking_workers.get(batch.sequence_number, set())
         for index, call in zip(indices, calls, strict=True) if self._avoided_workers else ():
             call.avoided_workers = self._avoided_workers.get((batch.sequence_number, index), ())
+            call.excluded_workers = tuple(filter(lacking_workers.__contains__, call.avoided_workers))
 
     async def review_outcomes(
         self, batch: Batch, indices: list[int], doubtful: dict[int, Failed | Volatile], submission_time: float
     ) -> tuple[Outcomes, list[int]]:
         """Return the final outcomes, and the keys of `doubtful` whose tasks should run on another worker."""
         origins = {key: _get_origin(outcome) for key, outcome in doubtful.items()}
-        missing_paths = await self._find_missing_paths(batch.name, origins, submission_time)
+        missing_paths = await self._find_missing_paths(batch, origins, submission_time)
         outcomes, repeated = Outcomes(), []
         for key, outcome in doubtful.items():
             if path := missing_paths.get(key):
@@ -70,7 +73,7 @@ class SickWorkers:
 
     async def record_mismatches(self, candidates: list[Candidate]) -> None:
         """The saved results of `candidates` saw other inputs than this client. Avoid their workers."""
-        origins: dict[str, dict[int, Origin]] = {}
+        origins: dict[Batch, dict[int, Origin]] = {}
         for key, candidate in enumerate(candidates):
             if candidate.worker and candidate.changes:
                 batch = candidate.batch
@@ -80,9 +83,9 @@ class SickWorkers:
                     context.absent_inputs.update(_convert_to_absent(candidate.changes, mapper))
                 changes = [item for item in candidate.changes if item.state == ABSENT]
                 absent_inputs = _convert_to_absent(changes, mapper)
-                origins.setdefault(batch.name, {})[key] = Origin(candidate.worker, absent_inputs, True)
-        for task_name, task_origins in origins.items():
-            await self._find_missing_paths(task_name, task_origins, math.inf)
+                origins.setdefault(batch, {})[key] = Origin(candidate.worker, absent_inputs, True)
+        for batch, batch_origins in origins.items():
+            await self._find_missing_paths(batch, batch_origins, math.inf)
 
     def _avoid_worker(self, batch: Batch, index: int, node_id: str) -> bool:
         """Keep task `index` away from `node_id`. Return False if that has been tried often enough."""
@@ -93,7 +96,7 @@ class SickWorkers:
         return True
 
     async def _find_missing_paths(
-        self, task_name: str, origins: dict[int, Origin], submission_time: float
+        self, batch: Batch, origins: dict[int, Origin], submission_time: float
     ) -> dict[int, str]:
         """For each of `origins`, return a path that only its worker lacks, or "". That is a fault of it."""
         if context := get_task_context():  # This process may be on that worker, so its own client checks too.
@@ -102,9 +105,11 @@ class SickWorkers:
         missing_paths: dict[int, str] = {}
         for node_id in {origins[key].worker for key in path_lists}:
             keys = [key for key in path_lists if origins[key].worker == node_id]
-            request = PathComparison(node_id, task_name, [path_lists[key] for key in keys])
+            request = PathComparison(node_id, batch.name, [path_lists[key] for key in keys])
             paths, local_paths = await self._client.call_any(COMPARE_WORKER_PATHS, request)
             self._local_paths.update(local_paths)
+            if any(paths):
+                self._lacking_workers.setdefault(batch.sequence_number, set()).add(node_id)
             missing_paths.update(zip(keys, paths, strict=True))
         return missing_paths
 

@@ -64,7 +64,8 @@ class Call(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     `affinity` is a hash that identifies some input data, and its size in bytes. Calls with one hash prefer
     the same worker, whose page cache then has the data.
     A call that `is_resubmitted` may have another attempt. It runs on one of the `avoided_workers`, which are
-    node ids, only if no other worker can run it.
+    node ids, only if no other worker becomes free. `excluded_workers` are those of them that are known to
+    lack one of its inputs. They get it only if no other worker can run it at all.
     """
 
     key: Key
@@ -75,6 +76,7 @@ class Call(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     ancestors: Sequence[Ancestor] = ()
     is_resubmitted: bool = False
     avoided_workers: Sequence[str] = ()
+    excluded_workers: Sequence[str] = ()
 
 
 class Saved(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):

@@ -90,8 +90,15 @@ class WorkerHealth:
             ]
         return next((item for item in exclusions if self.is_satisfiable(item, lane)), None)
 
+    def choose_permanent_exclusion(self, lane: Lane, node_ids: Collection[str]) -> Exclusion | None:
+        """Return the exclusion of `node_ids`, on which a task is certain to fail, if it leaves a worker."""
+        exclusion = Exclusion(frozenset(node_ids), is_strict=True, is_permanent=True)
+        return exclusion if node_ids and self.is_satisfiable(exclusion, lane) else None
+
     def is_expired(self, exclusion: Exclusion, lane: Lane, wait_time: float) -> bool:
         """Workers that run other calls of `lane` will come for these. Others may be busy indefinitely."""
+        if exclusion.is_permanent:
+            return False
         if not exclusion.is_strict:
             return wait_time > RETRY_EXCLUSION_DURATION
         return wait_time > STRICT_EXCLUSION_DURATION and not any(item.running_count for item in lane.batches)

@@ -26,6 +26,7 @@ class Exclusion(NamedTuple):
     hosts: frozenset[str] = frozenset()
     is_strict: bool = False
     avoids_suspects: bool = False
+    is_permanent: bool = False
 
     def allows(self, worker: "WorkerRecord", lane: "Lane") -> bool:
         info = worker.info

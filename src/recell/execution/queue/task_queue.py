@@ -473,6 +473,7 @@ class TaskQueue:
                     [(task_id, call)] = waiter.calls.items()
                     if is_expired or not self._enqueue_repeat(task_id, call, lane):
                         self.health.waive_confirmation(task, lane)
+                        task.exclusion = self.health.choose_permanent_exclusion(lane, call.excluded_workers)
                         self.table.set_state(task, _QUEUED)
 
     def _assign_route(self, holder: WorkerRecord | None, route: Route) -> None:

@@ -271,7 +271,7 @@ KNOWN_CACHES = dict.fromkeys(_EXEMPT_PACKAGES, ".") | {
     "warnings": "_filters_version _onceregistry filters onceregistry",
     "xarray": """
         .backends.file_manager FILE_CACHE OPTIONS _PickleWorkaround._initialized
-        _PickleWorkaround.flush_only_netcdf_file _cached_duck_array_modules
+        _PickleWorkaround.flush_only_netcdf_file _ReentrantLock.* _cached_duck_array_modules
         """,
     "xclim": "OPTIONS _builtin_indicator_classes",
     "xml": "_cache",

@@ -4,7 +4,7 @@ Promise: docs/security.md fails only work that reads a withheld variable.
 Trigger: the author loads DATABASE_URL from `.env`, and the edited cell buffers geopandas points in memory. With
 `--api-key`, the variable is API_KEY and the cell uses rasterio. The bundle includes the inputs.
 Cause: every match of `select_variables` counted as a read, such as DATABASE_* for the file name of
-`pyproj/database.*.so`. API_KEY is among GDAL's constants, so the partner must accept that variable.
+`pyproj/database.*.so`. API_KEY is among GDAL's constants, but only as an open option.
 Control: the variable has another name.
 """
 
@@ -41,8 +41,6 @@ def run_scenario(workspace, is_control):
     author.require_command("export", "lab/heat", workspace.root / "bundle", "--allow-env=*", "--with-inputs")
     partner.require_command("import", workspace.root / "bundle", "-o", partner.directory)
     replace_text(partner.directory / "heat.ipynb", "threshold = 1", "threshold = 2")
-    if "--api-key" in sys.argv:
-        partner.environment["RECELL_ACCEPTED_INPUTS"] = VARIABLE_NAME
     run = partner.run_notebook(partner.directory / "heat.ipynb")
     expected, actual = (0, "2"), (run.returncode, run.stdout.strip())
     return expected, actual, actual == expected

@@ -27,6 +27,12 @@ PACKAGE_PREFIX, PROGRAM_PREFIX, LIBRARY_PREFIX = "package ", "program ", "librar
 SOURCE_PREFIX = "source "
 # Shell loops export names such as N, and most of the large binaries in these places have such a constant.
 _SYSTEM_BINARY = re.compile(r"/(usr/)?(s?bin|lib)|.*/(site|dist)-packages/")
+# `module load` exports these for compilers and build scripts. The libraries do not read them.
+_BUILD_VARIABLE = re.compile(
+    r"(HDF5|NETCDF|GDAL|PROJ|GEOS)(_C|_CXX|_FORTRAN)?_(ROOT|DIR|HOME|BASE|VERSION|INC|INCDIR|INCLUDE|LIBDIR)"
+)
+# Besides audited packages, these have compiled code that reads no variable without an underscore.
+_GDAL_PACKAGES = ("rasterio", "fiona", "osgeo")
 
 VARIABLE_DIGEST_SIZE = 16
 VARIABLE_KINDS = frozenset({ObservationKind.LIBRARY_VARIABLES, ObservationKind.BINARY_VARIABLES})
@@ -88,6 +94,18 @@ class LibraryInputs:
         )
         return msgspec.msgpack.encode(dict(zip(names, digests, strict=True)))
 
+    def get_present_state(self, observation: Observation) -> bytes:
+        """As `get_state`. A saved variable that the subject does not cover keeps its saved digest."""
+        kind, subject = observation.kind, observation.subject
+        state = self.get_state(kind, subject)
+        if kind not in VARIABLE_KINDS or state == observation.state:
+            return state
+        digests = decode_variable_digests(observation)
+        for name in self.select_read_variables(kind, subject, digests.keys()):
+            del digests[name]
+        digests |= msgspec.msgpack.decode(state, type=dict[str, bytes])
+        return msgspec.msgpack.encode(dict(sorted(digests.items())))
+
     def rebase_options(self, item: Observation) -> Observation:
         """Return a task's observation `item` as an input of the work that submitted it under this view.
 
@@ -104,16 +122,25 @@ class LibraryInputs:
         if kind is ObservationKind.LIBRARY_VARIABLES:
             patterns = subject.split()
             prefixes = tuple(pattern[:-1] for pattern in patterns if pattern.endswith("*"))
-            return {name for name in names if name in patterns or name.startswith(prefixes)}
+            return {
+                name
+                for name in names
+                if name in patterns or (name.startswith(prefixes) and not _BUILD_VARIABLE.fullmatch(name))
+            }
+        package = subject.partition(" ")[2] if subject.startswith((SOURCE_PREFIX, PACKAGE_PREFIX)) else ""
+        is_known_package = package and (is_audited(package) or package in _GDAL_PACKAGES)
+        if is_known_package or package in NATIVE_VARIABLES:
+            names = [name for name in names if not _BUILD_VARIABLE.fullmatch(name)]
         if subject.startswith(SOURCE_PREFIX):
-            package, names = subject.removeprefix(SOURCE_PREFIX), set(names)
+            names = set(names)
             selected = select_source_variables(package, names)
             if package not in NATIVE_VARIABLES:
                 selected |= self.select_read_variables(kind, PACKAGE_PREFIX + package, names)
             return selected
-        if subject.startswith(PACKAGE_PREFIX) and is_audited(subject.removeprefix(PACKAGE_PREFIX)):
+        if is_known_package:
             # GDAL and PROJ contain words such as PROJECT and GROUP, which logins set.
-            names = [name for name in names if "_" in name]
+            # API_KEY is an open option of GDAL's drivers, whose variables are PL_API_KEY and the like.
+            names = [name for name in names if "_" in name and name != "API_KEY"]
         paths = find_binaries(subject, self._view)
         paths += list_shared_libraries(paths, self._view.environ)
         return {
@@ -125,7 +152,7 @@ class LibraryInputs:
 
     def describe_change(self, observation: Observation) -> str:
         kind, subject = observation.kind, observation.subject
-        states = (observation.state, self.get_state(kind, subject))
+        states = (observation.state, self.get_present_state(observation))
         if kind is ObservationKind.DISTRIBUTION:
             return f"{subject} " + " -> ".join(version.decode() or "absent" for version in states)
         if kind is ObservationKind.OPTIONS:

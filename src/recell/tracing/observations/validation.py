@@ -327,7 +327,7 @@ class Validator:
                 case _ if kind in VARIABLE_KINDS and observation.signature == self._libraries.signature:
                     return observation.state
                 case _ if kind in LIBRARY_KINDS:
-                    return self._libraries.get_state(kind, subject)
+                    return self._libraries.get_present_state(observation)
                 case _:
                     subject = open_subject(subject, self._view)
                     return fetch_version(subject, kind == ObservationKind.URL_LISTING).encode()

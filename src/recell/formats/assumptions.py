@@ -1,6 +1,7 @@
 """What a bundle records about its author's files, besides the observations that an import assumes."""
 
 import os
+import re
 from collections.abc import Iterable
 
 import msgspec
@@ -24,9 +25,25 @@ class ListingNames(msgspec.Struct, array_like=True):
 
 
 class PartialDirectory(msgspec.Struct, array_like=True):
-    """In a bundle of release 0.3.0, `directory` holds inputs and entries that the run never saw."""
+    """In a bundle of release 0.3.0, `directory` holds inputs and entries that the run never saw.
+
+    Their names start with `prefix`, and continue with none of `excluded_characters`. `entry_type` is their
+    suffix, followed by a slash for a directory.
+    """
 
     directory: str
+    prefix: str
+    excluded_characters: str
+    entry_type: str
+
+    def may_match(self, pattern: str) -> bool:
+        """Return False only if the literal start or ending of `pattern` excludes these entries."""
+        start, ending = re.split(r"[*?[]", pattern)[0], re.split(r"[*?\]]", pattern)[-1]
+        has_prefix = self.prefix.startswith(start) or (
+            start.startswith(self.prefix) and start[len(self.prefix)] not in self.excluded_characters
+        )
+        suffix = os.path.splitext(f"name{ending}")[1]
+        return has_prefix and suffix in ("", self.entry_type.removesuffix("/"))
 
 
 class FileLayout(msgspec.Struct, omit_defaults=True):

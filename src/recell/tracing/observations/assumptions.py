@@ -314,7 +314,9 @@ class _InputPaths:
             path = mapper.to_path(split_listing_subject(listing.observation.subject)[0])
             self._unnamed_listings.setdefault(path, []).append(listing)
         self._unused_shapes = {mapper.to_path(name): item for name, item in layout.unused_shapes.items()}
-        self._partial_directories = {mapper.to_path(item.directory) for item in layout.partial_directories}
+        self._partial_directories = [
+            (mapper.to_path(item.directory), item) for item in layout.partial_directories
+        ]
         self._author_patterns: dict[str | None, list[str]] = {}
         all_listings = [*listings, *layout.output_listings, *(layout.empty_listings or ())]
         for directory, pattern, _ in map(split_listing_subject, all_listings):
@@ -389,7 +391,9 @@ class _InputPaths:
         while parent.strip("/") and parent not in self._absent_paths and not os.path.exists(parent):
             parent, name = os.path.split(parent)
             selector = glob.escape(name)
-        if parent == directory and directory in self._partial_directories:
+        if parent == directory and any(
+            path == directory and item.may_match(pattern) for path, item in self._partial_directories
+        ):
             entries = "entries"
         elif shapes := self._find_absent_shapes(parent, selector):
             entries = f"entries such as {os.path.join(parent, format_shape(shapes[0]))}"

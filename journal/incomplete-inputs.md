@@ -16,7 +16,7 @@ An assumption may restore the author's work. Work that executes fails if it touc
 | Option | Outcome |
 | --- | --- |
 | Suffix and common prefix, with exceptions (0.3.0) | Missed `*`, `*mask*` and the suffixes of outputs. Failed `*ssp5*` beside `docs`. |
-| Mark the directory, and fail every new pattern there | Sound, but a threshold edit that globs its own output `*_{threshold}.*` fails beside any README. That is the partner's main job (`test_unused_documents_do_not_fail_a_pattern_of_outputs`). Used only for bundles of 0.3.0, which lack anything better. |
+| Mark the directory, and fail every new pattern there | Sound, but a threshold edit that globs its own output `*_{threshold}.*` fails beside any README. That is the partner's main job (`test_unused_documents_do_not_fail_a_pattern_of_outputs`). At first it was used for bundles of 0.3.0; see the last section. |
 | Export the names | Exact, but discloses files that the run never saw, also in the parents of inputs. |
 | Export shapes (chosen) | The suffix and the punctuation, with masks for letters and digits. A pattern is widened to match the masks. |
 
@@ -42,7 +42,7 @@ The export now marks the writer's. A reader task matches only if an earlier cell
 
 `getenv` cannot be observed. Failing every program while any variable is withheld would fail each `cdo` call of a partner whose author has a `.env` file. Counting all that makes a variable an input had
 [failed ordinary edits](bugs/unrelated-secret-failed-partner-edit.md), because `pyproj/database.so` counted for `DATABASE_*`. Compiled code now counts as a reader if the variable's whole name is among its constants.
-That keeps the `DATABASE_URL` edit working. GDAL does contain `API_KEY`, so an edit that uses rasterio fails until the partner accepts that variable (`unrelated_secret_fails_partner_edit.py --api-key`, one run). A name that compiled code assembles is still missed, unless its prefix is listed for the library or is the name of the program.
+That keeps the `DATABASE_URL` edit working. GDAL does contain `API_KEY`, so an edit that used rasterio failed until the partner accepted that variable (`unrelated_secret_fails_partner_edit.py --api-key`, one run). A name that compiled code assembles is still missed, unless its prefix is listed for the library or is the name of the program.
 
 ## Times
 
@@ -59,3 +59,20 @@ Work that resolves or tests the copy of a link fails. A link that left the roots
 Recreating links to directories was rejected, because the target would be another incomplete directory. Modes and hard links are not reproduced, as for any reused output.
 
 No time was measured for these checks. They run only under an import.
+
+## An independent test with a cluster login
+
+An author's shell had 27 variables of a typical HPC login and its modules. The partner had another `PROJECT` and none of the others, and no inputs. Each case ran once.
+
+| Notebook | Before | Cause | Now |
+| --- | --- | --- | --- |
+| xarray with netCDF and Zarr | `export` needed three `--allow-env`. The unedited run failed with "no files to open", also from a bundle of 0.3.0. | `HDF5_*` and `NETCDF_*` selected `HDF5_DIR`, `HDF5_ROOT` and `NETCDF_ROOT`. | No option. The unedited run and a threshold edit pass, from both bundles and in Jupyter. |
+| rasterio in tasks | Five `--allow-env`. The unedited run failed with an `IndexError`, as in 0.3.0. | `PROJECT`, `ACCOUNT`, `MACHINE` and `SYSTEM` are words in rasterio's libraries, and `GDAL_ROOT` has the prefix. The rule for underscores covered only audited packages. | No option, and the unedited run passes. |
+| rasterio with `API_KEY` in `.env` | An edit failed. | The constant is an open option. In the sources of GDAL's Planet drivers the variable is `PL_API_KEY`, and a search of public code found no `CPLGetConfigOption("API_KEY"`. | That name does not count. |
+| A threshold edit globs `hot_20*.png` beside a README, with a bundle of 0.3.0 | It failed. | The whole directory was marked. | The saved prefix and suffix exclude the README. That is exact for the entries that 0.3.0 described, and has none of its guesses. |
+
+I considered assuming every library variable of the author's that the partner lacks. An edit that deletes `os.environ["GDAL_CACHEMAX"] = ...` would then restore stale work, and a differing `PROJECT` would still rerun.
+So the build variables of five libraries are listed instead. The wheels' binaries contain four such names (`HDF5_INCDIR`, `HDF5_LIBDIR`, `NETCDF_VERSION`, `GEOS_VERSION`); I take them for build metadata, and did not trace `getenv`.
+A saved digest of a variable that no longer counts is ignored, so results of 0.3.0 stay reusable.
+
+Neither failure named the absent input, because the check ran only for cells that succeeded. A failed cell now gets a note.

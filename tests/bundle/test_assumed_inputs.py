@@ -317,3 +317,23 @@ def test_partner_adds_many_files_to_a_listing_without_names(author, partner):
     for index in range(65):
         partner.write_file(f"data/new-{index}.bin", "")
     assert partner.run().texts[-1] == "71\n"
+
+
+def test_cell_that_raises_names_the_absent_input(author, partner):
+    author.write_file("data/1990.bin", "1")
+    author.run(["import glob", "print(glob.glob('data/*.bin')[0])"])
+    share_notebook(author, partner)
+    result = partner.run(["import glob", "print(glob.glob('data/*.bin')[-1])"], exit_code=1)
+    assert "IndexError" in (output := result.process.stdout + result.process.stderr)
+    assert f"may have failed because it depends on {partner.directory}/data" in output
+
+
+@pytest.mark.xfail(strict=True, reason="the state of rasterio is rebuilt by replaying the cells that used it")
+def test_edit_that_uses_rasterio_needs_no_raster_of_an_earlier_cell(author, partner):
+    pytest.importorskip("rasterio")
+    author.write_file("elevation.asc", "ncols 1\nnrows 1\nxllcorner 0\nyllcorner 0\ncellsize 1\n7\n")
+    reader = "import rasterio\nwith rasterio.open('elevation.asc') as file:\n    heights = file.read(1)"
+    source = "print(rasterio.crs.CRS.from_epsg(4326), (heights > {}).sum())"
+    author.run([reader, source.format(10)])
+    share_notebook(author, partner)
+    assert partner.run([reader, source.format(5)]).texts[-1] == "EPSG:4326 1\n"

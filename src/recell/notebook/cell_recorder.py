@@ -280,6 +280,10 @@ class CellRecorder:
                     min([*missed.values(), *map(describe_absent_file, recreated)])
                 )
                 self._shell.showtraceback((type(error), error, None), exception_only=True)
+        elif not isinstance(self._shell.cell_error, AbsentInputError | KeyboardInterrupt) and (
+            missed := assumptions.find_missed_inputs(self._list_searches(cell, log), cell.view)
+        ):
+            self._session.notify(f"The cell may have failed because {min(missed.values())}")
         if recreated:  # Also if the cell raised, because the next run would take them for the inputs.
             remove_files(list(filter(os.path.isfile, recreated)), backups)
         if is_invalid := isinstance(self._shell.cell_error, AbsentInputError):

@@ -25,3 +25,6 @@ would change each other's input, and a worker under a service account cannot wri
 **Failed attempt.** A task stopped staging when it opened such a file, so that nothing was saved. The script passed. But four tasks that write
 `~/.modelrc` then all ran again after an edit of the next cell, and their files would stay on a worker that does not share the home directory.
 It was undone.
+
+**Independent test.** Tasks that read an input passed with the default caches of matplotlib, pooch, cartopy, numba, astropy and requests-cache, with Dask, and with an appended log. They fail, and name the remedies, with a cache
+that the user puts into a hidden directory outside `~/.cache` (pooch, `joblib.Memory`, fsspec's `filecache`), and with `~/.python_history`. A small downloaded text cannot be told from a downloaded token, so the rule stays.

@@ -34,3 +34,11 @@ My first version failed one probe: a source that a later cell deletes. The expor
 
 **Cost.** An export that lacks a source, as from another directory, withholds even a public URL, and warns. A check reads the source files for each URL, beside its HTTP request; not measured.
 A token stays plain if its source is a binary file, a text of over 64 KiB, a program's own storage, or beyond the first 16 files. Entries of earlier releases keep their plain URLs, and stay reusable.
+
+**Independent test.** With a marker token, a colleague reused the work through nested tasks, Dask and Jupyter, and a changed remote file reran it. Three faults appeared:
+
+| Case | Fault | Now |
+| --- | --- | --- |
+| A cell reads a key from `.env`, and a public URL | The exporter's shell lacks the key, so the URL was withheld and the partner's edit failed. 0.3.0 was right. | `loaded_variables.py` finds the value in the files that the loading cell read, by its saved digest. |
+| A local module reads the variable at import, or a cell passes the URL to a task | The store had the plain URL: the requesting work had not read the variable. | A variable whose value of 16 or more characters occurs in the URL is a source. |
+| A module reads the token from a file at import, or a task uses the module's global | The store has the plain URL, or the value among the task's code. | Open: two expected failures of `test_token_that_a_module_read_at_import_is_not_saved`. |

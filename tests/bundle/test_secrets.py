@@ -359,6 +359,50 @@ def test_colleague_with_equal_inputs_checks_a_sealed_url(cluster, author, source
     assert secret.encode() not in read_stores(cluster)
 
 
+UNSEALED_FILE = pytest.mark.xfail(strict=True, reason="a file that an import read is no source of a URL")
+SAVED_GLOBAL = pytest.mark.xfail(strict=True, reason="a task's code is saved with the globals that it uses")
+
+
+@pytest.mark.parametrize(
+    ("token_source", "call"),
+    [
+        ("os.environ['API_TOKEN']", "read()"),
+        pytest.param("os.environ['API_TOKEN']", "recell.task(read).submit().result()", marks=SAVED_GLOBAL),
+        pytest.param("open('token.txt').read()", "read()", marks=UNSEALED_FILE),
+    ],
+    ids=["cell", "task", "file"],
+)
+def test_token_that_a_module_read_at_import_is_not_saved(cluster, author, token_source, call):
+    secret = f"s{os.urandom(16).hex()}"
+    author.environment["API_TOKEN"] = secret if "environ" in token_source else ""
+    author.write_file("token.txt", secret)
+    author.write_file("settings.py", f"import os\nTOKEN = {token_source}")
+    with run_http_server(bodies := {f"/{secret}": b"1"}) as url:
+        reader = f"def read(): return fsspec.filesystem('http').cat_file('{url}/' + settings.TOKEN)"
+        cells = ["import fsspec, recell, settings", reader, f"print({call})"]
+        author.run([*cells, "threshold = 1"])
+        colleague = author.copy_for_colleague()
+        assert colleague.run([*cells, "threshold = 2"]).executed == [4]
+        bodies[f"/{secret}"] = b"2"
+        assert colleague.run().texts[2] == "b'2'\n"
+    assert read_stores(cluster).count(secret.encode()) == 0
+
+
+def test_public_url_of_a_cell_that_reads_a_loaded_key_is_exported(author, partner, bundle_path):
+    secret = f"s{os.urandom(16).hex()}=="
+    author.write_file(".env", f"# Keys\nexport ARCHIVE_KEY='{secret}'  # until May\n")
+    with run_http_server({"/mean.txt": b"1"}) as url:
+        cells = [
+            "import fsspec, os\nos.environ['ARCHIVE_KEY'] = open('.env').read().split(chr(39))[1]",
+            f"assert os.environ['ARCHIVE_KEY']\nprint(fsspec.filesystem('http').cat_file('{url}/mean.txt'))",
+        ]
+        author.run(cells)
+        author.run_command("export", author.name, bundle_path, "--allow-env=ARCHIVE_KEY")
+        partner.run_command("import", bundle_path, "--name", partner.name, "-o", partner.directory)
+        assert partner.run().executed == []
+    assert read_bundle(bundle_path).count(secret.encode()) == 0
+
+
 def test_url_from_a_deleted_intermediate_is_planned_shown_and_exported(author, partner, bundle_path):
     with run_http_server({"/mean.txt": b"1"}) as url:
         writer = f"import fsspec, os, pathlib\npathlib.Path('url.txt').write_text('{url}/mean.txt');"

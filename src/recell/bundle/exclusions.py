@@ -1,10 +1,12 @@
 """Rewriting records so that exclusions and the values of earlier runs do not leave the site."""
 
+import asyncio
 import fnmatch
 from collections.abc import Container, Iterable, Sequence
 
 from msgspec.structs import replace
 
+from recell.bundle.loaded_variables import find_loaded_values, list_unsaved_states
 from recell.bundle.module_paths import build_substitute_entries
 from recell.bundle.paths import is_confined
 from recell.bundle.private_urls import PrivateUrls
@@ -104,9 +106,7 @@ class Exclusions:
         self.private_urls.add_known_texts(exported)
         self.private_urls.add_written_files(records.effects)
         self._disclosure.add_cells(exported)
-        self.private_urls.views = [
-            replace(view, roots=source.roots | view.roots, environ=item) for item in self._disclosure.environs
-        ]
+        self.private_urls.views = await self._list_decrypting_views(records, view)
         cells = [await self.private_urls.redact_reasons(cell) for cell in cells]
         for item in rewritten_source.guarded_files:
             item.inputs = await self._redact_observations(item.inputs)
@@ -172,6 +172,19 @@ class Exclusions:
             for item, observations, content in zip(affected, lists, contents, strict=True)
         }
         return [replacements.get(item, item) for item in entries]
+
+    async def _list_decrypting_views(self, records: CheckpointRecords, view: View) -> list[View]:
+        """Return the exporter's `view` with each environment that the run's work may have had."""
+        view, environs = replace(view, roots=records.source.roots | view.roots), self._disclosure.environs
+        pairs = zip(records.checkpoint.cells, records.cells, strict=True)
+        loaders = [(entry, cell) for entry, cell in pairs if list_unsaved_states(cell)]
+        stored = await self._load_observations([entry for entry, _ in loaders], [])
+        changes: list[dict[str, str]] = [{}]
+        for entry, cell in loaders:
+            observations = stored.get(entry.observations, ())
+            if values := await asyncio.to_thread(find_loaded_values, cell, observations, view):
+                changes.append(changes[-1] | values)
+        return [replace(view, environ=environ | values) for values in changes for environ in environs]
 
     async def _load_observations(
         self, entries: list[Entry], required: list[Content]

@@ -50,6 +50,15 @@ def list_unsaved_variables(settings: Iterable[tuple[str, bytes]]) -> list[str]:
     )
 
 
+def decode_unsaved_variables(settings: Iterable[tuple[str, bytes]]) -> dict[str, bytes]:
+    """Return the states of the environment variables of which `settings` hold only a digest."""
+    return {
+        get_variable_name(name): value.removeprefix(_DIGEST_TAG)
+        for name, value in settings
+        if is_variable_setting(name) and value.startswith(_DIGEST_TAG)
+    }
+
+
 def decode_variables(settings: Iterable[tuple[str, bytes]]) -> dict[str, str]:
     """Return the environment variables whose values `settings` hold."""
     return {

@@ -2,7 +2,8 @@
 
 Work can only have taken such a token from an input of which the store has a digest: an environment variable
 or a small text file. The URL is encrypted under the contents of those inputs, which are its sources. Whoever
-may reuse the work has equal inputs, and so the key.
+may reuse the work has equal inputs, and so the key. A variable whose long value occurs in the URL is a source
+too: an earlier cell, the import of a module or the caller of a task may have read it.
 
 A sealed subject has three lines: the origin, the sources as JSON, and the ciphertext.
 """
@@ -20,13 +21,15 @@ from msgspec.structs import replace
 from recell.formats.digest import hash_parts
 from recell.formats.file_locks import open_preserving_locks
 from recell.formats.trace import Observation, ObservationKind, View
-from recell.tracing.environment.variables import is_host_variable
+from recell.tracing.environment.variables import is_host_variable, is_session_variable
 from recell.tracing.locations.paths import PathMapper
 from recell.tracing.observations.urls import HTTP_PREFIXES, VersionUnavailableError, describe_url
 from recell.tracing.scope import suspend_tracing
 
 MAX_CREDENTIAL_FILE_SIZE = 64 * 1024
 MAX_SOURCE_FILE_COUNT = 16
+# A shorter value may occur in a URL by chance, and a colleague who lacks it would repeat the work.
+MIN_QUOTED_VALUE_LENGTH = 16
 
 _Source = tuple[ObservationKind, str]
 # The URLs that this process has decrypted, by sealed subject. A cell seals those of its tasks again.
@@ -84,6 +87,7 @@ def seal_urls(
         if has_changed_input:
             return observations.difference(plain_urls)
         sources = list(_iterate_sources(observations.intersection(own), view)) if plain_urls else []
+        sources += sorted(_find_quoted_variables(plain_urls.values(), view).difference(sources))
         key = _derive_key(sources, view, {})
         return observations.difference(plain_urls).union(
             replace(item, subject=_seal_url(url, sources, key) if sources else url)
@@ -117,15 +121,26 @@ def _iterate_sources(observations: Collection[Observation], view: View) -> Itera
     mapper = PathMapper(view)
     files = [item for item in inputs if item[0] is ObservationKind.FILE]
     files.sort(key=lambda item: "/." not in item[1])  # Hidden files come first.
-    texts = (item for item in files if _read_small_text(mapper.to_path(item[1]) or ""))
+    texts = (item for item in files if read_small_text(mapper.to_path(item[1]) or ""))
     yield from itertools.islice(texts, MAX_SOURCE_FILE_COUNT)
+
+
+def _find_quoted_variables(urls: Iterable[str], view: View) -> set[_Source]:
+    """Return the variables whose values occur in the path or query of `urls`. A path is no token."""
+    text = "\n".join(url.partition("://")[2].partition("/")[2] for url in urls)
+    return {
+        (ObservationKind.ENVIRONMENT_VARIABLE, name)
+        for name, value in view.environ.items()
+        if len(value) >= MIN_QUOTED_VALUE_LENGTH and value in text
+        if not (value.startswith("/") or is_session_variable(name))
+    }
 
 
 def _derive_key(sources: Iterable[_Source], view: View, file_contents: Mapping[str, bytes]) -> bytes:
     """The key depends on the contents themselves, so it does not follow from their saved digests."""
     mapper = PathMapper(view)
     contents = (
-        (file_contents.get(name) or _read_small_text(mapper.to_path(name) or ""))
+        (file_contents.get(name) or read_small_text(mapper.to_path(name) or ""))
         if kind == ObservationKind.FILE
         else os.fsencode(view.environ.get(name, ""))
         for kind, name in sources
@@ -133,7 +148,7 @@ def _derive_key(sources: Iterable[_Source], view: View, file_contents: Mapping[s
     return hash_parts(b"URL key", *contents)
 
 
-def _read_small_text(path: str) -> bytes:
+def read_small_text(path: str) -> bytes:
     """Return b"" for a file that is absent, binary or over MAX_CREDENTIAL_FILE_SIZE."""
     with suspend_tracing(), contextlib.suppress(OSError):
         if os.path.isfile(path) and (status := os.stat(path)).st_size <= MAX_CREDENTIAL_FILE_SIZE:

@@ -32,5 +32,20 @@ That costs no reuse, because the notebook has changed its own input.
 
 ## Costs
 
-A derived array does not record that its dataset was closed later. Plain Python then reads the new file, and recell has the cells execute first.
 A cell that reads such an array, and also opens the new file itself, is treated alike. The failed cell's own output and files stay, as after any error.
+
+## Closed datasets
+
+At first, a derived array did not show that its dataset had been closed later. That was taken for a rare cost. An independent test ran
+32 small xarray notebooks through threshold edits, with 0.3.0 and with the digest check. 26 behaved alike, among them touched, copied
+and linked inputs, 135 files, Zarr, task results and reopened intermediates. The other six all closed a chunked dataset and then rewrote its
+file, which is the only order that HDF5's lock allows. Each edit executed the opening cell and one more again, and printed its output twice.
+
+| Option | Result |
+| --- | --- |
+| Exempt a variable that has lost its file marks | Reasoned only. `data = data * 2` loses them too, and keeps the file open. |
+| Exempt a file that was rewritten in place | Reasoned only. Records do not say that, and it misses a removal before the write. |
+| **Record which variables a cell closed** | Chosen: `CellRecord.closed_datasets` |
+
+The running cell may have read a dataset before it closed it, so its close counts only if the file changed afterwards. Closing another
+dataset that the cell opened itself does not count. A record of 0.3.0 has no such field, so its cells execute once more.

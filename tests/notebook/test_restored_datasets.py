@@ -138,12 +138,49 @@ def test_closing_a_restored_chunked_dataset_keeps_the_replaced_file_of_another(p
 
 
 @pytest.mark.parametrize("order", [1, -1])
-def test_closed_chunked_dataset_reads_a_replacing_file_only_after_its_cell_executes(project, order):
+def test_closed_chunked_dataset_reads_a_replacing_file(project, order):
     project.run(CHUNKED_CELLS)
     statements = ["data.close()", "shutil.copy('b.nc', 'new.nc'); os.replace('new.nc', 'data/a.nc')"][::order]
-    result = project.run([*CHUNKED_CELLS, "\n".join(statements), PRINT_DOUBLED], exit_code=1)
-    assert VERSION_ERROR in result.process.stderr
-    assert project.run().texts[-1] == "60\n"
+    result = project.run([*CHUNKED_CELLS, "\n".join(statements), PRINT_DOUBLED])
+    assert result.texts[-1] == "60\n" and not {2, 3} & set(result.executed)
+
+
+REWRITTEN_CELLS = [
+    f"{IMPORTS}\nshutil.copy('data/a.nc', 'c.nc');",
+    "data = xr.open_dataset('c.nc', chunks={})",
+]
+CLOSE = "old = (data * 2).compute().chunk()\ndata.close()"
+REOPEN = "old.to_netcdf('c.nc')\nnew = xr.open_dataset('c.nc', chunks={})"
+
+
+@pytest.mark.parametrize(
+    "sources",
+    [
+        [CLOSE, REOPEN, "print(int((new + old).t.sum()), THRESHOLD)"],
+        ["data.attrs['a'] = 1", f"{CLOSE}\n{REOPEN}\ndata = new * 2", "print(int(data.t.sum()), THRESHOLD)"],
+        [f"{CLOSE}\n{REOPEN}\nprint(int((new + old).t.sum()), THRESHOLD)"],
+    ],
+    ids=["derived value", "rebound name", "one cell"],
+)
+def test_edit_after_the_rewrite_of_a_closed_dataset_executes_one_cell(project, sources):
+    for threshold in "12":
+        result = project.run([item.replace("THRESHOLD", threshold) for item in REWRITTEN_CELLS + sources])
+        assert result.texts[-1] == f"12 {threshold}\n"
+    assert result.executed == [2 + len(sources)]
+
+
+@pytest.mark.parametrize(
+    "sources",
+    [
+        [REPLACEMENTS["shell"], f"{PRINT_DOUBLED}\ndata.close()"],
+        [f"xr.load_dataset('data/a.nc')\nlen(data)\n{REPLACEMENTS['shell']}\n{PRINT_DOUBLED}"],
+        ["data = data * 2", REPLACEMENTS["shell"], PRINT],
+    ],
+    ids=["closed after the read", "other dataset closed", "rebound"],
+)
+def test_unclosed_chunked_dataset_does_not_read_a_replacing_file(project, sources):
+    project.run(CHUNKED_CELLS)
+    assert VERSION_ERROR in project.run([*CHUNKED_CELLS, *sources], exit_code=1).process.stderr
 
 
 def test_kernel_reads_the_new_file_after_a_rerun_of_the_opening_cell(project):

@@ -1,13 +1,16 @@
 """What identifies the files that live values have open."""
 
+import contextlib
 import contextvars
+import os
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.files import get_logical_path, reduce_file
 from recell.fingerprint.registry import Reduction
+from recell.formats.untraced_files import stat_untraced
 
 # With the logical path of a file, the entry of `global_names` that marks the variables that have it open.
 OPEN_FILE_PREFIX = "open file "
@@ -22,6 +25,8 @@ replacement_checks: weakref.WeakKeyDictionary[Any, Callable[[], bool]] = weakref
 early_replacement_checks: dict[Any, Callable[[], bool]] = {}
 # The file managers that the notebook has closed and not read since. Eviction from the cache does not count.
 closed_managers: weakref.WeakSet[Any] = weakref.WeakSet()
+# By absolute path, the `read_file_version` of each file of an earlier dataset when the cell closed it.
+closed_versions: dict[str, tuple[int, int] | None] = {}
 # The read-only file managers that a kernel has restored, and whose files may not be open.
 unopened_managers: weakref.WeakSet[Any] = weakref.WeakSet()
 # While a group is loaded, the paths of its closed chunked datasets.
@@ -32,6 +37,20 @@ def create_closed_manager(manager_class: type[Any]) -> Any:
     """Return an uninitialized member of `closed_managers`. Saved variables refer to this function by name."""
     closed_managers.add(manager := object.__new__(manager_class))
     return manager
+
+
+def read_file_version(path: str) -> tuple[int, int] | None:
+    """Return the inode number and the change time of the absolute `path`, if it exists."""
+    with contextlib.suppress(OSError):
+        status = stat_untraced(path)
+        return status.st_ino, status.st_ctime_ns
+    return None
+
+
+def record_closed_files(paths: Iterable[object]) -> None:
+    for path in paths:
+        if isinstance(path, str) and os.path.isabs(path):
+            closed_versions.setdefault(path, read_file_version(path))
 
 
 def reduce_held_file(path: str, encoder: Encoder) -> Reduction:

@@ -35,7 +35,7 @@ from recell.notebook.cell_execution import CellCapture, CellExecution
 from recell.notebook.cell_index import Miss, SavedCell, build_reads_tree, create_unindexed_cell
 from recell.notebook.cell_sequence import CellSequence, Step
 from recell.notebook.cell_source import CellSource
-from recell.notebook.dataset_versions import find_version_error, mark_replaced_inputs
+from recell.notebook.dataset_versions import find_version_error, mark_replaced_inputs, record_closed_datasets
 from recell.notebook.dependencies import join_phrases
 from recell.notebook.interpreter_state import InterpreterState
 from recell.notebook.invalid_files import CellFileChanges
@@ -63,7 +63,7 @@ from recell.notebook.replay.lineage import extend_lineages
 from recell.notebook.replay.unused_settings import find_unused_settings
 from recell.notebook.report import CellReport, TaskGroupReport, TaskReport
 from recell.notebook.reporting.task_explanations import explain_task_groups
-from recell.notebook.restored_datasets import opened_versions
+from recell.notebook.restored_datasets import opened_versions, reset_dataset_accesses
 from recell.notebook.saving.forced_execution import ForcedExecution, select_invalidation_markers
 from recell.notebook.state import Binding, Origin, State
 from recell.notebook.temporary_directories import record_exclusive_directories
@@ -182,7 +182,7 @@ class CellRecorder:
             assumptions, self._sequence.state, observations
         )
         self.prepare_process()
-        opened_versions.clear()
+        reset_dataset_accesses()
         history_names = provide_output_history(self.interpreter, self._sequence.steps, source)
         earlier_jobs = self.interpreter.background_work.list_writers()
         execution = CellExecution(self.interpreter, self._sequence.state, source)
@@ -329,6 +329,7 @@ class CellRecorder:
         )
         capture = cell.execution.capture_cell(messages, log, cell.view, self._session.file_view.digests)
         add_updated_inputs(capture.trace, updates)
+        record_closed_datasets(self._sequence, capture.initial_state, capture.record)
         observe_handles(
             capture.record,
             capture.initial_state,

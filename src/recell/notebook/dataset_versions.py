@@ -1,22 +1,28 @@
 """Fails a cell that read another version of a restored dataset's file than the one that was opened.
 
 The saved original of the dataset had its file open, and so kept reading it after its path was replaced or
-removed. A restored dataset, or a task that gets it, opens the path.
+removed. A restored dataset, or a task that gets it, opens the path. So does the original once it is closed.
 """
 
 from collections.abc import Container, Iterable, Iterator
 
 from recell.client.task_log import TaskLog
 from recell.fingerprint.files import get_file_states
-from recell.fingerprint.open_handles import DATASET_FILE_PREFIX, MAX_MARKED_FILE_COUNT
+from recell.fingerprint.open_handles import (
+    DATASET_FILE_PREFIX,
+    MAX_MARKED_FILE_COUNT,
+    closed_versions,
+    read_file_version,
+)
 from recell.formats.content import get_digest
 from recell.formats.module_names import get_package
 from recell.formats.records import load_record
 from recell.formats.trace import EffectKind, Effects, ObservationKind
 from recell.formats.volatility import VolatileKind
 from recell.notebook.cell_sequence import CellSequence
+from recell.notebook.records import CellRecord
 from recell.notebook.replay.errors import DatasetVersionError
-from recell.notebook.state import Binding
+from recell.notebook.state import Binding, State
 from recell.tracing.locations.paths import PathMapper, format_subject
 from recell.tracing.recording.access_log import AccessLog
 
@@ -34,16 +40,33 @@ def find_version_error(
     """
     if not (opened_versions or tasks.batches):
         return None
-    for binding in dict.fromkeys(filter(None, map(sequence.state.bindings.get, read_names))):
+    read_bindings = dict.fromkeys(filter(None, map(sequence.state.bindings.get, read_names)))
+    # This cell may have read a dataset before it closed it, unless the file changed only afterwards.
+    changed_paths = {path for path, item in closed_versions.copy().items() if read_file_version(path) != item}
+    closed_bindings = [item for item in read_bindings if _has_only_files(sequence, item, changed_paths)]
+    for step in sequence.steps:
+        closed_bindings += filter(None, map(step.origin.state.bindings.get, step.cell.record.closed_datasets))
+    for binding in read_bindings:
         lineage = _list_lazy_lineage(binding)
         origins = list(dict.fromkeys(item.origin for item in lineage if item not in live_bindings))
-        if origins and (digests := _load_opened_digests(sequence, lineage)):
+        unclosed = [
+            item for item in lineage if not any(_is_version_of(other, item) for other in closed_bindings)
+        ]
+        if origins and (digests := _load_opened_digests(sequence, unclosed)):
             for subject, state in _iterate_read_versions(sequence, digests, opened_versions, tasks):
                 if state != digests.get(subject, state):
                     return DatasetVersionError(
                         f"{format_subject(subject)} has changed since its dataset was opened", origins
                     )
     return None
+
+
+def record_closed_datasets(sequence: CellSequence, state: State, record: CellRecord) -> None:
+    """Set the `closed_datasets` of `record`, which has just executed after `state`."""
+    names = state.bindings.keys() & record.list_written_names() if closed_versions else ()
+    record.closed_datasets = sorted(
+        name for name in names if _has_only_files(sequence, state.bindings[name], closed_versions)
+    )
 
 
 def mark_replaced_inputs(sequence: CellSequence, read_names: Iterable[str], log: AccessLog) -> None:
@@ -64,6 +87,23 @@ def mark_replaced_inputs(sequence: CellSequence, read_names: Iterable[str], log:
             paths.keys() - sequence.files.get_outputs(step.cell for step in sequence.steps).keys()
         ):
             log.mark_volatile(format_subject(paths[path]), VolatileKind.CHANGED_INPUT)
+
+
+def _has_only_files(sequence: CellSequence, binding: Binding, paths: Container[str]) -> bool:
+    """Return whether `binding` has dataset files open, and all are among `paths`."""
+    subjects = _list_marked_files(binding) if paths else []
+    return bool(subjects) and all(
+        path in paths for path in map(PathMapper(sequence.session.file_view.get_view()).to_path, subjects)
+    )
+
+
+def _is_version_of(binding: Binding, earlier: Binding) -> bool:
+    """Return whether `binding` is `earlier`, or a later value of its variable with the same dataset files."""
+    return (
+        earlier.origin.position <= binding.origin.position
+        and not binding.group.variables.keys().isdisjoint(earlier.group.variables)
+        and set(_list_marked_files(binding)) == set(_list_marked_files(earlier))
+    )
 
 
 def _list_lazy_lineage(binding: Binding) -> list[Binding]:

@@ -203,6 +203,7 @@ class CellRecord(msgspec.Struct, omit_defaults=True):
     library_changes: dict[str, bytes] = {}
     used_libraries: list[str] = []
     logged_texts: dict[str, str] = {}
+    closed_datasets: list[str] = []  # The variables whose xarray datasets it closed.
     callback_names: list[str] = []
     is_cheap: bool = False
     is_setup: bool = False

@@ -19,7 +19,9 @@ from recell.fingerprint.files import get_file_states, get_logical_path
 from recell.fingerprint.open_handles import (
     DATASET_FILE_PREFIX,
     closed_managers,
+    closed_versions,
     loaded_closed_paths,
+    record_closed_files,
     unopened_managers,
 )
 from recell.notebook.records import Group
@@ -40,6 +42,7 @@ write_listeners: list[Callable[[], None]] = []
 # The logical path and the state of each file that a deserialized manager opened. CellRecorder clears it.
 opened_versions: set[tuple[str, bytes]] = set()
 _deserialized_managers: weakref.WeakSet[Any] = weakref.WeakSet()
+_new_managers: weakref.WeakSet[Any] = weakref.WeakSet()  # Those that the running cell has created.
 _loaded_managers = contextvars.ContextVar[list[Any]]("loaded_managers")
 _real_paths: weakref.WeakKeyDictionary[Any, str] = weakref.WeakKeyDictionary()
 
@@ -54,6 +57,13 @@ def install_dataset_hooks() -> None:
     set_audit_handler("os.rename", _open_before_rename)
     for event in _PROGRAM_EVENTS:
         set_audit_handler(event, _open_before_program)
+
+
+def reset_dataset_accesses() -> None:
+    """Is called before each cell."""
+    opened_versions.clear()
+    closed_versions.clear()
+    _new_managers.clear()
 
 
 @contextlib.contextmanager
@@ -103,6 +113,7 @@ def _restore_manager(original: Function, manager: Any, state: tuple[Any, ...]) -
     Unless it is part of a restored variable, or the copy of a live manager, it has never had its file open.
     """
     original(manager, state)
+    _new_managers.discard(manager)
     path = manager._args[0] if manager._args else None
     is_local = isinstance(path, str) and os.path.isabs(path)
     if not is_local or manager._mode != "r":
@@ -126,6 +137,7 @@ def _create_manager(original: Function, manager: Any, *args: Any, **kwargs: Any)
     if kwargs.get("mode") in ("w", "a", "r+"):
         _notify_write_listeners()
     original(manager, *args, **kwargs)
+    _new_managers.add(manager)
 
 
 def _notify_write_listeners() -> None:
@@ -138,6 +150,9 @@ def _notify_write_listeners() -> None:
 def _close_manager(original: Function, manager: Any, *args: Any, **kwargs: Any) -> None:
     original(manager, *args, **kwargs)
     closed_managers.add(manager)
+    # The finalizer of each copy of a manager passes needs_lock=False.
+    if manager not in _new_managers and kwargs.get("needs_lock", True):
+        record_closed_files(manager._args[:1])
 
 
 def _open_before_rename(source: Any, target: Any, source_dir_fd: int, target_dir_fd: int) -> None:

@@ -24,6 +24,7 @@ from recell.fingerprint.open_handles import (
     holds_replaced_file,
     loaded_closed_paths,
     mark_dataset_file,
+    record_closed_files,
     replacement_checks,
     unopened_managers,
 )
@@ -195,6 +196,7 @@ class FileCloser:
 
     def __call__(self) -> None:
         self.is_closed, paths = True, set(self.paths)
+        record_closed_files(paths)
         closed_managers.update(item for item in list(unopened_managers) if item._args[0] in paths)
         for manager, closers in list(manager_closers.items()):
             if self in closers and all(item.is_closed for item in closers):

@@ -22,7 +22,7 @@ TESTED_VERSIONS = {
     "pandas": ((2, 2), (3, 1)),
     "pyarrow": ((18, 0), (27, 0)),
     "scipy": ((1, 14), (1, 18)),
-    "xarray": ((2024, 11), (2026, 9)),
+    "xarray": ((2024, 11), (2026, 12)),
     "zarr": ((2, 18), (3, 5)),
 }
 # What those require. recell has no reducer or hook that depends on the version of one of these.

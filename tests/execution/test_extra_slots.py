@@ -93,6 +93,17 @@ async def test_blocked_parent_lends_its_extra_slot_to_nested_tasks():
 
 
 @simulated
+async def test_extra_slot_with_many_blocked_parents_takes_only_deeper_tasks():
+    slots = await create_busy_slots(["alice"])
+    for index, depth in enumerate([0, 1, 1, 2]):
+        assert slots.create_extra_offer().accepts_lease("bob", depth)
+        slots.add_lease(("parent", index), depth, "bob", is_extra=True)
+        slots.block_lease(("parent", index), depth)
+    offer = slots.create_extra_offer()
+    assert [offer.accepts_lease("bob", depth) for depth in (1, 2, 3)] == [False, False, True]
+
+
+@simulated
 async def test_timeouts_do_not_count_the_time_that_extra_leases_take():
     slots = await create_busy_slots(["alice"])
     start_time = slots.get_task_time()

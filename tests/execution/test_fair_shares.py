@@ -142,7 +142,15 @@ def test_evicted_group_waits_for_a_regular_slot(busy_driver):
 def test_nested_tasks_get_extra_slots_as_the_user_of_their_parent(busy_driver):
     busy_driver.submit_map("workers", [0], depth=1, charged_user="bob")
     assert busy_driver.offer_extra_slot(excluded_users=frozenset(["bob"])) == []
-    assert busy_driver.offer_extra_slot(nested_only_users=frozenset(["bob"])) == [create_key(0)]
+    assert busy_driver.offer_extra_slot(min_depths={"bob": 1}) == [create_key(0)]
+
+
+def test_parent_does_not_become_long_by_waiting_for_nested_tasks(busy_driver):
+    busy_driver.submit_map("bob", [0, 1])
+    [task_id] = busy_driver.offer_extra_slot()
+    busy_driver.queue.record_blocked("worker-0", protocol.BlockedTask(task_id, True))
+    busy_driver.queue.dispatcher.costs.record_cost(b"bob", 2 * MAX_SHORT_DURATION, 1)
+    assert busy_driver.offer_extra_slot("worker-1") == [create_key(1)]
 
 
 def test_nested_tasks_count_against_the_user_of_their_parent(driver):

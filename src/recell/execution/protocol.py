@@ -189,13 +189,13 @@ class Fault(msgspec.Struct, array_like=True):
 
 
 class ExtraSlotOffer(msgspec.Struct, array_like=True):
-    """A worker whose slots are all busy would run one short lease beyond them."""
+    """A worker whose slots are all busy would run one short lease beyond them. `min_depths` are by user."""
 
     excluded_users: frozenset[str] = frozenset()
-    nested_only_users: frozenset[str] = frozenset()
+    min_depths: dict[str, int] = {}
 
     def accepts_lease(self, user: str, depth: int) -> bool:
-        return user not in self.excluded_users and (depth > 0 or user not in self.nested_only_users)
+        return user not in self.excluded_users and depth >= self.min_depths.get(user, 0)
 
 
 class PullRequest(msgspec.Struct, array_like=True):

@@ -23,7 +23,7 @@ class ShortWork:
         """Return whether `lane` has little work queued, and its user has had less than an equal share."""
         if not lane.queued_count or lane.needs_regular_slots:
             return False
-        task_cost = self._costs.get_cost(lane.group.id, may_estimate=True) or DEFAULT_TASK_COST
+        task_cost = self._costs.get_own_cost(lane.group.id) or DEFAULT_TASK_COST
         max_usage = max(self._lanes.get_equal_share(slot_count) * SLOT_SECONDS_PER_SLOT, MAX_SHORT_DURATION)
         return (
             max(task_cost, lane.running_time) <= MAX_SHORT_DURATION

@@ -13,6 +13,7 @@ class TaskCosts:
     def __init__(self) -> None:
         # By group id, and by function id for the function's last reported group.
         self._totals: OrderedDict[bytes, tuple[float, float]] = OrderedDict()
+        self._parent_functions: OrderedDict[bytes, None] = OrderedDict()
 
     def record_cost(self, group_id: GroupId, task_cost: float, task_count: int) -> None:
         """Earlier reports lose half their weight for this one, and half again per LEASE_DURATION in it."""
@@ -26,6 +27,17 @@ class TaskCosts:
             self._totals[key] = (total_duration * decay + duration, total_count * decay + task_count)
         while len(self._totals) > MAX_GROUP_COUNT:
             self._totals.popitem(last=False)
+
+    def record_parent(self, group_id: GroupId) -> None:
+        """Record that a task of `group_id` has waited for nested tasks, which its cost then includes."""
+        self._parent_functions[group_id[:FUNCTION_ID_SIZE]] = None
+        if len(self._parent_functions) > MAX_GROUP_COUNT:
+            self._parent_functions.popitem(last=False)
+
+    def get_own_cost(self, group_id: GroupId) -> float | None:
+        """Return the estimated cost, or None if it is unknown or includes waits for nested tasks."""
+        is_parent = group_id[:FUNCTION_ID_SIZE] in self._parent_functions
+        return None if is_parent else self.get_cost(group_id, may_estimate=True)
 
     def discard_cost(self, group_id: GroupId) -> None:
         self._totals.pop(group_id, None)

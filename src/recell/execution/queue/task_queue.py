@@ -279,6 +279,7 @@ class TaskQueue:
         tasks = self.table.sets.get(report.task_id)
         if tasks and tasks.charge and tasks.claimant is self.workers.get(peer):
             self.lanes.usage.record_blocked(tasks.charge, report.is_blocked)
+            self.dispatcher.costs.record_parent(tasks.charge.lane.group.id)
 
     def end_race(self, peer: Hashable, request: EndRaceRequest) -> bool:
         worker = self.workers.get(peer)

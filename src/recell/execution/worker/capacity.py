@@ -9,7 +9,8 @@ from recell.execution.protocol import ExtraSlotOffer
 SLOTS_PER_EXTRA_SLOT = 4
 # This many users can have all their extra slots at once, so a task that turns out long blocks nobody else.
 MAX_EXTRA_USER_COUNT = 3
-# Parents that wait for nested tasks keep their processes. This many may have started in each extra slot.
+# Parents that wait for nested tasks keep their processes. Once this many have started in each extra slot,
+# it takes only tasks that are nested more deeply than all of them, which adds one process per level.
 MAX_BLOCKED_PER_EXTRA_SLOT = 4
 
 
@@ -26,7 +27,7 @@ class Capacity:
         self.extra_leases: dict[Hashable, None] = {}
         self._waiting: dict[Hashable, None] = {}
         self._users: dict[Hashable, str] = {}
-        self._blocked_leases: dict[Hashable, bool] = {}  # With whether each had an extra slot.
+        self._blocked_leases: dict[Hashable, int | None] = {}  # With its depth, if it had an extra slot.
 
     def list_blocked_users(self) -> frozenset[str]:
         return frozenset(map(self._users.__getitem__, self._blocked_leases))
@@ -51,14 +52,14 @@ class Capacity:
             self._waiting[lease] = None
         return lease in self.running
 
-    def block_lease(self, lease: Hashable) -> None:
+    def block_lease(self, lease: Hashable, depth: int) -> None:
         """If `lease` has an extra slot, its nested tasks may have that once it is released."""
-        self._blocked_leases[lease] = lease in self.extra_leases
+        self._blocked_leases[lease] = depth if lease in self.extra_leases else None
 
     def force_slot(self, lease: Hashable) -> None:
         """Count `lease` as running, even if that oversubscribes the slots."""
         self.running.add(lease)
-        if self._blocked_leases.pop(lease, False):
+        if self._blocked_leases.pop(lease, None) is not None:
             self.extra_leases[lease] = None
             self._promote_extra_leases()
 
@@ -80,19 +81,21 @@ class Capacity:
         if len(self.extra_leases) >= MAX_EXTRA_USER_COUNT * user_limit:
             return None
         extra_counts = Counter(map(self._users.__getitem__, self.extra_leases))
-        blocked_counts = Counter(
-            self._users[lease] for lease, is_extra in self._blocked_leases.items() if is_extra
-        )
+        blocked_depths: dict[str, list[int]] = {}
+        for lease, depth in self._blocked_leases.items():
+            if depth is not None:
+                blocked_depths.setdefault(self._users[lease], []).append(depth)
         regular_counts = Counter(
             user for lease, user in self._users.items() if lease not in self._blocked_leases
         )
         regular_counts -= extra_counts
-        excluded_users = (
-            _select_users(regular_counts, self.slot_count / max(len(regular_counts), 2))
-            | _select_users(extra_counts, user_limit)
-            | _select_users(blocked_counts, MAX_BLOCKED_PER_EXTRA_SLOT * user_limit)
-        )
-        return ExtraSlotOffer(excluded_users, _select_users(extra_counts + blocked_counts, user_limit))
+        excluded_users = _select_users(regular_counts, self.slot_count / max(len(regular_counts), 2))
+        min_depths = {
+            user: max(depths) + 1 if len(depths) >= MAX_BLOCKED_PER_EXTRA_SLOT * user_limit else 1
+            for user, depths in blocked_depths.items()
+            if len(depths) + extra_counts[user] >= user_limit
+        }
+        return ExtraSlotOffer(excluded_users | _select_users(extra_counts, user_limit), min_depths)
 
     def _promote_extra_leases(self) -> None:
         while self.extra_leases and len(self.running) - len(self.extra_leases) < self.slot_count:

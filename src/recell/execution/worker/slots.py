@@ -162,7 +162,7 @@ class Slots:
     def block_lease(self, lease: Hashable, depth: int) -> None:
         """Free the slot of a lease whose task waits for nested tasks."""
         self._blocked_depths[lease] = self._parent_depths[lease] = depth
-        self._capacity.block_lease(lease)
+        self._capacity.block_lease(lease, depth)
         self._exempt_leases.discard(lease)
         self._free_slot(lease)
 

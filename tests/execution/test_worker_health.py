@@ -1,10 +1,14 @@
 """Scripted event orders for repeated failures and second attempts in the queue's state machine."""
 
+import asyncio
+
 import pytest
 
 from recell.execution import protocol
 from recell.execution.messages import Failure
 from recell.execution.queue.health import RETRY_EXCLUSION_DURATION, STRICT_EXCLUSION_DURATION
+from recell.execution.worker_queries import WorkerQueries
+from recell.formats.errors import ClusterUnavailableError
 from tests.execution.test_task_queue import ENTRY, QueueDriver, create_key
 
 TASK_ID = create_key(0)
@@ -165,3 +169,19 @@ def test_second_attempt_that_stalls_too_is_replaced_until_the_budget_is_spent():
         assert driver.list_takers("b1", "c1", "d1") == expected
     assert driver.end_race("c1")
     assert driver.faults == []
+
+
+def test_runs_wait_only_once_for_an_idle_worker_that_became_silent_after_writing():
+    class SilentPeer:
+        call_count = 0
+
+        async def call(self, *arguments):
+            self.call_count += 1
+            raise ClusterUnavailableError("timed out")
+
+    queue, peer = QueueDriver().queue, SilentPeer()
+    queue.add_worker(peer, protocol.WorkerInfo("a1", 1, {}))
+    queue.workers.update_condition(peer, protocol.WorkerCondition(frozenset(["/project"])))
+    queries = WorkerQueries(queue, lambda: queue)
+    assert [asyncio.run(queries._list_abandoned_writers("/project", None)) for _ in range(2)] == [[], []]
+    assert (peer.call_count, queue.take_outbox().expired_workers) == (1, [peer])

@@ -38,14 +38,17 @@ class WorkerQueries:
         server.register(COMPARE_WORKER_PATHS, self._compare_paths, is_forwarded=True)
 
     async def _list_abandoned_writers(self, directory: str, peer: Connection) -> list[str]:
-        responses = await asyncio.gather(
-            *(
-                _call_worker(worker, protocol.LIST_OWN_ABANDONED_WRITERS, directory, protocol.CLAIM_TIMEOUT)
-                for worker in self._queue.workers
-                if directory in worker.condition.written_directories
-            )
-        )
-        return [description for response in responses for description in response or ()]
+        workers = [item for item in self._queue.workers if directory in item.condition.written_directories]
+        responses = await asyncio.gather(*(self._list_own_writers(item, directory) for item in workers))
+        return [description for response in responses for description in response]
+
+    async def _list_own_writers(self, worker: WorkerRecord, directory: str) -> list[str]:
+        """A worker without claims sends no heartbeats. If it stayed, each request would wait for it."""
+        method = protocol.LIST_OWN_ABANDONED_WRITERS
+        response = await _call_worker(worker, method, directory, protocol.CLAIM_TIMEOUT)
+        if response is None and not worker.claims:
+            self._edit_queue().expire_worker(worker)
+        return response or []
 
     async def _compare_paths(self, request: PathComparison, peer: Connection) -> tuple[list[str], list[str]]:
         """A path that the worker has by now was created meanwhile, and is not held against it."""

@@ -261,6 +261,11 @@ class TaskQueue:
                 self._delivery.deliver_failure(tasks.owner, Failure(message))
             self._restart_tasks(tasks)
 
+    def expire_worker(self, worker: WorkerRecord) -> None:
+        """Disconnect the silent `worker`. It registers again if it resumes."""
+        self.remove_worker(worker.peer)
+        self._outbox.expired_workers.append(worker.peer)
+
     def update_cache(self, peer: Hashable, update: CacheUpdate) -> None:
         if worker := self.workers.get(peer):
             self._caches.remove_contents(worker, update.removed)
@@ -394,8 +399,7 @@ class TaskQueue:
         ]:
             worker.silent_time += elapsed
             if worker.silent_time > CLAIM_TIMEOUT:
-                self.remove_worker(worker.peer)
-                self._outbox.expired_workers.append(worker.peer)
+                self.expire_worker(worker)
         self.workers.expire_wakes()
         self._expire_proxied_tasks(elapsed)
         if any(lane.group.timeout for lane in self.lanes):

@@ -29,3 +29,11 @@ the same absolute path. A review counted that as a regression, and the marks are
 
 So a hard-linked or locked file, a file system without attributes and the first 0.5 s are protected only within one directory. The hard link is an expected failure.
 A queue that has just restarted knows no writers until the workers have registered again, which takes up to 0.2 s.
+
+**Independent testing.** The request took 0.12 ms on loopback (median of 50). Two waits gave no reason:
+
+- Jupyter showed the notice only when the cell ended, 18 s later. A pending notice now starts the progress line.
+- A worker that was paused within a second of its last write kept its directory announced. It had no claims, so nothing expired it, and 5 of 5 requests took 4 s.
+  The queue now disconnects such a worker after the first.
+
+The wait does not depend on what the later cell does: `x = 1` waited for the remaining 18 s of a task that had appended one line to a log.

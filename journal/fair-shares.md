@@ -91,3 +91,22 @@ No-op tasks per second on 4 workers, median (range) of 12 maps of 40,000:
 
 The differences are within the noise. Executions per task, counted by the tasks, were 1.0 in all six runs with concurrent edits.
 A queue whose short lane waits sends at most 8 requests per tick, and a parent sends one message when it blocks and one when it resumes. Neither was measured on a large cluster.
+
+## What independent testing found
+
+Trees of nested tasks stalled behind long tasks, for several users even longer than in 0.3.0. The cluster had 3 store nodes and 2 one-slot workers, all busy with 15 s tasks.
+Each other user ran a recursive binary tree of 31 no-op tasks. Seconds, one run each, on the shared machine at a load average of 40 to 65:
+
+| Users | 0.3.0 | As first built | With the depth rule | With both rules |
+| --- | --- | --- | --- | --- |
+| 1 | 45.6 | over 51 | 2.9 | 2.9 |
+| 3 | 19.0-21.1 | over 51 | 44.9, and two over 51 | 3.4-3.7 |
+| 6, half with a merged Fibonacci recursion | not run | over 90 | 4.5-45.0 | 3.6-3.9 |
+
+- **The depth rule.** With 4 blocked parents, a user got no extra slot at all, not even for their leaves, and freed regular slots mostly returned to the long tasks.
+  The slot now takes tasks that are deeper than all those parents. A tree of 259 tasks had at most 9 processes below one worker, and a chain of 31 had 22.
+- **The cost rule.** A parent's measured duration includes its wait, so a recursive function stopped counting as short. I first suspected the usage limit, but a trace of the queue
+  showed a cost of 1.8 s and a usage of 0.8. A parent's cost is now unknown for this purpose. The limit on running time and the usage still apply.
+
+These held: a user with 4 s tasks beside two continuous streams of short maps finished 4 tasks in 9.1 s. Computing tasks of 4 users on 2 pinned cores took 14 s, and neither
+exceeded their timeouts of 10 and 14 s nor were repeated.

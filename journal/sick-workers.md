@@ -81,3 +81,19 @@ connection, and a `stat` on the client for each absent input of a failed or vola
 - **An unbounded wait for confirmation hung a test.** A crashing parent waited for a third worker, whose only slot its own nested task held. A single call now needs two workers,
   and the wait ends after 30 s unless other workers are running the same map.
 - **A parent on the sick worker** rejected its healthy children's results as mismatches. It now passes those paths to its own client.
+
+## What independent testing found
+
+One run each, on 3 one-slot workers of which 2 were busy for 70 s:
+
+| Case | Before | After | Rule |
+| --- | --- | --- | --- |
+| The idle worker lacks the mount | both tasks failed | both succeed | The 30 s bound suits a suspicion. A worker that is known to lack the path stays excluded while any other can run the task. |
+| A mistyped path in h5py, as in pyarrow | error after 32 s, 2 executions | 1.4 s, 1 execution | Their `FileNotFoundError` has no `filename`, so the absent inputs are looked for in its message. |
+
+A missing program, `MemoryError` and netCDF4's "Unknown file format" still cost a second execution, and so up to 30 s on a busy cluster.
+Of 60 healthy tasks that slept, polled, synced files, used pools or waited 4 s on a named pipe, one got a second attempt; the probe cannot tell a named pipe from a hung mount.
+No TCP connection, UDP datagram, append or SQLite insert was repeated after `EIO`, from Python or (TCP and appends) a shell.
+
+The promise check ran with a second fault inside each stall: frozen or throttled tasks on one of 5 workers, while a store node or another worker was killed or paused.
+It found no violation in 128 operations on files, with one more worker lacking the mount, nor in 206 on values and nested tasks. The queues still counted 12 second attempts at the end.

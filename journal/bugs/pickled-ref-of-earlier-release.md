@@ -6,12 +6,18 @@
 
 **Cause.** [Links for such bytes](ref-in-pickled-bytes.md) are added when a value is saved, and saved values are immutable.
 
-**Fix.** For a cell record without `cell_version`, `gc` reads each group of variables of up to 2 MiB, and keeps whatever has the form of a
-pickled stored content. A false match names no blob, so it keeps nothing.
+**Fix.** For a cell record without `cell_version`, `gc` and `export` stream each group of variables, and keep whatever has the form of a pickled
+stored content. Each match is scanned in turn, which covers task results and `put` values: the entries of those releases are never reused, so a variable is the
+only way to them. A false match names no blob, so it keeps nothing.
 
-**Still open.** Larger groups and task results of over 512 bytes are not scanned, because every cycle would read all old data. Pickle protocols
-below 3 encode the bytes, and old bytes that a new cell saves again get no link. `export` scans the same variables as `gc`.
+| Option | Outcome |
+| --- | --- |
+| Scan only groups of up to 2 MiB | The first fix. It lost the Refs in larger groups and in stored task results. |
+| Scan once and save the links | Not built. It needs a new kind of entry with its own collection, for data that only shrinks. |
+| Scan everything in each cycle | Chosen. Starting the pattern with a literal byte took it from 130–136 to 1,096–1,216 MB per CPU second on 64 MiB of random bytes (three runs each, shared machine). |
 
-**Test.** `tests/compatibility/test_pickled_refs.py`, on a store that 0.2.0 wrote, with two expected failures.
+**Limit.** Pickle protocols below 3 encode the bytes, and old bytes that a new cell saves again get no link.
 
-**Cost.** Each cycle reads those variables until their runs are pruned. Not measured.
+**Test.** `tests/compatibility/test_pickled_refs.py`, on a store that 0.2.0 wrote.
+
+**Cost.** Each cycle reads all values of those runs until they are pruned. A whole cycle was not measured.

@@ -23,7 +23,13 @@ CELLS = [
     "returned = recell.task(lambda: pickle.dumps(recell.put('c' * 2000))).submit()",
     "stored = recell.task(lambda: pickle.dumps([recell.put('d' * 2000), bytes(1000)])).submit()",
 ]
-IS_NOT_SCANNED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="this content is not scanned")
+EXPRESSIONS = [
+    "loads(state['single'])",
+    "loads(state['several'])[19]",
+    "loads(state['large'][0])",
+    "loads(state['returned'].result())",
+    "loads(state['stored'].result())[0]",
+]
 
 
 @pytest.fixture(scope="module")
@@ -40,16 +46,7 @@ def collected_project(tmp_path_factory):
         cluster.destroy()
 
 
-@pytest.mark.parametrize(
-    "expression",
-    [
-        "loads(state['single'])",
-        "loads(state['several'])[19]",
-        pytest.param("loads(state['large'][0])", marks=IS_NOT_SCANNED),
-        "loads(state['returned'].result())",
-        pytest.param("loads(state['stored'].result())[0]", marks=IS_NOT_SCANNED),
-    ],
-)
+@pytest.mark.parametrize("expression", EXPRESSIONS)
 def test_gc_keeps_the_value_of_a_pickled_ref(collected_project, expression):
     check_ref_value(collected_project, expression)
 
@@ -58,7 +55,8 @@ def test_export_includes_the_value_of_a_pickled_ref(collected_project, create_cl
     collected_project.run_command("export", NOTEBOOK_NAME, tmp_path / "bundle")
     partner = create_fixture_project(tmp_path / "partner", create_cluster(stores=1, workers=0))
     partner.run_command("import", tmp_path / "bundle")
-    check_ref_value(partner, "loads(state['single'])")
+    for expression in EXPRESSIONS:
+        check_ref_value(partner, expression)
 
 
 def check_ref_value(project, expression):

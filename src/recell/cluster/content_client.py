@@ -178,6 +178,17 @@ class ContentClient:
                 async for bodies in batches:
                     await asyncio.to_thread(file.writelines, bodies)
 
+    async def iterate_bytes(self, content: Content) -> AsyncGenerator[bytes]:
+        """Yield the frames of the stored `content` in bounded parts, after any frame size table."""
+        digest = get_digest(content)
+        root = _require_node((await self._get_nodes([digest]))[0], digest)
+        if not isinstance(layout := read_root(root), ChunkedLayout):
+            yield b"".join(layout)
+            return
+        async with contextlib.aclosing(self._iterate_chunks(root, layout)) as batches:
+            async for bodies in batches:
+                yield b"".join(bodies)
+
     async def _get_chunked_root(self, content: Content) -> tuple[Node, ChunkedLayout]:
         digest = get_digest(content)
         root = _require_node((await self._get_nodes([digest]))[0], digest)

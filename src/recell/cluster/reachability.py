@@ -1,14 +1,23 @@
 """Confirms that everything a content references is in the store or in an attached bundle."""
 
+import asyncio
+import contextlib
 from collections.abc import Iterable, Sequence
 
 from recell.cluster.content_client import ContentClient
 from recell.cluster.imports import exclude_attached
+from recell.cluster.pipeline import map_concurrently
 from recell.cluster.store_client import StoreClient
-from recell.formats.cell_links import find_pickled_contents, find_unlinked_contents, list_legacy_variables
-from recell.formats.content import Content, get_digest, get_roots
+from recell.formats.cell_links import (
+    SCAN_OVERLAP,
+    find_pickled_contents,
+    find_unlinked_contents,
+    list_legacy_variables,
+)
+from recell.formats.content import Content, get_digest, get_roots, is_stored
 from recell.formats.digest import Digest, split_digests
 from recell.formats.entry import Entry
+from recell.formats.errors import ContentMissingError
 from recell.formats.task_tree import TaskTable
 
 
@@ -72,9 +81,29 @@ async def load_unlinked_contents(contents: ContentClient, cells: Iterable[Entry]
 
 
 async def load_pickled_contents(contents: ContentClient, cells: Iterable[Entry]) -> list[Content]:
-    """Return what `find_pickled_contents` finds in the variables that `cells` saved before release 0.3.0."""
-    found: list[Content] = []
-    for record_frames in await contents.get([cell.result for cell in cells]):
-        for frames in await contents.get(list_legacy_variables(record_frames)):
-            found += find_pickled_contents(frames[0])
+    """Return the values of the Refs, at every depth, in the variables that `cells` saved before 0.3.0."""
+    records = await contents.get([cell.result for cell in cells])
+    level = {content for frames in records for content in list_legacy_variables(frames)}
+    found: set[Content] = set()
+    while level := await scan_legacy_values(contents, level) - found:
+        found |= level
+    return sorted(found)
+
+
+async def scan_legacy_values(contents: ContentClient, values: Iterable[Content]) -> set[Content]:
+    """Return what `find_pickled_contents` finds in `values`. Nothing can be loaded through a missing one."""
+    found: set[Content] = set()
+
+    async def scan_value(content: Content) -> None:
+        if not is_stored(content):
+            found.update(find_pickled_contents(content))
+            return
+        tail = b""
+        with contextlib.suppress(ContentMissingError):
+            async for part in contents.iterate_bytes(content):
+                found.update(await asyncio.to_thread(find_pickled_contents, data := tail + part))
+                tail = data[-SCAN_OVERLAP:]
+
+    async for _ in map_concurrently(scan_value, values):
+        pass
     return found

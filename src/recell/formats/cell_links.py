@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 import msgspec
 
-from recell.formats.content import NO_CONTENT, Content, get_size, is_stored
+from recell.formats.content import NO_CONTENT, Content, is_stored
 from recell.formats.digest import Buffer
 from recell.formats.errors import CorruptDataError, FormatVersionError
 from recell.formats.records import decode_record
@@ -13,10 +13,10 @@ from recell.formats.records import decode_record
 # Other settings are text, MessagePack or digests, none of which starts with this.
 _LINKS_TAG = b"\xc1recell links\x00\x00\x00"
 # A stored content as a pickled or MessagePack byte string, and as hexadecimal JSON text.
-_BINARY_CONTENT = re.compile(rb"[C\xc4]\x29(?=(\x01.{38}\x00\x00))", re.DOTALL)
+_BINARY_CONTENT = re.compile(rb"\x29(?<=[C\xc4].)(?=(\x01.{38}\x00\x00))", re.DOTALL)
 _HEXADECIMAL_CONTENT = re.compile(rb'"(01[0-9a-f]{80})"')
-# Each `gc` cycle and each export reads the variables of up to this size that an earlier release saved.
-_MAX_SCANNED_BYTES = 2 * 1024 * 1024
+# A match of `find_pickled_contents` spans one byte more.
+SCAN_OVERLAP = 42
 
 
 class _Group(msgspec.Struct):
@@ -59,10 +59,9 @@ def find_unlinked_contents(frames: Sequence[Buffer]) -> list[Content]:
 
 
 def list_legacy_variables(frames: Sequence[Buffer]) -> list[Content]:
-    """Return the contents of the small variables of the cell record in `frames`, if it precedes 0.3.0."""
+    """Return the contents of the variables of the cell record in `frames`, if it precedes 0.3.0."""
     record = _decode_cell_record(frames)
-    contents = [] if record.cell_version else [group.content for group in record.groups]
-    return [content for content in contents if content and get_size(content) <= _MAX_SCANNED_BYTES]
+    return [] if record.cell_version else [group.content for group in record.groups if group.content]
 
 
 def find_pickled_contents(frame: Buffer) -> list[Content]:

@@ -24,8 +24,8 @@ BLOB = b"b"
 CHECKPOINT = b"c"
 TASK_TREE = b"t"
 CELL_RECORD = b"r"
-# Variables that a release before 0.3.0 saved, without links for the Refs in the bytes of a pickle.
-LEGACY_VARIABLES = b"l"
+# A value that a release before 0.3.0 saved, without links for the Refs in the bytes of a pickle.
+LEGACY_VALUE = b"l"
 # Absence is not damage for an optional object or its descendants.
 OPTIONAL_BLOB = b"B"
 OPTIONAL_CHECKPOINT = b"C"
@@ -34,7 +34,7 @@ SUSPECT = b"s"
 # The subject is another mark, which this node has yet to send to its primary.
 UNSENT = b"u"
 # The subjects of these marks are contents that must be decoded.
-RECORD_TAGS = (CHECKPOINT, OPTIONAL_CHECKPOINT, TASK_TREE, CELL_RECORD, LEGACY_VARIABLES)
+RECORD_TAGS = (CHECKPOINT, OPTIONAL_CHECKPOINT, TASK_TREE, CELL_RECORD)
 
 CACHE_KIB = 32 * 1024
 

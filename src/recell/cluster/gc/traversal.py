@@ -22,12 +22,13 @@ from recell.cluster.gc.marks import Mark, MarkSet, make_blob_marks, make_referen
 from recell.cluster.gc.messages import PhaseResult, Problem, TraversalPlan
 from recell.cluster.pipeline import map_concurrently
 from recell.cluster.placement import Placement
+from recell.cluster.reachability import scan_legacy_values
 from recell.cluster.replication.entry_lists import make_retired_key
 from recell.cluster.replication.records import decode_records
 from recell.cluster.store_client import PIPELINE_DEPTH, StoreClient
 from recell.cluster.store_service import StoreService
 from recell.formats.batches import split_by_length, split_by_size
-from recell.formats.cell_links import find_pickled_contents, find_unlinked_contents, list_legacy_variables
+from recell.formats.cell_links import find_unlinked_contents, list_legacy_variables
 from recell.formats.checkpoint import Checkpoint
 from recell.formats.content import get_digest, get_size, is_stored
 from recell.formats.digest import DIGEST_SIZE, Buffer, Digest, split_digests
@@ -129,6 +130,7 @@ class Traversal:
             await self._trace_variants([mark for mark in new_marks if mark[:1] == marks.VARIANT])
             for tag in (marks.BLOB, marks.OPTIONAL_BLOB):
                 await self._trace_blobs([mark[1:] for mark in new_marks if mark[:1] == tag], tag)
+            await self._trace_legacy_values([mark for mark in new_marks if mark[:1] == marks.LEGACY_VALUE])
             record_sizes = {
                 mark: get_size(marks.parse_content_mark(mark)[0])
                 for mark in new_marks
@@ -214,6 +216,12 @@ class Traversal:
             itertools.chain.from_iterable(map(self._expand_record, record_marks, frame_lists))
         )
 
+    async def _trace_legacy_values(self, value_marks: list[Mark]) -> None:
+        values = [marks.parse_content_mark(mark)[0] for mark in value_marks]
+        found = await scan_legacy_values(self._contents, values)
+        await self.send_marks(make_blob_marks(marks.OPTIONAL_BLOB, found))
+        await self.send_marks(marks.make_content_mark(marks.LEGACY_VALUE, content) for content in found)
+
     async def _trace_large_task_tree(self, mark: Mark) -> None:
         content, namespace = marks.parse_content_mark(mark)
         with tempfile.NamedTemporaryFile() as file:
@@ -233,10 +241,7 @@ class Traversal:
         if mark[:1] == marks.CELL_RECORD:
             yield from make_blob_marks(marks.OPTIONAL_BLOB, find_unlinked_contents(frames))
             for variables in list_legacy_variables(frames):
-                yield marks.make_content_mark(marks.LEGACY_VARIABLES, variables)
-            return
-        if mark[:1] == marks.LEGACY_VARIABLES:
-            yield from make_blob_marks(marks.OPTIONAL_BLOB, find_pickled_contents(frames[0]))
+                yield marks.make_content_mark(marks.LEGACY_VALUE, variables)
             return
         checkpoint = decode_record(frames, Checkpoint)
         for cell in checkpoint.cells:

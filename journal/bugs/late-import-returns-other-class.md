@@ -11,8 +11,11 @@
 **Enums.** A member cannot be replaced, so the module's import gets the equal copy in place of the enum that it defines.
 A saved variable that is loaded after the import is decoded again with the module's enum (`test_enum_of_a_late_import_is_that_of_the_client`).
 
-**Still open.** That fix fails for an enum whose methods read globals other than the enum, which is bound early for the comparison. When the module defines the enum, those have no final values to compare,
-and the copy's methods would keep the task's. That case of the test is expected to fail.
+**Methods that read globals.** When the module defines the enum, those have no final values to compare. So the comparison omits them, and the copy takes over the
+methods of the class statement, with the cell of `super()`. A member then behaves as after a plain pickle by name.
+
+**Still open.** The copy stays if a member holds a mutable object, or if a constructor or a local base class reads globals: the module may share that object, or
+hold the discarded members. Failing the import was rejected, because a script that loads such a result and then imports the module works unless it compares members.
 
 **Test.** `test_result_of_a_late_import_has_the_class_of_the_client` in `tests/execution/test_task_imports.py`.
 

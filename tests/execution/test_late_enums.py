@@ -12,8 +12,10 @@ MODULE_SOURCE = "import enum, os\nos.getenv('SCALE')\nOPTIONS = {}\nclass Unit(e
     [
         ("KELVIN = 1\n  def __str__(self): return super().__str__().lower()", "str(member) == 'unit.kelvin'"),
         ("KELVIN = 1, OPTIONS", "member.value[1] is units.OPTIONS"),
+        ("KELVIN = 1\n  def __init__(self, _): OPTIONS[0] = self", "member is units.OPTIONS[0]"),
+        ("KELVIN = 1\n  def get_options(self): return OPTIONS", "member.get_options() is units.OPTIONS"),
     ],
-    ids=["super", "shared value"],
+    ids=["super", "shared value", "registered member", "global"],
 )
 def test_import_after_a_returned_member_matches_a_plain_import(tmp_path, cluster, body, condition):
     project = Project(tmp_path)

@@ -194,15 +194,25 @@ ENUM_CLASS = "@enum.unique\nclass Unit(enum.IntEnum):\n  KELVIN = 1\n"
         pytest.param("Unit = enum.Enum('Unit', 'KELVIN')", id="call"),
         pytest.param(ENUM_CLASS + "  def get_label(self): return self.name", id="class"),
         pytest.param(ENUM_CLASS + "  def is_absolute(self): return self is Unit.KELVIN", id="own name"),
+        pytest.param(ENUM_CLASS + "  def get_offset(self): return OFFSETS[self]", id="global"),
         pytest.param(
-            ENUM_CLASS + "  def get_offset(self): return OFFSETS[self]",
-            id="global",
-            marks=pytest.mark.xfail(strict=True, reason="the methods of a copy have their own globals"),
+            ENUM_CLASS + "  @property\n  def scale(self): return SCALE\n"
+            "  def __str__(self): return super().__str__()",
+            id="global that differs in the task",
+        ),
+        pytest.param(
+            "class Base(enum.Enum):\n  def get_label(self): return 'K'\nclass Unit(Base):\n  KELVIN = 1",
+            id="local base class",
+        ),
+        pytest.param(
+            "class Unit(enum.Enum):\n  KELVIN = [1]",
+            id="mutable value",
+            marks=pytest.mark.xfail(strict=True, reason="the module's own member may share that value"),
         ),
     ],
 )
 def test_enum_of_a_late_import_is_that_of_the_client(project, definition):
-    source = f"import enum, os\nos.getenv('SCALE')\n{definition}\nOFFSETS = {{Unit.KELVIN: 273}}"
+    source = f"import enum, os\nSCALE = os.getenv('SCALE')\n{definition}\nOFFSETS = {{Unit.KELVIN: 273}}"
     project.write_file("units.py", source)
     cells = [
         "import os, recell",
@@ -213,6 +223,7 @@ def test_enum_of_a_late_import_is_that_of_the_client(project, definition):
     source = "import units\nprint(unit is other is units.Unit.KELVIN, units.OFFSETS[unit])"
     for prefix in ("", "pass\n", "unit.name\n"):
         assert project.run([*cells, prefix + source]).texts[-1] == "True 273\n"
+    assert project.run([*cells, *source.splitlines()]).texts[-1] == "True 273\n"
 
 
 def test_edited_task_cell_runs_after_a_library_stored_its_process_id(project):

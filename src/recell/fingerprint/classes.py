@@ -95,7 +95,7 @@ def create_class(
         live = _snapshot_classes.get(structure_key)
         if live is None:
             live = find_live_definition(header["__module__"], header["__qualname__"])
-        if isinstance(live, type) and structure_key == _get_structure_key(live):
+        if isinstance(live, type) and structure_key == get_structure_key(live):
             context.reused_ids.add(id(live))
             context.reused_classes.add((live.__module__, live.__qualname__))
             return live
@@ -185,10 +185,10 @@ def _find_structure_key(cls: type) -> Digest:
     is_named = _loaded_classes.get(cls) or (
         "<" not in cls.__qualname__ and find_live_definition(cls.__module__, cls.__qualname__) is cls
     )
-    return _get_structure_key(cls) if is_named else b""
+    return get_structure_key(cls) if is_named else b""
 
 
-def _get_structure_key(cls: type) -> Digest:
+def get_structure_key(cls: type) -> Digest:
     """Return a digest of the names and method code of `cls`, without the values of its attributes."""
     if structure_key := _loaded_classes.get(cls):
         return structure_key

@@ -7,15 +7,19 @@ import gc
 import sys
 import weakref
 from collections.abc import Callable
-from types import ModuleType
+from types import DynamicClassAttribute, FunctionType, ModuleType
 from typing import Any
 
 from recell.fingerprint.atoms import ATOM_ENCODERS
+from recell.fingerprint.classes import get_structure_key
 from recell.fingerprint.context import DecodingContext, EncodingContext
 from recell.fingerprint.modules import find_attribute, is_local_module
 from recell.fingerprint.objects import encode_value
 from recell.formats.errors import SerializationError
 from recell.libraries.import_hooks import call_after_import, execution_wrappers
+
+_METHOD_TYPES = (FunctionType, classmethod, staticmethod, property, DynamicClassAttribute)
+_FUNCTION_FIELDS = ("__func__", "fget")
 
 _pending_classes: "weakref.WeakSet[type]" = weakref.WeakSet()
 
@@ -47,30 +51,70 @@ def find_live_enums(context: DecodingContext) -> dict[tuple[str, str], type]:
 
 
 def _execute_with_pending_enums(execute_module: Callable[[ModuleType], None], module: ModuleType) -> None:
-    """Make `module` define the loaded copies of its enums, because their members cannot be replaced."""
+    """Make `module` define the loaded copies of its enums, because their members cannot be replaced.
+
+    A copy takes over the methods of the class statement, which read the variables of `module`.
+    """
     original, descriptor = enum.EnumType.__new__, vars(enum.EnumType)["__new__"]
 
     def create_enum(*arguments: Any, **keywords: Any) -> Any:
-        # With `super()` in a method, Python requires the class that filled the `__class__` cell.
-        has_class_cell = any(isinstance(item, dict) and "__classcell__" in item for item in arguments)
+        cells = [
+            item["__classcell__"] for item in arguments if isinstance(item, dict) and "__classcell__" in item
+        ]
         cls = original(*arguments, **keywords)
-        if cls.__module__ != module.__name__ or has_class_cell or not _has_constant_members(cls):
+        if cls.__module__ != module.__name__ or not _has_constant_members(cls):
             return cls
-        copies = (item for item in list(_pending_classes) if item.__qualname__ == cls.__qualname__)
-        # The methods may name their own class, which its statement has yet to bind.
-        is_unbound = cls.__qualname__ not in vars(module)
-        vars(module).setdefault(cls.__qualname__, cls)
-        try:
-            return next((item for item in copies if _is_equal_enum(item, cls)), cls)
-        finally:
-            if is_unbound:
-                del vars(module)[cls.__qualname__]
+        for copy in list(_pending_classes):
+            if copy.__qualname__ == cls.__qualname__ and _can_adopt_methods(copy, cls):
+                for name, value in _get_methods(cls).items():
+                    type.__setattr__(copy, name, value)
+                for cell in cells:  # That of `super()`.
+                    cell.cell_contents = copy
+                return copy
+        return cls
 
     type.__setattr__(enum.EnumType, "__new__", staticmethod(create_enum))
     try:
         execute_module(module)
     finally:
         type.__setattr__(enum.EnumType, "__new__", descriptor)
+
+
+def _can_adopt_methods(copy: type, cls: Any) -> bool:
+    """Return whether `copy` equals the new `cls`, apart from the module variables that their methods read.
+
+    A constructor may have stored `cls` or its members in those, and a copied base class keeps its own.
+    """
+    hooks = [cls.__init__, cls._new_member_, getattr(cls.__init_subclass__, "__func__", None)]
+    unadopted: list[object] = [item for item in hooks if isinstance(item, FunctionType)]
+    unadopted += set(copy.__bases__).difference(cls.__bases__)
+    with contextlib.suppress(SerializationError):
+        if not encode_value(unadopted, EncodingContext(is_digest_only=True)).findings.global_values:
+            saved, live = (_hash_value(item, _find_method_globals(item)) for item in (copy, cls))
+            # With omitted globals, a local base class is encoded by name and its copy is not.
+            return saved == live or _hash_value(copy) == _hash_value(cls)
+    return False
+
+
+def _hash_value(value: object, omitted_globals: dict[str, Any] | None = None) -> bytes:
+    return encode_value(value, EncodingContext(omitted_globals, is_digest_only=True)).compute_digest()
+
+
+def _get_methods(cls: Any) -> dict[str, Any]:
+    return {
+        name: value
+        for name, value in vars(cls).items()
+        if isinstance(value, _METHOD_TYPES) and name not in cls.__members__
+    }
+
+
+def _find_method_globals(cls: type) -> dict[str, Any]:
+    """Return the globals of the methods that the module of the enum `cls` defined, or an empty dictionary."""
+    for method in _get_methods(cls).values():
+        function = next((getattr(method, name) for name in _FUNCTION_FIELDS if hasattr(method, name)), method)
+        if isinstance(function, FunctionType) and function.__module__ == cls.__module__:
+            return function.__globals__
+    return {}
 
 
 def _has_constant_members(cls: Any) -> bool:
@@ -84,12 +128,12 @@ def _has_constant_members(cls: Any) -> bool:
     return True
 
 
-def _is_equal_enum(copy: object, cls: object) -> bool:
-    """Return whether `copy` can stand for `cls`. It cannot if its methods read other variables than it."""
-    with contextlib.suppress(SerializationError):
-        saved, live = (encode_value(item, EncodingContext(is_digest_only=True)) for item in (copy, cls))
-        reads_variables = any(value is not copy for value in saved.findings.global_values.values())
-        return not reads_variables and saved.compute_digest() == live.compute_digest()
+def _is_equal_enum(copy: Any, cls: Any) -> bool:
+    """Return whether the imported `cls` has the methods and the member values of `copy`."""
+    if isinstance(cls, enum.EnumType) and get_structure_key(copy) == get_structure_key(cls):
+        with contextlib.suppress(SerializationError):
+            saved, live = ([member._value_ for member in item.__members__.values()] for item in (copy, cls))
+            return _hash_value(saved) == _hash_value(live)
     return False
 
 

@@ -23,11 +23,12 @@ a newly built dataframe that equals a live loaded one is checked like it.
 Repeating the comparison of digests afterwards would miss a file that is rewritten with the same content, and that a task read when it was half
 written. So `compute` and `persist` compare the inode, size and times of the inputs before and after. The hook is the `repack` function that both get
 from `unpack_collections`, since a script may have imported them before the load. A call that returns futures waits for them first, but only if its
-graph has a loaded part. An asynchronous `distributed.Client` cannot block, and is still checked only at submission.
+graph has a loaded part. At first `distributed.Client` waited too, which left an asynchronous one unchecked, and hung a `compute` that precedes `cluster.scale`.
+Its futures are now checked on its event loop when they finish, and before every gather, since any result may derive from them. An unrelated gather can thus get the error.
 
 The test of futures showed a further gap: `delayed(function)(bag)` holds an optimized copy of the bag, which had lost its checks. It now inherits them.
 
-The cost is two more `stat` calls for each input and computation, and that `Client.compute` of such a value blocks. It was not measured.
+The cost is two more `stat` calls for each input and computation, and that `compute` of recell's `Client` blocks for such a value.
 
 ## A file that the run never read
 

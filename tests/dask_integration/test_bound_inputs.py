@@ -429,19 +429,56 @@ def test_file_that_is_written_during_the_computation_is_refused(project):
     assert project.run_python("-c", PRINT_TOTALS + reader).stdout.split() == ["3", "refused"] * 8
 
 
-@pytest.mark.parametrize(
-    "client",
-    [
-        "distributed.Client(processes=False, dashboard_address=None, host='127.0.0.1', protocol='tcp')",
-        "AttachedClient()",
-    ],
-    ids=["distributed", "recell"],
-)
-def test_file_that_is_written_while_a_future_runs_is_refused(project, client):
+DISTRIBUTED_READER = """
+import asyncio, distributed, inspect, os
+
+async def resolve(value):
+    return await value if inspect.isawaitable(value) and not isinstance(value, distributed.Future) else value
+
+def touch_input(total, name):
+    os.utime('counts.csv')
+    return total
+
+async def print_result(client, future):
+    try:
+        print(await resolve(client.gather(future)))
+    except InputChangedError:
+        print('refused')
+
+async def compute_totals(total, is_asynchronous):
+    options = {'processes': False, 'dashboard_address': None, 'host': '127.0.0.1', 'protocol': 'tcp'}
+    cluster = await resolve(distributed.LocalCluster(n_workers=0, asynchronous=is_asynchronous, **options))
+    client = await resolve(distributed.Client(cluster, asynchronous=is_asynchronous))
+    future = client.compute(total)  # It must return, although no worker exists yet.
+    cluster.scale(1)
+    await print_result(client, future)
+    os.utime('counts.csv')
+    await print_result(client, future)
+    await print_result(client, client.compute(dask.delayed(touch_input)(total, 'compute')))
+    await print_result(client, client.submit(abs, client.compute(dask.delayed(touch_input)(total, 'submit'))))
+    persisted = client.persist(dask.delayed(touch_input)(total, 'persist'))
+    await print_result(client, client.compute(persisted + 1))
+    print(await resolve(client.compute(total + 1, sync=True)))
+    await resolve(client.close())
+    await resolve(cluster.close())
+"""
+
+
+@pytest.mark.parametrize("is_asynchronous", [False, True])
+def test_file_that_is_written_while_a_distributed_future_runs_is_refused(project, is_asynchronous):
+    project.write_file("counts.csv", "1\n2\n")
+    project.run(COLLECTION_CELLS)
+    total = f"dask.delayed(int)(recell.load_checkpoint({project.name!r})['bag'].sum())"
+    reader = f"{DISTRIBUTED_READER}asyncio.run(compute_totals({total}, {is_asynchronous}))"
+    expected = ["3", "3", "refused", "refused", "refused", "4"]
+    assert project.run_python("-c", PRINT_TOTALS + reader).stdout.split() == expected
+
+
+def test_file_that_is_written_while_a_future_runs_is_refused(project):
     project.write_file("counts.csv", "1\n2\n")
     project.run(COLLECTION_CELLS)
     reader = f"""
-import distributed, os, threading, time
+import os, threading, time
 from recell.client.dask.attached_client import AttachedClient
 
 def delay_result(total):
@@ -453,7 +490,7 @@ def touch_input():
         os.utime('counts.csv')
         time.sleep(0.01)
 
-total, client = recell.load_checkpoint({project.name!r})['bag'].sum(), {client}
+total, client = recell.load_checkpoint({project.name!r})['bag'].sum(), AttachedClient()
 future = client.compute(dask.delayed(delay_result)(total))
 print(future.done() and future.result())
 threading.Thread(target=touch_input, daemon=True).start()

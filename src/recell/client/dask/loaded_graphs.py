@@ -3,7 +3,8 @@
 Every computation, under any scheduler, starts with `Expr.simplify`. Until then, a derived collection contains
 the loaded dataframe's expression, or the loaded output layer of another collection, as the same object.
 An optimized, converted or pickled copy inherits the checks of its original.
-A file that is written while `compute` or `persist` runs fails that call at its end.
+A file that is written while `compute` or `persist` runs fails that call at its end, or the next gather of a
+`distributed.Client`.
 """
 
 import contextvars
@@ -21,6 +22,7 @@ from dask.core import flatten
 from dask.delayed import Delayed
 from dask.highlevelgraph import HighLevelGraph
 
+from recell.client.dask.client_watches import gather_checked, watch_futures
 from recell.client.dask.internals import optimize_collection
 from recell.client.dask.layers.segments import DeferredLayer
 from recell.client.dask.unbound_reads import (
@@ -90,8 +92,9 @@ def _install_hook() -> None:
     patch_function("dask.array.core", "Array.to_delayed", _bind_converted, is_optional=True)
     patch_function("dask.base", "unpack_collections", _wrap_repacking, is_optional=True)
     patch_function("dask.delayed", "unpack_collections", _bind_arguments, is_optional=True)
-    for name in ("Client.compute", "Client.persist"):
-        patch_function("distributed.client", name, _watch_client_call, is_optional=True)
+    patch_function("distributed.client", "Client.compute", _watch_client_compute, is_optional=True)
+    patch_function("distributed.client", "Client.persist", _watch_client_call, is_optional=True)
+    patch_function("distributed.client", "Client._gather", gather_checked, is_optional=True)
     patch_function(_FRAME_MODULE, "FrameBase.__reduce_ex__", _reduce_with_inputs, is_optional=True)
     patch_function("dask.highlevelgraph", "HighLevelGraph.__reduce_ex__", _reduce_with_inputs)
 
@@ -125,8 +128,18 @@ def _wrap_repacking(original: Any, /, *args: Any, **kwargs: Any) -> Any:
     sources, repack = original(*args, **kwargs)
     caller = sys._getframe(2).f_code
     if sources and caller in (inspect.unwrap(compute).__code__, inspect.unwrap(persist).__code__):
-        check_results = _watch_computation(sources, _wait_for_blocks)
-        return sources, lambda results: repack(check_results(results))
+        has_inputs, check_inputs = _watch_inputs(sources)
+
+        def repack_checked(results: Any) -> Any:
+            if has_inputs():
+                # Computed values may be large containers, which need no search for futures.
+                wait_for_futures(
+                    [item for item in results if not isinstance(item, dict | list | set | tuple)]
+                )
+                check_inputs()
+            return repack(results)
+
+        return sources, repack_checked
     if caller is not inspect.unwrap(optimize).__code__:
         return sources, repack
 
@@ -138,10 +151,10 @@ def _wrap_repacking(original: Any, /, *args: Any, **kwargs: Any) -> Any:
     return sources, repack_copies
 
 
-def _watch_computation(sources: list[Any], wait: Callable[[Any], object]) -> Callable[[Any], Any]:
-    """Return a function that returns its results, unless an input of `sources` was written since this call.
+def _watch_inputs(sources: list[Any]) -> tuple[Callable[[], bool], Callable[[], None]]:
+    """Return two functions. One says whether `sources` read inputs by path, as far as is known by then.
 
-    If there are such inputs, it first calls `wait` with the results, which may hold futures.
+    The other raises InputChangedError if such an input was written since this call.
     """
     expression = collections_to_expr(sources)
     checks = _find_checks(expression).values()
@@ -150,13 +163,14 @@ def _watch_computation(sources: list[Any], wait: Callable[[Any], object]) -> Cal
     for segment in segments:
         if segment in segment_watches and isinstance(segment.binding, LoadedInputs):
             segment_watches[segment] = FileWatch(segment.binding.list_files())
+    layer_watches = {segment: segment_watches[segment] for segment in segments if segment in segment_watches}
 
-    def check_results(results: Any) -> Any:
-        layer_watches = {
-            segment: segment_watches[segment] for segment in segments if segment in segment_watches
-        }
-        if watches or layer_watches:
-            wait(results)
+    def has_inputs() -> bool:
+        for segment in filter(segment_watches.__contains__, segments):  # Loading a layer may have added one.
+            layer_watches.setdefault(segment, segment_watches[segment])
+        return bool(watches or layer_watches)
+
+    def check_inputs() -> None:
         written_paths = {inputs: watch.list_written_files() for inputs, watch in watches.items()}
         with use_value(_is_checking, True):
             for inputs, build_graph in checks:
@@ -164,28 +178,26 @@ def _watch_computation(sources: list[Any], wait: Callable[[Any], object]) -> Cal
         for segment, watch in layer_watches.items():
             if path := find_readable_path(segment, watch.list_written_files()):
                 raise InputChangedError(path)
-        return results
 
-    return check_results
-
-
-def _wait_for_blocks(results: Iterable[Any]) -> None:
-    """Computed values may be large containers, which need no search for futures."""
-    wait_for_futures([item for item in results if not isinstance(item, dict | list | set | tuple)])
+    return has_inputs, check_inputs
 
 
-def _watch_client_call(original: Any, client: Any, /, *args: Any, **kwargs: Any) -> Any:
-    """Wrap `compute` or `persist` of a `distributed.Client`. An asynchronous one must not block."""
-    sources = unpack_collections(args, kwargs.get("collections"))[0]
-    if not sources or client.asynchronous:
-        return original(client, *args, **kwargs)
-    module = sys.modules["distributed.client"]
+def _watch_client_call(original: Any, client: Any, /, collections: Any, *args: Any, **kwargs: Any) -> Any:
+    """Wrap `compute` or `persist` of a `distributed.Client`, which return before their tasks have run."""
+    if not (sources := unpack_collections(collections)[0]):
+        return original(client, collections, *args, **kwargs)
+    has_inputs, check_inputs = _watch_inputs(sources)
+    results = original(client, collections, *args, **kwargs)
+    if has_inputs():
+        watch_futures(client, sys.modules["distributed.client"].futures_of(results), check_inputs)
+    return results
 
-    def wait_for_results(results: Any) -> None:
-        for future in module.futures_of(results):
-            future.exception()
 
-    return _watch_computation(sources, wait_for_results)(original(client, *args, **kwargs))
+def _watch_client_compute(
+    original: Any, client: Any, /, collections: Any, sync: bool = False, *args: Any, **kwargs: Any
+) -> Any:
+    futures = _watch_client_call(original, client, collections, False, *args, **kwargs)
+    return client.gather(futures) if sync else futures
 
 
 def _copy_checks(source: Any, copies: Iterable[Any]) -> None:

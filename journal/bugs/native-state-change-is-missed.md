@@ -16,7 +16,7 @@ but an edited plot then replayed all earlier plots (`use_of_cached_fonts_replays
 
 **Fix.** Both have a narrower trigger that is visible. An unlisted library's call of `os.set_blocking` is a change if the descriptor is still open when the
 cell ends. Counting every call would replay each expensive cell whose library runs a program through pipes. The functions in the variables that a cell reads count as
-named, also in partials and in containers of up to 1,000 items, four levels deep.
+named, also in partials and in containers of up to 1,000 items, four levels deep. Only a library's functions count: an independent test found that a notebook's own `get_font` in a dictionary replayed a plotting cell.
 
 **Test.** `cached_native_object_through_alias`, `expensive_cell_changes_descriptor_of_library` and `flags_of_a_closed_descriptor_cause_no_replay` in
 `tests/reruns/cases/hidden_state.toml`.

@@ -8,6 +8,7 @@ from typing import Any
 
 from recell.fingerprint.function_caches import CACHED_FUNCTION_TYPE
 from recell.fingerprint.instance_state import find_content_reader, find_native_base
+from recell.fingerprint.modules import is_user_module
 from recell.fingerprint.registry import find_reducer
 from recell.formats.module_names import get_package
 from recell.libraries.packages import ENGINE_PACKAGES, is_audited
@@ -46,10 +47,15 @@ def list_caller_names(cache: Any) -> set[str]:
 
 
 def list_held_function_names(values: list[Any]) -> set[str]:
-    """Return the names of the functions among `values`, and in their small containers and partials."""
+    """Return the names of the library functions among `values`, and in small containers and partials."""
     names: set[str] = set()
     for _ in range(_MAX_DEPTH):
-        functions = (item for item in values if type(item) in (FunctionType, CACHED_FUNCTION_TYPE))
+        functions = (
+            item
+            for item in values
+            if type(item) in (FunctionType, CACHED_FUNCTION_TYPE)
+            and not is_user_module(getattr(item, "__module__", None))
+        )
         names.update(getattr(item, "__name__", "") for item in functions)
         holders = {
             id(item): item

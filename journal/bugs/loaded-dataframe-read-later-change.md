@@ -41,5 +41,10 @@ It has no recorded content, so it gets the rule of an unread Zarr chunk: its cha
 | Every string in the graph that names a file | Not built. The output path of a delayed write would refuse its second computation. |
 | Each `OpenFile` for reading in Dask's own objects, and each string there that the run probed as a file | Chosen. It covers text, CSV and Parquet partitions, for one walk over the graph when it loads. |
 
+An independent test found two false refusals, where 0.3.0 was right. After `chmod -R` or a copy that keeps times, a dataframe over 300 CSV files failed. Once it was
+loaded, so did an unrelated Parquet dataframe and a list of delayed calls, because the unread files belonged to the checkpoint. They now belong to the value that names them,
+and one of the recorded size needs only an old modification time. The price is that an older file of that size can replace it unnoticed; the result is then that of a new run.
+In that test (one run each, shared machine), loading a bag of 200,000 dictionaries took 1.72 s of CPU against 0.78 s with 0.3.0, and 50 computations of one partition 1.24 s against 0.48 s.
+
 Two limits remain. A path that only a user function opens leaves no trace in a run that never called it, and may as well be an output. The times of an
 import's site say nothing, so only a recorded size is compared there.

@@ -533,3 +533,22 @@ def test_copy_of_the_project_computes_a_dataframe_that_the_run_read(project):
     colleague.name, colleague.environment = project.name, project.environment
     shutil.copytree(project.directory, colleague.directory, dirs_exist_ok=True)
     assert evaluate_in_checkpoint(colleague, "state['column'].sum().compute(scheduler='sync')") == "2"
+
+
+def test_unread_partition_is_accepted_after_chmod_and_affects_only_its_own_value(project):
+    for name in ("first/a", "first/b", "second/a", "second/b"):
+        project.write_file(f"{name}.csv", "n\n1\n")
+    cells = [f"{name} = dd.read_csv('{name}/*.csv').n" for name in ("first", "second")]
+    project.run(["import dask.dataframe as dd", *cells])
+    (project.directory / "second/b.csv").chmod(0o600)
+    reader = f"""
+state = recell.load_checkpoint({project.name!r})
+columns = [state['first'], state['second']]
+pathlib.Path('first/b.csv').write_text('n\\n7\\n')
+for column in columns:
+    try:
+        print(column.sum().compute(scheduler='sync'))
+    except InputChangedError:
+        print('refused')
+"""
+    assert project.run_python("-c", PRINT_TOTALS + reader).stdout.split() == ["refused", "2"]

@@ -23,12 +23,17 @@ class UnreadFiles:
     commit_time: float = 0.0
 
     def list_changed_files(self) -> list[str]:
-        return [
-            path
-            for path, state in self.states
-            if (state and get_probe_state(get_status(path)) != state)
-            or (self.commit_time and not predates_commit(path, self.commit_time))
-        ]
+        return [path for path, state in self.states if self._has_changed(path, state)]
+
+    def _has_changed(self, path: str, state: bytes) -> bool:
+        """`chmod` and `cp -a` set the change time, so a file of the recorded size needs only an old mtime."""
+        if not state:
+            return bool(self.commit_time) and not predates_commit(path, self.commit_time)
+        status = get_status(path)
+        if status is None or get_probe_state(status) != state:
+            return True
+        times = (status.st_mtime_ns, status.st_ctime_ns)
+        return bool(self.commit_time) and not _is_earlier(min(times), self.commit_time)
 
 
 @dataclass(frozen=True)
@@ -68,8 +73,12 @@ def predates_commit(path: str, commit_time: float) -> bool:
         status = get_status(path)
     if status is None:
         return bool(commit_time)
-    is_rounded = status.st_ctime_ns % _NANOSECONDS == 0
-    return status.st_ctime_ns / _NANOSECONDS + is_rounded < commit_time
+    return _is_earlier(status.st_ctime_ns, commit_time)
+
+
+def _is_earlier(file_time_ns: int, commit_time: float) -> bool:
+    is_rounded = file_time_ns % _NANOSECONDS == 0
+    return file_time_ns / _NANOSECONDS + is_rounded < commit_time
 
 
 def hash_directory(path: str, subject: str) -> bytes:

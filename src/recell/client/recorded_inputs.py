@@ -228,8 +228,6 @@ class CheckpointInputs:
 class LoadedInputs(CheckpointInputs):
     """The binding of `load_checkpoint`. Its values rename their layers, and check reads by path."""
 
-    _unread_files = UnreadFiles()
-
     def list_changed_files(self) -> list[str]:
         """Return the files that cells read while they used Dask, and that are not as recorded.
 
@@ -241,7 +239,6 @@ class LoadedInputs(CheckpointInputs):
             paths = sorted(_list_versions(files, self._mapper))
             pairs = zip(paths, get_file_states(paths), strict=True)
             paths = [path for path, state in pairs if state != self._versions[path].state]
-            paths += self._unread_files.list_changed_files()
             return (
                 [*filter(os.path.exists, paths), *self._list_changed_import_directories()]
                 if self.namespace
@@ -264,16 +261,14 @@ class LoadedInputs(CheckpointInputs):
                 and (path := self._mapper.to_path(strip_selector(item.subject)))
             ]
             states = [(path, self._versions[path].state) for path in _list_versions(files, self._mapper)]
-        return PickledInputs(
-            tuple(sorted(states)), tuple(sorted(listings)), bool(self.namespace), self._unread_files
-        )
+        return PickledInputs(tuple(sorted(states)), tuple(sorted(listings)), bool(self.namespace))
 
     def list_files(self) -> list[str]:
         files = [item for item in self._dask_observations if item.kind is ObservationKind.FILE]
-        return [*_list_versions(files, self._mapper), *(path for path, _ in self._unread_files.states)]
+        return list(_list_versions(files, self._mapper))
 
-    def add_named_files(self, opened_paths: Iterable[str], texts: Iterable[str]) -> None:
-        """Check the files of a loaded value that the run never read.
+    def select_unread_files(self, opened_paths: Iterable[str], texts: Iterable[str]) -> PickledInputs:
+        """Return the files of one loaded value that the run never read.
 
         The value is certain to read `opened_paths`. One of its `texts` counts if the run found a file there.
         """
@@ -285,8 +280,8 @@ class LoadedInputs(CheckpointInputs):
             and (path := self._mapper.to_path(item.subject))
         }
         paths = (probe_states.keys() & texts).union(opened_paths) - self._versions.keys()
-        states = dict(self._unread_files.states) | {path: probe_states.get(path, b"") for path in paths}
-        self._unread_files = UnreadFiles(tuple(sorted(states.items())), self._commit_time)
+        states = tuple((path, probe_states.get(path, b"")) for path in sorted(paths))
+        return PickledInputs((), (), bool(self.namespace), UnreadFiles(states, self._commit_time))
 
     def _list_changed_directories(self) -> list[str]:
         """The run's own later outputs change listings too, but not after its commit."""

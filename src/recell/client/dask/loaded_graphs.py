@@ -27,9 +27,9 @@ from recell.client.dask.internals import optimize_collection
 from recell.client.dask.layers.segments import DeferredLayer
 from recell.client.dask.unbound_reads import (
     FileWatch,
-    add_named_files,
     check_graph,
     find_readable_path,
+    find_unread_files,
     list_unbound_collections,
     segment_watches,
 )
@@ -53,13 +53,15 @@ _is_checking = contextvars.ContextVar("is_checking", default=False)
 
 def bind_collections(objects: Iterable[Any], inputs: LoadedInputs) -> None:
     """Raise InputChangedError, now or at a computation, if one of `objects` may read a changed file."""
+    bound_inputs: list[_Inputs] = []
     if collections := list_unbound_collections(objects):
-        add_named_files(collections, inputs)
-    paths = inputs.list_changed_files() if collections else []
+        unread_files = find_unread_files(collections, inputs)
+        bound_inputs = [inputs, unread_files] if unread_files.list_files() else [inputs]
+    paths = [path for item in bound_inputs for path in item.list_changed_files()]
     with use_value(_is_checking, True):
         for collection in collections:
             check_graph(functools.partial(optimize_collection, collection), paths)
-    _bind_roots([root for collection in collections for root in _list_roots(collection)], [inputs])
+    _bind_roots([root for collection in collections for root in _list_roots(collection)], bound_inputs)
 
 
 def _bind_roots(roots: list[Any], inputs: Collection[_Inputs]) -> None:

@@ -24,6 +24,7 @@ from recell.client.dask.graph.costs import Kind, estimate_profile, get_defining_
 from recell.client.dask.graph.translation import list_graph_constants
 from recell.client.dask.layers.packed_layer import load_object
 from recell.client.dask.layers.segments import LayerRecord, SavedLayer, Segment
+from recell.client.pickled_inputs import PickledInputs
 from recell.client.recorded_inputs import LoadedInputs, refuse_file
 from recell.fingerprint.input_binding import bind_inputs
 from recell.formats.errors import InputChangedError
@@ -59,8 +60,8 @@ def list_unbound_collections(objects: Iterable[Any]) -> list[Any]:
     ]
 
 
-def add_named_files(collections: list[Any], inputs: LoadedInputs) -> None:
-    """Tell `inputs` which files the loaded `collections` name. Dask's readers of text hold an `OpenFile`."""
+def find_unread_files(collections: list[Any], inputs: LoadedInputs) -> PickledInputs:
+    """Return the unread files that the loaded `collections` name. Dask's text readers hold an `OpenFile`."""
     visited: dict[int, Any] = {}
     level = collections
     while level:
@@ -68,7 +69,7 @@ def add_named_files(collections: list[Any], inputs: LoadedInputs) -> None:
         visited |= new
         level = gc.get_referents(*new.values())
     files = (item for item in visited.values() if issubclass(type(item), OpenFile))
-    inputs.add_named_files(
+    return inputs.select_unread_files(
         [item.path for item in files if isinstance(item.fs, LocalFileSystem) and "r" in item.mode],
         (item for item in visited.values() if type(item) is str),
     )

@@ -39,7 +39,17 @@ that an earlier cell started, and would keep forcing one that outlives the cell.
 
 - The marker belongs to the cell's source. If the cell is edited first, only the listed results are gone, whereas the deleted mechanisms also reached unfinished
   and forked calls then. `%%recell force` covers that case.
-- A forced Dask graph skips its saved summaries, so it also recomputes the upstream blocks that it would have read. This was reasoned, not measured.
+- The next execution in the cell's own notebook is forced whatever its variables, so it also recomputes calls that were saved for other ones:
+  9 tasks instead of 5 after an upstream edit from 4 to 9 items, of which 8 had been saved.
+- `invalidate` of 40,000 tasks took 2.35 s, and 1.75 s in 0.3.0 (one run each, on a shared machine).
+
+## An independent test
+
+A forced Dask cell was suspected of recomputing upstream blocks. It recomputes the same ones as in 0.3.0: none of a persisted array, with or without a `Client`,
+and all of a lazy one, which are the cell's own tasks. A colleague's run, two concurrent runs, a failed run, `gc` and `export` also gave the results of 0.3.0.
+
+The marker of a cell that catches a task's failure, as for one corrupt file of many, was never removed. Each later change of a variable forced the cell again, and
+discarded a colleague's results. Such a marker now loses its notebook after the first execution. It is not removed, because a failed parent may have calls left to make.
 
 ## A cell under a new id
 

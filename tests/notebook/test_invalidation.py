@@ -122,6 +122,30 @@ def test_tasks_of_a_forked_process_are_discarded(project, setup, call, is_forced
     assert (result.texts[2], result.counts) == ("new\n", {})
 
 
+@pytest.mark.xfail(strict=True, reason="The marker belongs to the cell's source")
+def test_tasks_of_a_forked_process_are_discarded_for_an_edited_cell(project):
+    database = project.log_directory / "database"
+    definitions = POOL_DEFINITIONS.format(str(database))
+    database.write_text("old")
+    project.run([definitions, "print(*use_pool())"])
+    database.write_text("new")
+    project.run_command("invalidate", project.name, "--cell", "2")
+    assert project.run([definitions, "print(*sorted(use_pool()))"]).texts[1] == "new\n"
+
+
+def test_cell_that_handles_a_failed_task_is_forced_only_once_for_other_variables(project):
+    definitions = (
+        "import recell\n@recell.task\ndef invert(value):\n    COUNT(str(value))\n    return 1 / value"
+    )
+    call = "for ref in invert.map([0, n]):\n    try: ref.result()\n    except ZeroDivisionError: pass"
+    project.run([definitions, "n = 2", call])
+    project.run([definitions, "n = 1", call])
+    project.run_command("invalidate", project.name, "--cell", "3")
+    assert project.run().counts["1"] == 1
+    assert project.run().counts["1"] == 0
+    assert project.run([definitions, "n = 2", call]).counts["2"] == 0
+
+
 SUBPROCESS_DEFINITIONS = """import pathlib, subprocess, sys, recell
 script = {!r}
 def start_client():

@@ -9,6 +9,8 @@ import os
 from collections.abc import Collection
 from typing import TYPE_CHECKING
 
+from msgspec.structs import replace
+
 from recell.client.session import Session
 from recell.execution.force_ids import FORCE_ID_SIZE
 from recell.execution.force_markers import make_survivor_entry, make_survivor_key
@@ -21,6 +23,8 @@ from recell.notebook.cell_source import CellSource
 
 if TYPE_CHECKING:
     from recell.client.task_log import TaskLog
+
+_NO_NOTEBOOK = bytes(DIGEST_SIZE)
 
 
 def publish_invalidation_marker(
@@ -81,7 +85,19 @@ class ForcedExecution:
         tasks.discard_results = self._forced_tasks.discard_results
 
     def finish_execution(self, has_raised: bool) -> None:
-        """Is called once no task is pending. After a failure, some of the cell's calls may be unmade."""
+        """Is called once no task is pending. After a failure, some of the cell's calls may be unmade.
+
+        A cell may handle a task's failure in every run. Its markers then lose their notebook, so that they
+        hold only for the invalidated variables and inputs.
+        """
         self._forced_tasks.end_execution()
-        if self._markers and not (has_raised or self._tasks.get_counts().failed):
-            CellIndex(self._session).discard_entries(self._markers)
+        if has_raised or not self._markers:
+            return
+        markers = self._markers
+        if self._tasks.get_counts().failed:
+            markers = [item for item in markers if not item.entry.variant.startswith(_NO_NOTEBOOK)]
+            for item in markers:
+                key = make_key(item.kind, item.fingerprint, self._session.namespace)
+                variant = _NO_NOTEBOOK + item.entry.variant[DIGEST_SIZE:]
+                self._session.store.publish([(key, replace(item.entry, variant=variant))])
+        CellIndex(self._session).discard_entries(markers)

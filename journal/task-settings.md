@@ -45,3 +45,14 @@ statements. It gained one setting, the replaced `ssl._create_default_https_conte
 - **A function that a library looks up by a computed name.** Any of the notebook's functions may be meant. A task would have to depend on all of them, so that defining
   one would rerun every task. Placeholders that raise would cover executions, but not results that were saved before the function existed.
 - **The order of strings that a script adds to a library's set** differs between two plain runs of that script too.
+
+## An independent test
+
+Twenty model-written notebooks with common configuration statements ran under both versions, then for a colleague and as scripts. None gained an error.
+Own dictionaries called `cache` or `_cache` caused none either.
+
+A function of the notebook that replaced one of a standard module, as in `json.JSONEncoder.default = lambda ...`, was not sent. It was taken for a hook of recell,
+because the engine's packages include `__main__`.
+
+The names that the audit lists as caches are not watched, so tasks miss `tempfile.tempdir = ...` and astropy's `conf.auto_download = False`. That is open.
+cartopy's `config` was on that list by mistake, and is now sent.

@@ -35,6 +35,8 @@ CHANGES = {
     "units.handlers.append(units.Unit(VALUE))": "units.handlers[0].size",
     "units.size = units.Unit(VALUE)": "units.size.size",
     "string.printable = VALUE": "string.printable",
+    "string.capwords = lambda text: VALUE": "string.capwords('')",
+    "units.converters[int] = lambda: VALUE": "units.converters[int]()",
 }
 
 
@@ -76,7 +78,7 @@ def test_task_gets_the_assignments_that_precede_the_import_of_recell(project):
         if statement.split()[0].replace(".", "").isidentifier()
     }
     lines = ["import string, units", "VALUE = 2", *changes, "import recell", build_call(changes.values())]
-    assert project.run_python(project.write_file("script.py", "\n".join(lines))).stdout == "[2, 2, 2, 2]\n"
+    assert project.run_python(project.write_file("script.py", "\n".join(lines))).stdout == "[2, 2, 2, 2, 2]\n"
 
 
 @pytest.mark.parametrize(
@@ -111,3 +113,30 @@ def test_function_of_a_dask_client_gets_the_named_changes(project):
     ]
     for value in ("2", "3"):
         assert project.run([source.replace("VALUE", value) for source in cells]).texts[-1] == f"{value}\n"
+
+
+def test_task_gets_the_data_directory_of_cartopy(project):
+    pytest.importorskip("cartopy")
+    target = "cartopy.config['pre_existing_data_dir']"
+    cells = [
+        f"import cartopy, recell\n{target} = 'maps'",
+        "import cartopy.io.shapereader",
+        build_call([target]),
+    ]
+    assert project.run(cells).texts[-1] == "['maps']\n"
+    result = project.copy_for_colleague().run([*cells[:2], f"{cells[2]}\npass"])
+    assert (result.texts[-1], result.executed, result.counts) == ("['maps']\n", [3], {})
+
+
+@pytest.mark.xfail(strict=True, reason="The watch omits the names that the audit lists as caches")
+@pytest.mark.parametrize(
+    ("module_name", "target", "value"),
+    [
+        ("tempfile", "tempfile.tempdir", "'.'"),
+        ("astropy.utils.iers", "astropy.utils.iers.conf.auto_download", "False"),
+    ],
+)
+def test_task_gets_an_assignment_to_a_listed_cache(project, module_name, target, value):
+    pytest.importorskip(module_name)
+    cells = [f"import recell, {module_name}\n{target} = {value}", build_call([target])]
+    assert project.run(cells).texts[-1] == f"[{value}]\n"

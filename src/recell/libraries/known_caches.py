@@ -56,7 +56,7 @@ KNOWN_CACHES = dict.fromkeys(_EXEMPT_PACKAGES, ".") | {
     "builtins": "_ exit get_ipython input quit",
     "cartopy": """
         AdaptiveScaler._scale GSHHSFeature._geometries_cache NaturalEarthFeature._crs _BACKG_IMG_CACHE
-        _NATURAL_EARTH_GEOM_CACHE _USER_BG_IMGS config
+        _NATURAL_EARTH_GEOM_CACHE _USER_BG_IMGS
         """,
     "certifi": "_CACERT_CTX _CACERT_PATH",
     "cf_xarray": "OPTIONS",

@@ -162,7 +162,12 @@ def _is_installed_elsewhere(node: Node, key: object, value: object) -> bool:
     """Return whether `value` is one of recell's hooks, or something that `capture_accessors` sends."""
     if issubclass(type(node.value), type) and node.value.__name__ in ACCESSOR_OWNERS.get(node.package, ()):
         return hasattr(type(value), "__get__") or callable(value)
-    is_hook = value is not Absent and get_package(_get_defining_module(value)) in ENGINE_PACKAGES
+    module_name = _get_defining_module(value)  # ENGINE_PACKAGES include `__main__`.
+    is_hook = (
+        value is not Absent
+        and get_package(module_name) in ENGINE_PACKAGES
+        and not is_user_module(module_name)
+    )
     return is_hook or key is ATTRIBUTES_KEY
 
 

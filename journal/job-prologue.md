@@ -25,7 +25,22 @@ assignments at once. After an edit it executes, and reuses the tasks that read n
 The job script records the names that the whole prologue exported. A task that reads one of them in Python, with another value in its view, fails. Paths
 into the activated environment and login variables are exempt, because `conda activate` sets those in nearly every prologue.
 
+## Other workers and saved results
+
+An independent test on SLURM ran a prologue with `source`, `module load`, `conda activate` and exports of `OMP_NUM_THREADS`, `PATH`, `TMPDIR` and
+`$SLURM_JOB_ID`. The variables of the machine were right. A sourced `GRID` was silently absent from `sh -c 'echo $GRID'` and from `os.environ.copy()`.
+A job also outlives its run by two idle minutes, so the tasks after an edit of the prologue usually run in a job that has not run it.
+
+The client cannot know what `source setup.sh` exports, but it knows whether a prologue has such a command. If so, a task whose own code finds a
+variable unset fails outside a job of that prologue, and its result depends on the prologue. Making every reader depend on it was rejected by reasoning:
+libraries probe unset variables all the time, so colleagues with another `conda activate` would share nothing. In the job, the variables in a command's
+arguments are checked too. Those in scripts are not, because a login shell names `MODULEPATH` and others that `module load` exports.
+
+A cell's dependence on all assignments included the result of `export PATH=/opt/bin:$PATH`, so a colleague with another `PATH` executed every cell that used tasks.
+Session variables are now a second group, on which a cell depends only if its tasks read such a variable or ran a program.
+That was not enough: the value also reached later cells through the cluster object, and as a possible secret of the cell that made it.
+
 ## What remains
 
-The client cannot know what `source setup.sh` exports without running it. A task that runs on another worker, or was saved before that line was added,
-has the client's variables, and nothing fails.
+A script, compiled code and a copy of the environment lack computed exports. Outside the job, so do commands and libraries, and a variable that the
+client has keeps the client's value.

@@ -216,27 +216,97 @@ def test_only_plain_assignments_of_a_prologue_are_evaluated(commands, expected, 
     assert not list(tmp_path.iterdir())
 
 
-def test_tasks_get_the_variables_of_the_job_prologue(slurm, create_cluster, tmp_path):
-    pytest.importorskip("dask_jobqueue")
-    project = Project(tmp_path)
-    project.environment["RECELL_CLUSTER"] = str(create_cluster(stores=1, workers=0).issue_credential("alice"))
-    project.name = "alice/prologue"
-
+def test_tasks_get_the_variables_of_the_job_prologue(job_project):
     def run_notebook(grid_name, variable_name, **options):
         prologue = [f"export GRID={grid_name}", "export JOB_DIRECTORY=/scratch/$SLURM_JOB_ID"]
-        setup = (
-            "import os\nfrom dask_jobqueue import SLURMCluster\nfrom distributed import Client\n"
-            f"cluster = SLURMCluster(cores=1, memory='2GiB', job_script_prologue={prologue})\n"
-            "cluster.scale(jobs=1)\nclient = Client(cluster)"
-        )
+        setup = build_cluster_cell(prologue)
         reader = f"print(client.submit(lambda: os.getenv({variable_name!r})).result(), os.getenv('GRID'))"
-        return project.run([setup, reader, "client.submit(lambda: COUNT('other')).result()"], **options)
+        return job_project.run([setup, reader, "client.submit(lambda: COUNT('other')).result()"], **options)
 
     assert run_notebook("coarse", "GRID").texts[1] == "coarse None\n"
     assert "variable JOB_DIRECTORY" in run_notebook("coarse", "JOB_DIRECTORY", exit_code=1).process.stderr
     edited = run_notebook("fine", "GRID")
     assert (edited.texts[1], edited.counts["other"]) == ("fine None\n", 0)
     assert not {2, 3}.intersection(run_notebook("fine", "GRID").executed)
+
+
+def build_cluster_cell(prologue):
+    return (
+        "import os, subprocess\nfrom dask_jobqueue import SLURMCluster\nfrom distributed import Client\n"
+        f"cluster = SLURMCluster(cores=1, memory='2GiB', job_script_prologue={prologue})\n"
+        "cluster.scale(jobs=1)\nclient = Client(cluster)"
+    )
+
+
+@pytest.fixture
+def job_project(slurm, create_cluster, tmp_path):
+    """Its tasks can run only in jobs."""
+    pytest.importorskip("dask_jobqueue")
+    project = Project(tmp_path)
+    project.environment["RECELL_CLUSTER"] = str(create_cluster(stores=1, workers=0).issue_credential("alice"))
+    project.name = "alice/prologue"
+    return project
+
+
+def test_computed_export_fails_a_command_and_a_task_that_was_saved_without_it(job_project):
+    setup = build_cluster_cell([f"source {job_project.write_file('setup.sh', 'export GRID=fine')}"])
+    command = "client.submit(lambda: subprocess.getoutput('echo $GRID')).result()"
+    assert "variable GRID" in job_project.run([setup, command], exit_code=1).process.stderr
+    cells = [
+        "client.submit(lambda: COUNT('other')).result()",
+        "print(client.submit(lambda: os.getenv('GRID', 'default')).result())",
+    ]
+    assert job_project.run([build_cluster_cell([]), *cells]).texts[2] == "default\n"
+    result = job_project.run([setup, *cells], exit_code=1)
+    assert "variable GRID" in result.process.stderr and not result.counts
+
+
+@pytest.fixture
+def pending_project(cluster, tmp_path):
+    """Its jobs never start, so the cluster's own workers run the tasks."""
+    pytest.importorskip("dask_jobqueue")
+    project = Project(tmp_path)
+    for name, output in (("sbatch", "echo 1"), ("squeue", ""), ("scancel", "")):
+        project.write_file(f"bin/{name}", f"#!/bin/sh\n{output}").chmod(0o755)
+    project.environment["PATH"] = f"{project.directory / 'bin'}:{os.environ['PATH']}"
+    return project
+
+
+def test_prologue_that_extends_the_path_reruns_only_the_cells_whose_tasks_use_it(pending_project):
+    project = pending_project
+    cells = [
+        "print(client.submit(lambda: 1).result())",
+        "print(client.submit(lambda: subprocess.check_output('model', text=True)).result())",
+        "print(client.submit(lambda: os.environ['PATH'].split(':')[0]).result())",
+    ]
+    setup = build_cluster_cell(["export PATH=$TOOLS:$PATH"])
+    for version, expected in (("old", {2, 3, 4}), ("new", {3, 4})):
+        path = project.write_file(f"{version}/model", f"#!/bin/sh\necho {version}")
+        path.chmod(0o755)
+        project.environment["TOOLS"] = str(path.parent)
+        result = project.run([setup, *cells])
+        assert result.texts[2:] == [f"{version}\n\n", f"{path.parent}\n"]
+        assert set(result.executed) - {1} == expected, result.process.stderr
+
+
+def test_task_outside_the_jobs_fails_if_their_prologue_may_export_its_variable(pending_project):
+    project = pending_project
+    reader = "print(client.submit(lambda: COUNT('task') and os.getenv('GRID', 'default')).result())"
+    result = project.run([build_cluster_cell(["source setup.sh"]), reader], exit_code=1)
+    assert "`unset GRID`" in result.process.stderr
+    for prologue in (["source setup.sh", "unset GRID"], ["export OMP_NUM_THREADS=1", "export OTHER=1"]):
+        assert project.run([build_cluster_cell(prologue), reader]).texts[1] == "default\n"
+
+
+@pytest.mark.xfail(strict=True, reason="Only a command's arguments are compared with the job's exports")
+def test_script_of_a_task_gets_a_computed_export_or_fails(job_project):
+    job_project.write_file("model.sh", "echo grid: $GRID")
+    reader = (
+        "try:\n    print(client.submit(lambda: subprocess.getoutput('sh model.sh')).result())\n"
+        "except Exception as error:\n    print(error)"
+    )
+    text = job_project.run([build_cluster_cell(["export GRID=$(echo fine)"]), reader]).texts[1]
+    assert text == "grid: fine\n" or "variable GRID" in text
 
 
 def test_pbs_cluster_of_a_notebook_keeps_its_resources(cluster, tmp_path):

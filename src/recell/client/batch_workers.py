@@ -11,7 +11,7 @@ import threading
 from collections.abc import Callable
 
 from recell.formats.trace import View
-from recell.tracing.environment.job_variables import ASSIGNMENTS_VARIABLE, REQUEST_VARIABLE
+from recell.tracing.environment.job_variables import CLIENT_VARIABLES, REQUEST_VARIABLE
 from recell.tracing.scope import suspend_thread
 
 WORKERS_COMMAND = (sys.executable, "-P", "-m", "recell", "workers")
@@ -36,7 +36,7 @@ class BatchWorkers:
     def _run_command(self, arguments: list[str], is_withdrawn: threading.Event) -> None:
         suspend_thread()
         # Without the variables, the jobs' own tasks ask for no further jobs.
-        unset_options = "-u", REQUEST_VARIABLE, "-u", ASSIGNMENTS_VARIABLE
+        unset_options = [item for name in CLIENT_VARIABLES for item in ("-u", name)]
         command = ["env", *unset_options, *WORKERS_COMMAND, *arguments, "--until-end-of-input"]
         with subprocess.Popen(
             command,

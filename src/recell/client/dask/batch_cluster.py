@@ -4,7 +4,6 @@ import json
 import math
 import os
 import subprocess
-from collections.abc import Mapping
 from typing import Any
 
 import dask.config
@@ -13,10 +12,20 @@ from distributed.deploy.utils import nprocesses_nthreads
 
 from recell.client.batch_workers import WORKERS_COMMAND
 from recell.client.dask.attached_cluster import AttachedCluster
-from recell.client.dask.job_prologue import evaluate_assignments, wrap_prologue
+from recell.client.dask.job_prologue import (
+    compute_prologue_id,
+    evaluate_assignments,
+    may_export_other_variables,
+    wrap_prologue,
+)
 from recell.formats.digest import compute_short_id
-from recell.tracing.environment.job_variables import ASSIGNMENTS_VARIABLE, REQUEST_VARIABLE
+from recell.tracing.environment.job_variables import (
+    PROLOGUE_VARIABLE,
+    REQUEST_VARIABLE,
+    encode_job_assignments,
+)
 from recell.tracing.environment.variables import public_values
+from recell.tracing.scope import suspend_tracing
 
 # The limit of `adapt()` without a maximum.
 DEFAULT_MAX_JOB_COUNT = 100
@@ -26,10 +35,10 @@ MAX_DRAIN_TIME = 600
 class BatchCluster(AttachedCluster):
     """`arguments` of `recell workers` describe one job, which counts as `process_count` Dask workers.
 
-    Tasks get the environment variables in `assignments` while jobs are requested.
+    Tasks get the environment variables that the commands of `prologue` assign while jobs are requested.
     """
 
-    _assignments: Mapping[str, str | None] = {}
+    _prologue: tuple[str, ...] = ()
 
     def __init__(
         self,
@@ -37,9 +46,9 @@ class BatchCluster(AttachedCluster):
         core_count: int,
         process_count: int,
         memory_bytes: int,
-        assignments: Mapping[str, str | None],
+        prologue: tuple[str, ...],
     ) -> None:
-        self._assignments = assignments
+        self._prologue = prologue
         self._arguments = arguments
         self._job_sizes = process_count, 1, memory_bytes, core_count
 
@@ -69,10 +78,18 @@ class BatchCluster(AttachedCluster):
     def _request_jobs(self, job_count: int) -> None:
         request = json.dumps([*self._arguments, f"--max-jobs={job_count}"]) if job_count else ""
         os.environ[REQUEST_VARIABLE] = request
-        if job_count and self._assignments:
-            os.environ[ASSIGNMENTS_VARIABLE] = json.dumps(self._assignments, sort_keys=True)
-        else:
-            os.environ.pop(ASSIGNMENTS_VARIABLE, None)
+        with suspend_tracing():  # With a prologue, the request is not public, so this cell runs every time.
+            assignments = evaluate_assignments(self._prologue) if job_count else {}
+        # Later cells would depend on a value that may be a secret, through this cell's use of libraries.
+        public_values.update(filter(None, [assignments.get("PATH")]))
+        has_other_exports = may_export_other_variables(self._prologue, assignments)
+        values = encode_job_assignments(assignments)
+        values[PROLOGUE_VARIABLE] = compute_prologue_id(self._prologue) if has_other_exports else ""
+        for name, value in values.items():
+            if job_count and value:
+                os.environ[name] = value
+            else:
+                os.environ.pop(name, None)
         if not any(item.startswith("--setup=") for item in self._arguments):  # It may export a secret.
             public_values.add(request)
 
@@ -115,7 +132,7 @@ def create_batch_cluster(scheduler_name: str, n_workers: int = 0, **options: Any
         core_count,
         get_option("processes") or nprocesses_nthreads(core_count)[0],
         memory_bytes,
-        evaluate_assignments(prologue),
+        tuple(prologue),
     )
     if n_workers:
         cluster.scale(n_workers)

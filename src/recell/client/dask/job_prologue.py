@@ -4,7 +4,7 @@ import os
 import re
 import shlex
 import subprocess
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 
 from recell.formats.digest import compute_short_id
 from recell.tracing.environment.job_variables import EXPORTS_VARIABLE
@@ -23,7 +23,7 @@ def wrap_prologue(commands: Sequence[str]) -> list[str]:
     if not commands:
         return []
     list_changes = r"""export -p | grep -vxF "$earlier_exports" | sed -n 's/^declare -x \(\w*\)=.*/\1/p'"""
-    record = f'export {EXPORTS_VARIABLE}="{compute_short_id(repr(list(commands)))} $({list_changes})"'
+    record = f'export {EXPORTS_VARIABLE}="{compute_prologue_id(commands)} $({list_changes})"'
     return ["earlier_exports=$(export -p)", *commands, record]
 
 
@@ -49,6 +49,21 @@ def evaluate_assignments(commands: Sequence[str]) -> dict[str, str | None]:
             job_names.update(names)
             values = {name: value for name, value in values.items() if name not in names}
     return {name: value for name, value in values.items() if not is_host_variable(name)}
+
+
+def compute_prologue_id(commands: Sequence[str]) -> str:
+    return compute_short_id(repr(list(commands)))
+
+
+def may_export_other_variables(commands: Sequence[str], assignments: Collection[str]) -> bool:
+    """Return False only if `commands` set nothing besides `assignments` and the variables of a machine."""
+    for keyword, *words in filter(None, map(str.split, re.split(r"[;\n]", "\n".join(commands)))):
+        names = [match[0] if (match := _NAME.match(word)) else "" for word in words]
+        if keyword not in ("export", "unset") or not all(
+            name in assignments or is_host_variable(name) for name in names
+        ):
+            return True
+    return False
 
 
 def _iterate_simple_commands(commands: Sequence[str]) -> Iterator[str]:

@@ -37,7 +37,7 @@ from recell.formats.content import NO_CONTENT, Content, Payload
 from recell.formats.entry import NONDETERMINISTIC
 from recell.formats.errors import ContentMissingError, RecellError
 from recell.formats.merkle import build_tree
-from recell.tracing.environment.job_variables import check_job_exports
+from recell.tracing.environment.job_variables import observe_job_variables
 from recell.tracing.environment.programs import POOL_PROCESS
 from recell.tracing.environment.script_arguments import observe_serialized_arguments
 from recell.tracing.files.digests import FileDigests
@@ -178,7 +178,7 @@ class TaskRunner:
             if is_first_task:
                 self.setup_end_time = start_time
             if tracer.log:
-                check_job_exports(tracer.log, group.view)
+                details.observations += observe_job_variables(tracer.log, group.view)
             details.observations += self._state.libraries.observe_task()
             serialized = self._files.serialize_result(value, tracer.log, details)
             details.observations += observe_serialized_arguments(group.view.environ)

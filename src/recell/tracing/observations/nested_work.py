@@ -7,7 +7,7 @@ from collections.abc import Iterable, Sequence
 from msgspec.structs import replace
 
 from recell.formats.trace import EffectKind, FileEffect, Observation, ObservationKind, View
-from recell.tracing.environment.job_variables import ASSIGNMENTS_VARIABLE
+from recell.tracing.environment.job_variables import observe_job_assignments
 from recell.tracing.environment.library_inputs import VARIABLE_KINDS, LibraryInputs, unpack_observations
 from recell.tracing.environment.script_arguments import is_arguments_input
 from recell.tracing.environment.variables import get_variable_state
@@ -29,9 +29,6 @@ def merge_observations(
     from the notebook's location, a copy of the notebook would pass another one.
     """
     observations = {*trace.observations, observe_identity(WORKING_DIRECTORY, view)}
-    # The variables of tasks are compared with those of `view` below, which lack these assignments.
-    assignments = get_variable_state(ASSIGNMENTS_VARIABLE, view.environ)
-    observations.add(Observation(ObservationKind.ENVIRONMENT_VARIABLE, ASSIGNMENTS_VARIABLE, assignments))
     mapper = PathMapper(view)
 
     def find_derived_subject(path: str) -> str | None:
@@ -42,6 +39,8 @@ def merge_observations(
         return subject if subject != path and (root or trace.knows_location) else None
 
     members = list(nested)
+    # The variables of tasks are compared with those of `view` below, which lack these assignments.
+    observations.update(observe_job_assignments(members, view))
     if not (trace.knows_location or trace.derived_paths):  # Files, which may be many, then stay as they are.
         file_kind = ObservationKind.FILE
         observations.update([item for item in members if item.kind is file_kind])

@@ -14,6 +14,7 @@ import pytest
 
 from recell.notebook import events
 from recell.notebook.controller.protocol import SIGNAL_BYTES, read_event_batches, write_message
+from recell.notebook.controller.terminal import Terminal
 from recell.notebook.records import Message
 from tests.support.cluster import wait_until
 from tests.support.notebooks import Project
@@ -142,13 +143,16 @@ def test_cell_receives_an_interrupt_once(project, send_signal):
 @pytest.mark.parametrize("send_signal", [os.kill, os.killpg])
 @pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGUSR1])
 def test_handler_of_a_cell_runs_once(project, send_signal, number):
-    handler = f"import signal, sys\nsignal.signal({number:d}, lambda *arguments: sys.exit(3))\n"
-    with start_run(project, [handler + WAITING_CELL]) as run:
+    cell = f"""import signal
+numbers = []
+signal.signal({number:d}, lambda number, frame: numbers.append(number))
+{REPORT_START}while not numbers: pass
+time.sleep(0.5)
+print(numbers)"""
+    with start_run(project, [cell]) as run:
         run.wait_for_cell_process()
         send_signal(run.process.pid, number)
-        stdout, stderr = run.process.communicate(timeout=60)
-        assert run.process.returncode == 1 and "SystemExit: 3" in stderr
-        assert stdout.endswith("cleaned up\n")
+        assert (run.process.communicate(timeout=60)[0], run.process.returncode) == (f"[{number:d}]\n", 0)
 
 
 def test_full_disk_for_standard_output_fails_the_run_at_its_end(project):
@@ -206,6 +210,15 @@ def test_cell_reads_standard_input(project):
         assert run.process.communicate("text\n", timeout=60)[0] == "TEXT\n"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only input() makes a cell volatile")
+def test_cell_that_reads_sys_stdin_gets_new_input(project):
+    for text in ("first", "second"):
+        with start_run(
+            project, ["import sys\nprint(sys.stdin.readline().strip())"], stdin=subprocess.PIPE
+        ) as run:
+            assert run.process.communicate(f"{text}\n", timeout=60)[0] == f"{text}\n"
+
+
 def test_closed_standard_input_is_empty(project):
     prefix = ["sh", "-c", 'exec "$@" <&-', "sh"]
     with start_run(project, ["import sys\nsys.stdin.read()"], prefix) as run:
@@ -236,6 +249,18 @@ def test_terminal_shows_a_prompt_and_progress_and_sends_one_interrupt(project):
     finally:
         os.close(master)
         os.close(slave)
+
+
+def test_progress_is_not_shown_after_the_end_of_the_run(capfd):
+    terminal = Terminal(1, shows_outputs=True)
+    for event in (
+        events.ProgressUpdated(1, "early"),
+        events.RunEnded("interrupted"),
+        events.ProgressUpdated(1, "late"),
+    ):
+        terminal.handle_event(event)
+    terminal.flush_streams()
+    assert capfd.readouterr().err == "[1/1] early\n"
 
 
 def test_exit_handler_finds_the_output_notebook(project):

@@ -119,7 +119,7 @@ class RunController:
         os.close(process.event_writer)
 
     def _end_run(self, event: events.RunEnded) -> None:
-        self._record.handle_event(event)
+        self._report_event(event)
         report = self._record.report
         report.wall_s = time.monotonic() - self._start_time
         self._exit_status = _EXIT_STATUSES[event.outcome] or int(bool(report.count_cells("failed")))

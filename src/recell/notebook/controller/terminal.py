@@ -48,6 +48,8 @@ class Terminal:
                 event.index == self._running_index and not self._has_partial_line
             ):
                 self._write_progress(f"{self._format_position(event.index)} {event.text}")
+            case events.RunEnded():
+                self._running_index = None
             case events.CellFinished(report):
                 self._running_index = None
                 if report.status != "skipped" and not event.is_empty:

@@ -85,6 +85,9 @@ class SimulatedDisk:
     def get_free_bytes(self):
         return self.free_bytes
 
+    def get_used_bytes(self):
+        return sum(map(len, self.packs.values()))
+
     def get(self, keys: Sequence[bytes], *, checks_misses=True):
         return list(map(self.rows.get, keys))
 

@@ -46,6 +46,9 @@ class PackFiles(Protocol):
 
     def get_free_bytes(self) -> int: ...
 
+    def get_used_bytes(self) -> int:
+        """Return the total size of the packs, without I/O."""
+
 
 class PackDirectory:
     """PackFiles on a local file system, locked against a second process."""
@@ -67,6 +70,7 @@ class PackDirectory:
         except BlockingIOError:
             self.close()
             raise InvalidInputError(f"{directory} is in use by another store node") from None
+        self._pack_sizes = self.list_packs()
 
     def close(self) -> None:
         self._writer.close()
@@ -81,6 +85,7 @@ class PackDirectory:
 
     def write(self, pack: int, offset: int, buffers: Sequence[Buffer]) -> None:
         self._writer.write(self._get_path(pack), offset, buffers)
+        self._pack_sizes[pack] = offset + sum(map(len, buffers))
 
     def read(self, pack: int, extents: Sequence[tuple[int, int]]) -> list[Buffer]:
         if all(
@@ -102,17 +107,22 @@ class PackDirectory:
 
     def truncate(self, pack: int, size: int) -> None:
         resize_file(self._get_path(pack), size)
+        self._pack_sizes[pack] = size
         os.fsync(self._descriptor)
 
     def remove(self, pack: int) -> None:
         # Truncation frees the space even if the writer still has the file open.
         os.truncate(self._get_path(pack), 0)
         os.unlink(self._get_path(pack))
+        self._pack_sizes.pop(pack, None)
         os.fsync(self._descriptor)
 
     def get_free_bytes(self) -> int:
         status = os.fstatvfs(self._descriptor)
         return status.f_bavail * status.f_frsize
+
+    def get_used_bytes(self) -> int:
+        return sum(self._pack_sizes.copy().values())  # Another thread may add a pack.
 
     def _read_directly(self, pack: int, extents: Sequence[tuple[int, int]]) -> list[Buffer]:
         """Read with O_DIRECT, which needs aligned offsets, sizes and buffers."""

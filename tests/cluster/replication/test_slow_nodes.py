@@ -6,9 +6,11 @@ import pytest
 
 from recell.cluster.replication.messages import Latencies
 from recell.cluster.replication.outliers import find_slow_disks
-from recell.cluster.replication.probation import MIN_PROBATION_DURATION
+from recell.cluster.replication.probation import INDEX_UPDATE_CONFIRMATION_DURATION, MIN_PROBATION_DURATION
+from recell.storage.engine import RESERVED_BYTES
 from tests.cluster.replication.test_failover import StoredData
 from tests.cluster.replication.test_store_faults import corrupt_blob
+from tests.support.simulated_disk import SimulatedStorage
 from tests.support.simulation.cluster import SimulatedCluster
 from tests.support.simulation.coordinator import COORDINATOR_HOST
 from tests.support.simulation.loop import get_time, simulated, wait_until
@@ -152,6 +154,51 @@ async def test_node_that_is_slow_through_its_own_work_stays():
 def test_index_update_explains_a_moderate_disk_latency(latency, is_slow):
     reports = {"flushing": Latencies(latency, is_updating_index=True), "other": Latencies(0.002)}
     assert bool(find_slow_disks(reports, ())) == is_slow
+
+
+@pytest.mark.parametrize("update_share", [0.4, 1])
+@simulated
+async def test_repeated_index_updates_do_not_hide_a_slow_disk(monkeypatch, update_share):
+    async with create_cluster(3) as cluster:
+        client = await cluster.connect_client()
+        monkeypatch.setattr(
+            SimulatedStorage, "is_updating_index", property(lambda _: get_time() % 1 < update_share)
+        )
+        cluster.nodes["store-2"].disk_delay = 0.3
+        samples = await write_repeatedly(cluster, client, 20)
+        last_delay_time = max(start for start, duration in samples if duration > 0.2)
+        assert last_delay_time < update_share * INDEX_UPDATE_CONFIRMATION_DURATION + 3
+        assert list_down_nodes(cluster) == ["store-2"]
+
+
+@simulated
+async def test_long_index_update_evicts_nobody(monkeypatch):
+    async with create_cluster(3) as cluster:
+        client, node = await cluster.connect_client(), cluster.nodes["store-2"]
+        version = cluster.placement.version
+        monkeypatch.setattr(SimulatedStorage, "is_updating_index", property(lambda _: node.disk_delay == 0.3))
+        for delay in (0.3, 0.001, 0.3, 0.001):
+            node.disk_delay = delay
+            await write_repeatedly(cluster, client, 4)
+        assert cluster.placement.version == version
+
+
+def limit_capacity(disk, growth_factor):
+    capacity = RESERVED_BYTES + int(growth_factor * disk.get_used_bytes())
+    disk.get_free_bytes = lambda: capacity - disk.get_used_bytes()
+
+
+@pytest.mark.parametrize(("growth_factor", "expected_ids"), [(1.25, []), (2.5, ["store-2"])])
+@simulated
+async def test_eviction_fills_no_disk(growth_factor, expected_ids):
+    async with create_cluster(3) as cluster:
+        client = await cluster.connect_client()
+        await client.put_blobs([create_blob(cluster.random, 20_000) for _ in range(300)])
+        for node in cluster.nodes.values():
+            limit_capacity(node.disk, growth_factor)
+        cluster.nodes["store-2"].disk_delay = 0.2
+        await write_repeatedly(cluster, client, 20)
+        assert list(cluster.placement.probations) == ["store-2"] and list_down_nodes(cluster) == expected_ids
 
 
 @simulated

@@ -17,7 +17,7 @@ from recell.cluster.placement import NodeId, Placement
 from recell.cluster.replication.failure_detector import FailureDetector
 from recell.cluster.replication.messages import Heartbeat, HeartbeatReply
 from recell.cluster.replication.planner import plan_placement
-from recell.cluster.replication.probation import ProbationTracker
+from recell.cluster.replication.probation import ProbationTracker, has_space_for_eviction
 from recell.cluster.replication.tracker import PlacementTracker
 from recell.formats.errors import ClusterUnavailableError
 from recell.rpc.connection import Connection
@@ -173,7 +173,14 @@ class Controller:
             }
             return plan_placement(placement, planned, lost_disks, recovered_epochs, record_epochs, probations)
 
+        def can_evict(node_id: NodeId) -> bool:
+            # A node that is listed as down has been replaced already.
+            return node_id in placement.down_versions or has_space_for_eviction(
+                placement, plan_without([node_id]), node_id, self._detector.heartbeats
+            )
+
         slow_ids = [node_id for node_id in probations if members[node_id].is_up and node_id not in needed_ids]
+        slow_ids = list(filter(can_evict, slow_ids))
         slow_ids.sort(key=lambda node_id: (node_id not in placement.down_versions, node_id))
         return _plan_exclusions(
             plan_without, deferred_ids, slow_ids, max(1, len(members) // MEMBERS_PER_EVICTION)

@@ -16,7 +16,7 @@ from recell.cluster.replication.messages import Heartbeat, Latencies
 from recell.cluster.replication.peers import Peers
 from recell.cluster.replication.tracker import PlacementTracker
 from recell.formats.errors import ClusterError, ClusterUnavailableError, RecellError
-from recell.storage.engine import StorageEngine
+from recell.storage.engine import RESERVED_BYTES, StorageEngine
 
 _RETRY_DELAY = 0.1
 _REPORT_INTERVAL = 5.0
@@ -62,6 +62,8 @@ async def send_heartbeats(
             bool(engine.corrupt_digests),
             generation.is_disk_full,
             measure_latencies(),
+            engine.files.get_used_bytes(),
+            engine.files.get_free_bytes() - RESERVED_BYTES,
         )
         try:
             reply = await election.send_heartbeat(heartbeat)

@@ -105,6 +105,10 @@ class Heartbeat(msgspec.Struct):
     is_disk_full: bool = False
     """Whether the sender cannot write at all, and so cannot take part in a recovery."""
     latencies: Latencies = Latencies()
+    used_bytes: int = 0
+    """The size of the sender's packs."""
+    available_bytes: int = 0
+    """The free space of the sender's disk beyond its reserve. Negative if the disk is nearly full."""
 
 
 class HeartbeatReply(msgspec.Struct, array_like=True):

@@ -15,14 +15,16 @@ INDEX_UPDATE_ALLOWANCE = 1.0
 
 
 def find_slow_disks(
-    reports: Mapping[NodeId, Latencies], probation_ids: Collection[NodeId]
+    reports: Mapping[NodeId, Latencies],
+    probation_ids: Collection[NodeId],
+    index_update_allowance: float = INDEX_UPDATE_ALLOWANCE,
 ) -> dict[NodeId, str]:
     """Return a description of each disk that is an outlier. Nodes on probation are nobody's peers."""
     reasons = {}
     for node_id, report in reports.items():
         if report.disk > MIN_SLOW_LATENCY and (peer_ids := reports.keys() - {node_id, *probation_ids}):
             baseline = statistics.median_high(reports[peer_id].disk for peer_id in peer_ids)
-            allowance = INDEX_UPDATE_ALLOWANCE if report.is_updating_index else 0.0
+            allowance = index_update_allowance if report.is_updating_index else 0.0
             if report.disk > SLOW_RATIO * (baseline + report.load_delay) + allowance:
                 reasons[node_id] = f"slow disk: a durable write takes {_compare(report.disk, baseline)}"
     return reasons

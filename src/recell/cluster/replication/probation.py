@@ -1,5 +1,6 @@
 """The controller's record of which slow nodes are on probation, and until when. It performs no I/O."""
 
+import collections
 import dataclasses
 import math
 from collections.abc import Mapping
@@ -10,6 +11,8 @@ from recell.cluster.replication.outliers import find_slow_disks, find_slow_respo
 
 # A node is slow once it has been an outlier for this long without interruption.
 CONFIRMATION_DURATION = 1.5
+# The same for a disk whose latency the node's own index updates can explain. Under load they never end.
+INDEX_UPDATE_CONFIRMATION_DURATION = 10.0
 # Each probation is twice as long as the previous one, unless that ended RELAPSE_INTERVAL ago.
 MIN_PROBATION_DURATION = 10.0
 MAX_PROBATION_DURATION = 1800.0
@@ -17,6 +20,8 @@ RELAPSE_INTERVAL = 3600.0
 # A process is slow too if it is declared down this often in FAILURE_INTERVAL, and no other more than once.
 MAX_FAILURE_COUNT = 3
 FAILURE_INTERVAL = 60.0
+# The copies that replace an evicted node's may take this share of each receiver's available space.
+MAX_EVICTION_SPACE_SHARE = 0.5
 
 # A controller that was paused has outdated heartbeats, so the pause counts as at most this many seconds.
 _MAX_TIME_STEP = 1.0
@@ -29,8 +34,8 @@ class _NodeRecord:
     boot_id: str = ""
     was_up: bool = False
     failure_times: list[float] = dataclasses.field(default_factory=list)
-    last_typical_time: float = 0.0
-    """When the node was last no outlier."""
+    confirmed_share: float = 0.0
+    """The part of its confirmation duration for which the node has been an outlier without interruption."""
     last_unhealthy_time: float = 0.0
     """When it was last slow or down."""
     last_probation_time: float = -math.inf
@@ -53,7 +58,8 @@ class ProbationTracker:
         now: float,
     ) -> dict[NodeId, Probation]:
         """Return the successor of `placement.probations`. `members` is the failure detector's assessment."""
-        self._time += min(now - self._assessment_time, _MAX_TIME_STEP)
+        time_step = min(now - self._assessment_time, _MAX_TIME_STEP)
+        self._time += time_step
         self._assessment_time = now
         self._update_records(placement, members)
         reports = {
@@ -62,7 +68,8 @@ class ProbationTracker:
             if member.is_up and node_id in heartbeats
         }
         slow_disks = find_slow_disks(reports, placement.probations)
-        self.should_probe_disks = not slow_disks.keys() <= placement.probations.keys()
+        suspect_disks = find_slow_disks(reports, placement.probations, index_update_allowance=0.0)
+        self.should_probe_disks = not suspect_disks.keys() <= placement.probations.keys()
         # A node that is denied the CPU also measures slow writes.
         outliers = slow_disks | find_slow_responders(reports, placement.probations)
         probations = {}
@@ -70,7 +77,11 @@ class ProbationTracker:
             probation = placement.probations.get(node_id)
             if probation and probation.boot_id != record.boot_id:
                 probation = None
-            if probation := self._assess_node(record, probation, outliers.get(node_id), node_id in reports):
+            duration = CONFIRMATION_DURATION if node_id in outliers else INDEX_UPDATE_CONFIRMATION_DURATION
+            reason = outliers.get(node_id) or suspect_disks.get(node_id)
+            record.confirmed_share = record.confirmed_share + time_step / duration if reason else 0.0
+            confirmed_reason = reason if record.confirmed_share >= 1 else None
+            if probation := self._assess_node(record, probation, confirmed_reason, node_id in reports):
                 probations[node_id] = probation
         return probations
 
@@ -81,7 +92,7 @@ class ProbationTracker:
             is_up = bool(member and member.is_up)
             if record.boot_id != members[node_id].boot_id:
                 record.boot_id, record.failure_times = members[node_id].boot_id, []
-                record.last_typical_time, is_up = self._time, False
+                record.confirmed_share, is_up = 0.0, False
             elif record.was_up and not is_up and node_id not in placement.probations:
                 record.failure_times.append(self._time)
             record.was_up = is_up
@@ -92,10 +103,6 @@ class ProbationTracker:
     def _assess_node(
         self, record: _NodeRecord, probation: Probation | None, reason: str | None, is_live: bool
     ) -> Probation | None:
-        if reason is None:
-            record.last_typical_time = self._time
-        elif self._time - record.last_typical_time < CONFIRMATION_DURATION:
-            reason = None
         if is_live and not probation and self._is_unsteady(record):
             reason = (
                 f"unsteady: it stopped answering {len(record.failure_times)} times in {FAILURE_INTERVAL:g} s"
@@ -116,3 +123,25 @@ class ProbationTracker:
         return len(record.failure_times) >= MAX_FAILURE_COUNT and all(
             len(other.failure_times) <= 1 for other in self._records.values() if other is not record
         )
+
+
+def has_space_for_eviction(
+    placement: Placement, successor: Placement, node_id: NodeId, heartbeats: Mapping[NodeId, Heartbeat]
+) -> bool:
+    """Return whether the nodes that replace `node_id` in `successor` can store their new partitions.
+
+    A full disk refuses writes until GC compacts it, while a slow one only delays them.
+    """
+    indexes = [index for index, partition in enumerate(successor.partitions) if node_id in partition.target]
+    new_partition_counts = collections.Counter(
+        replica_id
+        for index in indexes
+        for replica_id in successor.partitions[index].replicas
+        if replica_id not in placement.partitions[index].holders
+    )
+    return all(
+        heartbeats.keys() >= {node_id, replica_id}
+        and count * heartbeats[node_id].used_bytes / len(indexes)
+        <= MAX_EVICTION_SPACE_SHARE * heartbeats[replica_id].available_bytes
+        for replica_id, count in new_partition_counts.items()
+    )

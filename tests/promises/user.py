@@ -5,6 +5,7 @@ import dataclasses
 import json
 import os
 import shutil
+import signal
 import subprocess
 import sys
 import threading
@@ -164,8 +165,24 @@ class User:
     ) -> Result | None:
         command = [*RECELL_COMMAND, "import", export["location"], "--name", name, "-o", output_directory]
         command += ["--expect-digest", export["digest"], "--json", *(["--attach"] if should_attach else [])]
-        checkpoint = export["checkpoint"]
-        return self.run_process("import", command, None, json.loads, name=name, checkpoint=checkpoint)
+        report_lines = []
+
+        def read_report(process: subprocess.Popen) -> None:
+            """End an attached import after its report, so that the caller uses the pending checkpoint."""
+            for line in process.stdout:
+                report_lines.append(line)
+                if line == "}\n" and json.loads("".join(report_lines))["is_attached"]:
+                    process.terminate()
+
+        return self.run_process(
+            "import",
+            command,
+            read_report,
+            lambda stdout: json.loads("".join(report_lines)),
+            success_statuses=(0, -signal.SIGTERM),
+            name=name,
+            checkpoint=export["checkpoint"],
+        )
 
     def wait_for_imports(self) -> Result | None:
         return self.run_process("wait", [*RECELL_COMMAND, "import", "--wait"])
@@ -177,6 +194,7 @@ class User:
         interfere: Interference | None = None,
         read_result: Callable[[str], Result] = lambda stdout: {},
         variables: dict[str, str] | None = None,
+        success_statuses: Sequence[int] = (0,),
         **arguments: object,
     ) -> Result | None:
         operation_id = os.urandom(6).hex()
@@ -216,7 +234,7 @@ class User:
                 process.kill()
         if timed_out.is_set():
             status, stdout, stderr = None, "", f"no response within {OPERATION_TIMEOUT} s"
-        if status != 0:
+        if status not in success_statuses:
             output = stdout + stderr if action == "fsck" else (stdout + stderr)[-3000:]
             self.history.append("failure", id=operation_id, status=status, output=output)
             return None

@@ -71,3 +71,12 @@ precedes its reservation. Small requests overtake, but a map still takes about 1
 | Store CPU per read MB, ms | 1.6 to 1.9 | 1.6 to 1.8 |
 | Store CPU per published entry, µs | 12.3 to 15.0 | 11.7 to 13.2 |
 | Idle node, % of a core | 1.11 to 1.23 | 1.13 to 1.21 |
+
+## Independent test
+
+A worker's completion can exceed 128 KiB, for example with the results that a proxy stores. It then waits for the budget, and the worker's heartbeats wait behind it.
+A claim expires after 4 s, but a stalled upload is reset only after 10 s. With four stalled uploads of 16 MiB and a proxied map of 600 tasks of 40 KB, four healthy workers
+registered 12 times and lost 537 claims. They reclaimed most, so 604 tasks ran.
+
+The queue now counts no silence while the node itself does not read the connection. A dead worker still expires once its message is admitted.
+`tests/cluster/test_overload.py` loses 180 claims without that rule. The stalled uploads still delay large requests by 10 s.

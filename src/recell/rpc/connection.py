@@ -93,6 +93,11 @@ class Connection(asyncio.BufferedProtocol):
     def is_encrypted(self) -> bool:
         return self._channel.is_encrypted
 
+    @property
+    def is_awaiting_budget(self) -> bool:
+        """Whether this side has stopped reading, because the peer's next message has to wait for memory."""
+        return self._account is not None and self._account.is_blocked
+
     def measure_stall(self) -> float:
         """Return the seconds since the peer's machine last answered if an answer is overdue, otherwise 0."""
         return 0.0 if self.transport.is_closing() else measure_stall(self.transport.get_extra_info("socket"))
@@ -281,7 +286,7 @@ class Connection(asyncio.BufferedProtocol):
     def _update_reading(self) -> None:
         # Only servers pause: two peers that both wait for the other to read would deadlock.
         should_read = self._writable.is_set() and self._active_request_bytes <= MAX_ACTIVE_REQUEST_BYTES
-        should_read &= not (self._account and self._account.is_blocked)
+        should_read &= not self.is_awaiting_budget
         if should_read == self._is_reading or not self._server_side or self.transport.is_closing():
             return
         self._is_reading = should_read

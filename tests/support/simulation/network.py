@@ -101,6 +101,7 @@ class Endpoint(HandlerTable):
 
 class SimulatedConnection:
     remote: "SimulatedConnection"
+    is_awaiting_budget = False
 
     def __init__(self, owner: Endpoint, peer: Endpoint) -> None:
         self.host = owner.process.host

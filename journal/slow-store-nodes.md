@@ -77,3 +77,16 @@ floor is 100 ms, although 20 ms per write already triples the time of a small ma
 - A test of balanced reads deleted a blob behind the backup's back, and made the primary's disk take 5 s. The primary was evicted, and the blob read as
   absent, as it would after a crash. Damage that the node can detect brings the primary back. The test now has two nodes.
 - Any change of timing reshuffles the random simulations. None of the first 60 seeds detected the missing fence in the time we waited; seeds 60 and 67 do.
+  `test_delayed_write_of_a_former_primary_changes_no_answer` detects that defect without a search.
+
+## Independent test
+
+| Finding | Cause | Fix |
+| --- | --- | --- |
+| With four clients publishing to four nodes, a disk with 0.3 s per write was still serving after 17 s. The cluster saved less than half as many entries a second as before the fault. | Each index update applied the allowance of 1 s, and so reset the 1.5 s of confirmation. The rule for busy nodes was not the cause: this node's loop delay was at most 12 ms. | A latency that only the allowance excuses counts too, at the rate that confirms it in 10 s. The node was evicted between 4 and 6 s after the fault (one run each, shared machine). |
+| Three simulated nodes with room for 25% more data: the eviction filled the other two, and writes failed with `StorageFullError`. | An eviction copies as much as a death, and only GC returns that space. | Heartbeats carry used and available bytes. A node stays if its partitions would take over half of a receiver's available space. |
+
+The space rule estimates a partition's size from the slow node's packs, including dead records, so it errs towards keeping the node. It is applied only when an
+eviction begins: bringing the node back after the disks have filled would free nothing.
+
+The three-node case of the balanced-read test is back. It passes with a corrupt blob, and is an expected failure with a blob that is deleted without a trace.

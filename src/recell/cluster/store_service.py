@@ -82,6 +82,7 @@ class StoreService:
         self._election = Election(tracker, coordinator, peers, [seed.id for seed in config.store_nodes])
         self._generation = DiskGeneration(tracker, storage, peers)
         self._generation.is_disk_salvaged |= accepts_any_disk
+        self._join_wait_reason = ""
         self._loop_monitor = LoopMonitor(get_cpu_time)
         self._routes = RoutingTable()
         self._examined_version = -1
@@ -149,7 +150,7 @@ class StoreService:
                     self._measure_latencies,
                 ),
                 self._loop_monitor.run(),
-                log_until_joined(self._tracker),
+                log_until_joined(self._tracker, self._set_join_wait_reason),
                 self._repair_corrupt_blobs(),
             ]
         )
@@ -181,10 +182,10 @@ class StoreService:
         }
 
     def get_degradation(self) -> tuple[Literal["slow"] | None, str]:
-        """Return the state that replaces "up", if any, and the reason for which this node is on probation."""
+        """Return the state that replaces "up", if any, and why this node is on probation or cannot join."""
         probation = self._tracker.probation
         if probation is None:
-            return None, ""
+            return None, "" if self._tracker.has_joined else self._join_wait_reason
         if self._tracker.is_evicted:
             return "slow", f"{probation.reason}; it returns once it is healthy for {probation.duration:g} s"
         return None, f"{probation.reason}; it still serves, because the other nodes cannot replace it now"
@@ -232,6 +233,9 @@ class StoreService:
 
         await self.client.route_items(digests, digests, send_batch)
         self.storage.engine.clear_corrupt_digests(digests)
+
+    def _set_join_wait_reason(self, reason: str) -> None:
+        self._join_wait_reason = reason
 
     def _measure_latencies(self) -> Latencies:
         monitor = self._loop_monitor

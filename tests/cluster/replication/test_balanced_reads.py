@@ -2,7 +2,10 @@
 
 import asyncio
 
+import pytest
+
 from recell.storage.node_storage import MIN_THREADED_BLOB_SIZE
+from tests.cluster.replication.test_store_faults import corrupt_blob
 from tests.support.simulation.cluster import SimulatedCluster
 from tests.support.simulation.loop import simulated
 from tests.support.simulation.store_workload import create_blob
@@ -28,9 +31,23 @@ async def test_backup_answers_while_the_primary_is_busy():
         assert await slow_read == [blob]
 
 
+def delete_blob(node, blob):
+    node.storage.engine.delete_blobs([blob.digest])
+
+
+@pytest.mark.parametrize(
+    ("store_count", "damage_blob"),
+    [
+        (2, delete_blob),
+        (3, corrupt_blob),
+        pytest.param(
+            3, delete_blob, marks=pytest.mark.xfail(strict=True, reason="the slow primary is evicted")
+        ),
+    ],
+)
 @simulated
-async def test_blob_that_the_backup_lacks_is_read_from_the_primary():
-    async with SimulatedCluster(store_count=2) as cluster:  # A third node would replace the slow primary.
+async def test_blob_that_the_backup_lacks_is_read_from_the_primary(store_count, damage_blob):
+    async with SimulatedCluster(store_count=store_count) as cluster:
         client, blob, slow_read = await start_slow_read(cluster)
-        cluster.get_replicas(blob.digest)[1].storage.engine.delete_blobs([blob.digest])
+        damage_blob(cluster.get_replicas(blob.digest)[1], blob)
         assert await client.get_blobs([blob.digest]) == await slow_read == [blob]

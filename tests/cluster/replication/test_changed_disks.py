@@ -155,8 +155,10 @@ async def test_removal_of_a_dead_node_ends_the_wait_after_a_power_loss(store_cou
         for node in list(cluster.nodes.values())[1:]:
             node.start()
         await expect_unavailable(data.verify())
+        assert "drain NODE --force" in cluster.nodes["store-1"].store.get_degradation()[1]
         await client.change_member("store-0", "remove")
         await cluster.wait_until_stable()
+        assert cluster.nodes["store-1"].store.get_degradation() == (None, "")
         await data.verify()
 
 

@@ -44,6 +44,23 @@ async def test_entry_on_the_primary_alone_is_hidden_from_readers_and_losing_writ
 
 
 @simulated
+async def test_delayed_write_of_a_former_primary_changes_no_answer():
+    async with SimulatedCluster() as cluster:
+        client, primary, backup = await connect_replicas(cluster)
+        hold_writes(primary, backup)
+        request = send_publish(primary, FIRST_ENTRY)
+        await wait_until(lambda: read_local_entries(primary))
+        primary.process.pause()
+        await wait_until(lambda: not cluster.placement.members[primary.id].is_up)
+        assert await client.publish([(KEY, SECOND_ENTRY)]) == [[SECOND_ENTRY]]
+        release_writes(primary)
+        await asyncio.sleep(1)
+        assert await client.lookup([KEY]) == [[SECOND_ENTRY]]
+        primary.process.resume()
+        await expect_unavailable(request)
+
+
+@simulated
 async def test_promoted_backup_replicates_an_entry_of_unknown_status_before_revealing_it(stalled_backfill):
     async with SimulatedCluster() as cluster:
         client, primary, backup = await connect_replicas(cluster)

@@ -77,24 +77,28 @@ async def send_heartbeats(
             await election.controller_changed.wait(_RETRY_DELAY)
 
 
-async def log_until_joined(tracker: PlacementTracker) -> None:
-    """Tell the operator what a node that has not joined is waiting for."""
-    while True:
+def describe_join_wait(tracker: PlacementTracker) -> str:
+    """Return what a node that has not joined is waiting for, or "" if nothing is known."""
+    placement = tracker.placement
+    listed_member = placement.members.get(tracker.node_id)
+    if tracker.has_joined or (listed_member is None and not placement.is_restored):
+        return ""
+    if placement.is_restored:
+        cause = f"the restored placement map needs all of {', '.join(placement.list_awaited_nodes())}"
+    elif listed_member and listed_member.disk_id != tracker.member.disk_id:
+        cause = "the disk is empty or replaced, and no running node has an intact copy of all its data"
+    else:
+        cause = "the disk may be an old copy, and a node that shares its partitions is not running"
+    return (
+        f"waiting to join: {cause}. Mount the data disks and start the store nodes, or give up a node's data "
+        "with `recell cluster drain NODE --force`"
+    )
+
+
+async def log_until_joined(tracker: PlacementTracker, on_report: Callable[[str], object]) -> None:
+    """Tell the operator what a node that has not joined is waiting for, and pass that to `on_report`."""
+    while not tracker.has_joined:
         await asyncio.sleep(_REPORT_INTERVAL)
-        if tracker.has_joined:
-            return
-        placement = tracker.placement
-        listed_member = placement.members.get(tracker.node_id)
-        if placement.is_restored:
-            cause = f"the restored placement map needs all of {', '.join(placement.list_awaited_nodes())}"
-        elif listed_member is None:
-            continue
-        elif listed_member.disk_id != tracker.member.disk_id:
-            cause = "the disk is empty or replaced, and no running node has an intact copy of all its data"
-        else:
-            cause = "the disk may be an old copy, and a node that shares its partitions is not running"
-        _logger.warning(
-            "waiting to join: %s. Mount the data disks and start the store nodes, or give up a node's data "
-            "with `recell cluster drain NODE --force`",
-            cause,
-        )
+        on_report(reason := describe_join_wait(tracker))
+        if reason:
+            _logger.warning("%s", reason)

@@ -33,3 +33,8 @@ effect on throughput was not measured. Of three or more nodes, one that restarts
 After a power loss that destroys a machine, an administrator must remove it. The same holds if two partners crash in turn, and only the first returns.
 
 **Status of the open case.** `test_old_disk_does_not_serve_if_its_partner_fails_before_the_recovery_ends` is expected to fail.
+
+**Prototype for the open case.** Each partition kept, until its recovery ended, the other members of every set with a restarted node, and needed one of each to be up.
+Lost disks and removed nodes left those sets. That took about ten lines of the planner, closed the open case, and passed the other 156 replication tests that ran
+(all but the random faults and slow nodes). It is not in the product, because its cost is unmeasured: after every restart, also a graceful one, the failure of a partner
+stops their partitions for as long as the recovery is unfinished. A marker of a clean shutdown would limit that to crashes.

@@ -109,9 +109,9 @@ class QueueService:
         try:
             for tick in itertools.count(1):
                 await asyncio.sleep(TICK_INTERVAL)
-                for worker in self._queue.workers:
-                    if cast(Connection, worker.peer).is_awaiting_budget:  # Its heartbeats are not being read.
-                        self._queue.record_heartbeat(worker.peer)
+                for record in self._queue.workers:
+                    if cast(Connection, record.peer).is_awaiting_budget:  # Its heartbeats are not being read.
+                        self._queue.record_heartbeat(record.peer)
                 # Counting ticks instead of reading the clock keeps a pause of this node from expiring claims.
                 self._edit_queue().advance_time(TICK_INTERVAL)
                 if tick % _TICKS_PER_RENEWAL == 0:

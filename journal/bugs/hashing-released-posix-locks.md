@@ -19,11 +19,8 @@ the process has another descriptor of it, the descriptor is retained and reused.
 connection on another thread locks it for each statement. So does every file on a system without `F_OFD_GETLK`. That adds one read of 16 bytes.
 
 **Rejected.** Treating every file that is open for update as locked needs a scan of the process's descriptors. With 103 open files, and each scan reused for 20 times its
-duration, hashing a file of 1 kB took 68, 48 and 76 µs against 48, 45 and 54 µs (medians of three alternating runs, shared machine). It also only narrows the window.
+duration, hashing a file of 1 kB took 68, 48 and 76 µs against 48, 45 and 54 µs (medians of three alternating runs, shared machine). It also only narrows the window:
+a thread can open the file and lock it between the scan and the close. A fresh scan for each file took 111–114 µs with 30 open files and 815–907 µs with 300 (three runs, shared machine).
 
 **Open.** Another kind of file that another thread locks at that instant. Locks belong to the descriptor table, so only reading in
 another process closes that window, and every reader of a user's file would have to move there. That case of `test_hashing_keeps_a_lock_that_no_query_reports` is expected to fail.
-
-**A rule that was measured and not adopted.** Retaining the descriptor whenever the process has another one of the file needs a scan of `/dev/fd` for each file. That took
-111–114 µs with 30 further descriptors and 815–907 µs with 300, against 62–175 µs for hashing a 1 kB file (three runs each, shared machine). A thread that opens the file and locks it at once
-would still fit between the check and the close. Only reading every file in another process closes that window, which was not built.

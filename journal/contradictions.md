@@ -1,4 +1,4 @@
-# Contradictions between the brief and the manual
+# Contradictions between the requirements and the manual
 
 An independent list of the project's promises found twenty places where two statements could not both hold. Each is either an
 inaccurate sentence, which was corrected, or a defect of the product, which no sentence can settle.

@@ -1,6 +1,6 @@
 # A lost etcd host could not be replaced
 
-**Found by** a developer, from a tester's lead.
+**Found by** following up an observation of an independent test.
 
 **Symptom.** `cluster restart`, and so certificate renewal, needs every etcd member. A member that was given another address never joined.
 

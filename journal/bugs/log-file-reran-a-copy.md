@@ -13,3 +13,7 @@
 **The name was too much.** An independent test named the log after the time, `run_20270109_180003.log`, and all later cells executed in every run. A rotating
 handler still had its absolute path. A handler is now described by its type and level. If only one log is open, a restored cell writes its lines there. With
 several logs, a cell that logged to a renamed one executes.
+
+**Type and level were too little.** A second test changed the log from `/dev/null` to `run.log`. Lines that go to a device are not saved, so the restored cells left the
+new log empty. A device's handler is described by its path again. A cell that reads `handler.baseFilename` keeps the old name after a rename. That is open: the
+description is shared by all later cells, and only this one should depend on the path.

@@ -122,7 +122,10 @@ def _describe_logger(logger: logging.Logger) -> tuple[object, ...]:
 
 
 def _describe_handler(handler: logging.Handler) -> object:
-    """A log has another path in a copy of the notebook, or in each run if its name has a timestamp."""
-    if isinstance(handler, logging.FileHandler):
+    """A log has another path in a copy of the notebook, or in each run if its name has a timestamp.
+
+    A device keeps its path, because a cell that logged to `/dev/null` has saved no lines for a file.
+    """
+    if isinstance(handler, logging.FileHandler) and not handler.baseFilename.startswith("/dev/"):
         return type(handler).__name__, handler.level
     return handler

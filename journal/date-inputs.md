@@ -92,14 +92,39 @@ that it is a timer: visible code subtracts it from another reading, and computes
 `time.time() - MAX_AGE` was stale, because `time.time() - start` has the same syntax. Their values differ: the hook now looks at the variable,
 and a number from 60 to 10^9 is an age. A timer's initial 0 is none.
 
-A stamp in a JSON or text file, in a task's result, in a list, or in an argument of a local module's function still executes once a day. A file
-may be the configuration of a model run, and nothing in the call tells it from a record of provenance.
+A second test found three more stale cases in the syntax trees. Each is now an input: a subclass that computes with its base class's timer,
+`time.time() - timedelta(days=30).total_seconds()`, and an age or a file's time that is assigned after the reading, when the hook cannot see its value.
+
+## Records of provenance
+
+A stamp in a JSON or text file, in a task's result or in a list still executed once a day, so a map that only recorded when it ran was repeated daily.
+Release 0.3.0 reused it. A file may also be the configuration of a model run, and nothing in the call tells the two apart. The value does: a
+*timestamp*, which is text with minutes or seconds, differs at every reading. No daily execution reproduces it, and it is rarely meant as a cutoff.
+
+| Option | Needless reruns | Stale answers |
+| --- | --- | --- |
+| Every stored reading is an input | Each stamped map, daily | None |
+| Tasks never depend on the date | Stamped cells | Every cutoff in a task |
+| A timestamp is never an input unless it is sliced, parsed or compared | Fewest | `sel(time=slice(None, now().isoformat()))`, a query, an API's `end=` parameter and a timestamped file name. The parsing is in a library, where the analysis cannot see it. |
+| **A timestamp may also be written to a file or returned by a task. Any unknown call still computes.** | Those below | A timestamp that is read back from the file or the result |
+
+Only the first and the last were built. The third gains a table of log rows and a local module's `write_provenance`, but the first six cases of
+`test_timestamp_that_selects_data_or_loses_its_time_is_a_computation` are what it would get wrong. The last option leaves them inputs.
+
+- The hour alone does not make a timestamp, because `%Y%m%d%H` names a forecast cycle. Nor does a reading that was shifted, rounded or cut to its date.
+- Only content counts. `table.write(name)` and `joblib.dump(model, name)` take a file name, so `write` needs a receiver from `open`, and `dump` its first argument.
+- The analysis tracks literal keys, because `result["mean"]` is the usual next use of `{"mean": ..., "created": ...}`.
+- A wrong guess: that `yaml.safe_dump` only formats. With a stream it writes, and a date passed as a stamp. Running each stamp's test again with a date found that.
+
+**Still stale:** a timestamp in a model's configuration file, or one that a consumer takes from a task's result as a cutoff, keeps its first value, as in 0.3.0.
+
+**Still executes daily:** a stored date without the time, a `datetime` object in a result, and a timestamp that goes to another call, such as `pd.DataFrame` or a local module's function.
 
 ## The time of day
 
 A cutoff of `now() - timedelta(hours=6)` is stale until midnight. The analysis could make it volatile, so the argument that this is
-undecidable no longer holds. But its value differs at every reading, so nothing after it would ever be reused, and each stamp in the
-previous paragraph would have that effect too. Within a day the reading is treated like an unseeded random number: the first saved result stands,
+undecidable no longer holds. But its value differs at every reading, so nothing after it would ever be reused, and each stamp that
+still executes daily would have that effect too. Within a day the reading is treated like an unseeded random number: the first saved result stands,
 and the restored cell says which time it keeps.
 
 ## Tests

@@ -71,6 +71,8 @@ def test_stamps_and_timers_are_restored(project):
         "helpers.log('started')\nstart = datetime.datetime.now()\ntimer = time.time()",
         "%%time\n\nprint(\n    datetime.datetime\n    .now()\n)\nend = datetime.datetime.now()",
         "durations = [end - start, datetime.datetime.now() - start, time.time() - timer]",
+        "import json\nresult = {'total': 1, 'created': datetime.datetime.now().isoformat()}",
+        "with open('provenance.json', 'w') as file: json.dump(result, file)\nprint(result['total'] + 1)",
         "parsed = pd.to_datetime(['2020-01-01 12:00']), np.datetime64('2020-01-01', 'D')",
     ]
     project.run(cells)
@@ -143,6 +145,12 @@ def test_only_a_task_that_computes_with_the_date_executes_again(tmp_path, create
         "@recell.task\ndef select(index):\n    COUNT('select')\n    return str(helpers.get_today())",
         "@recell.task\ndef load(index):\n    COUNT('load')\n    import settings\n"
         "    return str(settings.TODAY)",
+        "@recell.task\ndef record(index):\n    COUNT('record')\n    import json\n"
+        "    result = {'index': index, 'created': datetime.datetime.now().isoformat()}\n"
+        "    with open(f'{index}.json', 'w') as file: json.dump(result, file)\n"
+        "    lines = []\n    lines.append(strftime('%F %T done'))\n    return result, lines",
+        "@recell.task\ndef label(index):\n    COUNT('label')\n    return {'day': date.today().isoformat()}",
+        "record.map(range(2)).result(), label.map(range(2)).result()",
         "stamp.map(range(2)).result()\nprint(*select.map(range(2)).result(), *load.map(range(2)).result())",
     ]
     set_local_date(project, is_next_day=False)
@@ -151,7 +159,8 @@ def test_only_a_task_that_computes_with_the_date_executes_again(tmp_path, create
     cluster.start_nodes("worker-0")
     expected = set_local_date(project, is_next_day=True)
     result = project.run()
-    assert (result.counts, result.texts[-1].split()[-4:]) == ({"select": 2, "load": 2}, [str(expected)] * 4)
+    assert result.counts == {"label": 2, "select": 2, "load": 2}
+    assert result.texts[-1].split()[-4:] == [str(expected)] * 4
 
 
 def test_task_that_read_the_date_before_midnight_executes_once(project):

@@ -78,7 +78,9 @@ def test_stamp_is_no_computation(source):
         "start = datetime(2020, 1, 1)\nprint((now() - start).days)",
         "start = now()\nif restart: start = datetime(2020, 1, 1)\nprint(now() - start)",
         "print(now() - now().replace(day=1))",
-        "print(now(), file=open('cutoff.txt', 'w'))",
+        "print(now().date(), file=open('cutoff.txt', 'w'))",
+        "class Run:\n    def start(self): self.time = now()\n    def stop(self): return now() - self.time\n"
+        "class Report(Run):\n    def load(self): select(self.time)",
         "path = f'{now():%Y%m%d}.nc'\nopen(path)",
         "path = directory / f'{now():%Y%m%d}.nc'",
         "if now().weekday() == 0: work()",
@@ -142,7 +144,11 @@ def test_any_other_use_is_a_computation(source):
         ("deadline = now() + 60\nwhile now() < deadline: work()", True),
         ("durations.append(now() - starts[0])", True),
         ("print(time.strftime('%F', time.localtime(now())))", True),
+        ("last = 0\nprint(now() - last)", True),
         ("cutoff = now() - 30 * 86400", False),
+        ("cutoff = now() - timedelta(days=30).total_seconds()", False),
+        ("seconds = now()\nage = 30 * 86400\ncutoff = seconds - age", False),
+        ("seconds = now()\nfor path in paths:\n    time = getmtime(path)\n    keep(seconds - time)", False),
         ("seconds = int(now())\nselect(datetime.fromtimestamp(seconds))", False),
         ("if now() - os.path.getmtime(path) > 3600: download()", False),
     ],
@@ -161,3 +167,74 @@ def test_unix_time_is_a_timer_unless_it_becomes_a_date(source, expected):
 )
 def test_global_of_a_module_is_a_stamp_only_as_a_timer(source, expected):
     assert is_stamp(source, kind=TreeKind.MODULE) == expected
+
+
+STORED_TIMESTAMPS = [
+    "json.dump({'created': now().isoformat()}, file)",
+    "path.write_text(json.dumps(dict(created=now().astimezone().isoformat(timespec='seconds'))))",
+    "with open(path, 'w') as file: file.write(f'made at {now():%F %T}\\n')",
+    "FORMAT = '%Y-%m-%d %H:%M'\nopen(path, 'w').write('made at ' + now().strftime(FORMAT))",
+    "print('made at {}'.format(now()), str(now())[:19], now(), file=file)",
+    "writer.writerow([name, str(now().replace(microsecond=0))])",
+    "lines = []\nlines.append(f'{now()} done')\npath.write_text('\\n'.join(lines))",
+    "lines = []\ndef log(text): lines.append(f'{now()} {text}')\nfor line in lines: print(line)",
+    "result = {'mean': mean, 'created': now().isoformat()}\nselect(result['mean'])",
+    "result = {}\nresult.update(created=now().isoformat())\nyaml.safe_dump(result, file)",
+    "@recell.task(cpus=2)\ndef work(): return {'mean': mean, 'created': now().isoformat()}",
+]
+
+
+@pytest.mark.parametrize("source", STORED_TIMESTAMPS)
+def test_stored_text_is_a_stamp_only_with_the_time_of_day(source):
+    assert is_stamp(source)
+    assert not is_stamp(source, Form.PART)
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "data.sel(time=slice(None, now().isoformat()))",
+        "frame.query(f'time < \"{now()}\"')",
+        "json.dump(result, open(f'{now():%F_%T}.json', 'w'))",
+        "joblib.dump(model, f'{now():%F_%T}.pickle')",
+        "table.write(f'{now():%F_%T}.fits')",
+        "array.dump(f'{now():%F_%T}.pickle')",
+        "path.write_text(now().isoformat()[:10])",
+        "path.write_text(now().isoformat().split('T')[0])",
+        "path.write_text(now().date().isoformat())",
+        "path.write_text(now().replace(hour=0, minute=0).isoformat())",
+        "path.write_text(now().strftime('%Y%m%d%H'))",
+        "path.write_text(f'{now():%F}')",
+        "path.write_text(f'{str(now()):.10}')",
+        "path.write_text('{:%F}'.format(now()))",
+        "path.write_text(format(now(), '%F'))",
+        "path.write_text(str(now() - timedelta(days=30)))",
+        "path.write_text(str(now().isoformat() > last))",
+        "config = {'period': {'end': str(now())}}\nselect(config['period']['end'])",
+        "config = {key: str(now())}\nselect(config['end'])",
+        "config = dict(end=str(now()))\nselect({**config}['end'])",
+        "config = {}\nconfig.update(end=str(now()))\nselect(config['end'])",
+        "select(json.loads(json.dumps({'end': str(now())}))['end'])",
+        "select(dict([('end', str(now()))])['end'])",
+        "ends = []\nends.append(str(now()))\nfor end in ends: select(end)",
+        "ends = []\nalias = ends\nends.append(str(now()))\nselect(alias)",
+        "def add(ends): ends.append(str(now()))",
+        "@functools.cache\ndef get_end(): return str(now())",
+    ],
+)
+def test_timestamp_that_selects_data_or_loses_its_time_is_a_computation(source):
+    assert not is_stamp(source)
+
+
+@pytest.mark.xfail(strict=True, reason="the value may be a cutoff, or the analysis cannot follow it")
+@pytest.mark.parametrize(
+    "source",
+    [
+        "json.dump({'created': now().date().isoformat()}, file)",
+        "@recell.task\ndef work(): return {'created': now()}",
+        "pd.DataFrame([{'created': now().isoformat()}]).to_csv(path)",
+        "helpers.write_provenance(path, created=now().isoformat())",
+    ],
+)
+def test_other_record_of_provenance_is_a_stamp(source):
+    assert is_stamp(source)

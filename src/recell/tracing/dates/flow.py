@@ -5,6 +5,9 @@ subtracted from another reading. The analysis follows the value through formatti
 the tree's own functions. Whatever it cannot follow is a computation, so an unknown construct costs a rerun
 and never gives a stale answer.
 
+A timestamp, which is text with the time of day, may also be written into a file or returned by a task. It
+differs at every reading, so a daily execution would not reproduce it either.
+
 `time.time()` has the opposite default, because nearly all of its uses are timers. It counts once code
 converts it to a date, or subtracts an age or the time of a file from it.
 """
@@ -13,7 +16,11 @@ import ast
 import enum
 from collections.abc import Container, Iterable
 
+from recell.tracing.dates import timestamps
 from recell.tracing.dates.scopes import SyntaxIndex, get_callee_name, map_arguments, pair_items
+
+# In seconds. A smaller number is the initial value of a timer, such as 0.
+MIN_AGE = 60
 
 _LOG_METHODS = {"debug", "info", "warning", "warn", "error", "exception", "critical"}
 _STREAMS = {"sys.stdout", "sys.stderr", "tqdm", "tqdm.tqdm"}
@@ -34,6 +41,7 @@ _FORMATTERS = {
     "str",
     "strftime",
 }
+_INSERTION_METHODS = {"append", "extend", "update"}
 _CONVERTERS = {"dict", "float", "int", "round"}
 _DATE_CONVERTERS = {
     *("Timestamp", "ctime", "fromtimestamp", "gmtime", "localtime", "to_datetime", "utcfromtimestamp")
@@ -49,9 +57,14 @@ class Form(enum.Enum):
     """What an expression holds of a reading."""
 
     TIMER = enum.auto()  # the result of `time.time()`
-    READING = enum.auto()  # the unchanged date or time
-    PART = enum.auto()  # a field of it, a conversion, or a container that has it
+    READING = enum.auto()  # the unchanged date with the time of day
+    PART = enum.auto()  # the date alone, a field, a conversion, or a container that has it
     TEXT = enum.auto()  # a string, or a container that has only strings of it
+    TIMESTAMP = enum.auto()  # as TEXT, and each string has the time of day
+
+    @property
+    def is_text(self) -> bool:
+        return self in (Form.TEXT, Form.TIMESTAMP)
 
 
 class TreeKind(enum.Enum):
@@ -76,7 +89,7 @@ def follow_reading(
     """
     flow = _Flow(index, call, kind, age_names)
     try:
-        flow.follow_value(call, form)
+        flow.follow_call(form)
     except _ComputationFound:
         return None
     return None if flow.is_exposed and not flow.has_duration else flow.returned_forms
@@ -90,13 +103,28 @@ class _Flow:
         self.is_exposed = self.has_duration = False
         self._index, self._call, self._kind, self._age_names = index, call, kind, age_names
         self._visited: set[tuple[ast.AST, Form]] = set()
+        # The keys of the dictionary entries that have a timestamp. None is an unknown key.
+        self._keys: set[str | None] = set()
+        self._lookups: dict[ast.AST, str] = {}
+
+    def follow_call(self, form: Form) -> None:
+        if form is Form.TIMESTAMP:
+            self._keys.add(None)
+        elif form is Form.TEXT and ast.unparse(self._call.func).removeprefix("time.") in _FORMATTERS:
+            form = self._get_text_form(self._call, Form.READING)
+        self.follow_value(self._call, form)
+        while nodes := [node for node, key in self._lookups.items() if self._keys & {key, None}]:
+            for node in nodes:
+                del self._lookups[node]
+                self.follow_value(node, Form.TIMESTAMP)
 
     def follow_value(self, node: ast.AST, form: Form) -> None:
         if (node, form) in self._visited:
             return
         self._visited.add((node, form))
         parent = self._index.parents[node]
-        derived_form = Form.TEXT if form is Form.TEXT else Form.PART
+        derived_form = Form.TEXT if form.is_text else Form.PART
+        container_form = form if form.is_text else Form.PART
         match parent:
             case ast.Expr():
                 pass
@@ -113,40 +141,83 @@ class _Flow:
                 self.follow_value(parent, form)
             case _ if form is Form.TIMER:
                 self._follow_timer(node, parent)
-            case ast.AugAssign(target, ast.Add(), value) if value is node and form is Form.TEXT:
+            case ast.AugAssign(target, ast.Add(), value) if value is node and form.is_text:
                 self._follow_assignment(target, form)
-            case ast.For(ast.Tuple([_, target]), ast.Call(ast.Attribute(attr="items"))) if form is Form.TEXT:
+            case ast.For(ast.Tuple([_, target]), ast.Call(ast.Attribute(attr="items"))) if form.is_text:
                 self._follow_assignment(target, form)
-            case ast.FormattedValue() | ast.JoinedStr():
-                self.follow_value(parent, Form.TEXT)
+            case ast.For(ast.Name() as target) if form is Form.TIMESTAMP and self._is_own_container(node):
+                self._follow_assignment(target, form)
+            case ast.FormattedValue():
+                self.follow_value(parent, self._get_text_form(parent, form))
+            case ast.JoinedStr():
+                self.follow_value(parent, form)
             case ast.Subscript(value, ctx=ast.Store()) if value is node:
                 pass
             case ast.Compare(ops=[ast.Is() | ast.IsNot()]):
                 pass
-            case ast.Attribute(attr=name):
-                self.follow_value(parent, Form.TEXT if name in _FORMATTERS else derived_form)
-            case ast.Call(value) | ast.Subscript(value) if value is node:
+            case ast.Attribute():
+                self.follow_value(parent, self._get_member_form(parent, form))
+            case ast.Call(value) if value is node:
+                self.follow_value(parent, form if isinstance(node, ast.Attribute) else derived_form)
+            case ast.Subscript(value, ast.Constant(str(key))) if value is node and form is Form.TIMESTAMP:
+                self._lookups[parent] = key
+            case ast.Subscript(value, index) if value is node:
+                is_whole = timestamps.is_timestamp_prefix(index)
+                self.follow_value(parent, container_form if is_whole else derived_form)
+            case ast.Dict(keys, values) if node not in keys:
+                if key_node := dict[ast.AST, ast.AST | None](zip(values, keys, strict=True))[node]:
+                    self._add_key(key_node)
+                self.follow_value(parent, container_form)
+            case ast.List() | ast.Tuple():
+                self._keys.update([None] * (len(parent.elts) == 2))  # `dict` and `update` accept pairs.
+                self.follow_value(parent, container_form)
+            case ast.Starred():
                 self.follow_value(parent, derived_form)
-            case ast.Dict(keys) if node not in keys:
-                self.follow_value(parent, derived_form)
-            case ast.List() | ast.Starred() | ast.Tuple():
-                self.follow_value(parent, derived_form)
-            case ast.BinOp(op=ast.Add() | ast.Mod()) if form is Form.TEXT:
+            case ast.BinOp(op=ast.Add() | ast.Mod()) if form.is_text:
                 self.follow_value(parent, form)
             case ast.BinOp(ast.Constant(str()), ast.Mod()):
-                self.follow_value(parent, Form.TEXT)
+                self.follow_value(parent, self._get_text_form(parent, form))
             case ast.BinOp(left, ast.Sub(), right) if self._is_reading(left) and self._is_reading(right):
                 self.has_duration = True
             case ast.BinOp(left, ast.Add(), right) if left is node and self._has_elapsed_time(right, set()):
                 self.follow_value(parent, derived_form)  # An estimated time of completion.
-            case ast.keyword("attrs") if form is Form.TEXT:
+            case ast.keyword("attrs") if form.is_text:
                 pass
             case ast.Call():
                 self._follow_argument(parent, node, form)
-            case ast.keyword() if isinstance(call := self._index.parents[parent], ast.Call):
+            case ast.keyword(name) if isinstance(call := self._index.parents[parent], ast.Call):
+                self._keys.update([name] if name else [])
                 self._follow_argument(call, node, form)
             case _:
                 raise _ComputationFound
+
+    def _add_key(self, key: ast.AST) -> None:
+        self._keys.add(str(key.value) if isinstance(key, ast.Constant) else None)
+
+    def _get_text_form(self, formatter: ast.AST, form: Form) -> Form:
+        """Return the form of the string that the expression `formatter` makes of a value in `form`."""
+        match formatter:
+            case ast.FormattedValue(format_spec=template) if template:
+                is_whole = timestamps.has_time_field(template)
+            case ast.Call(ast.Attribute(template, "format")):
+                is_whole = timestamps.has_only_plain_fields(template)
+            case ast.Call(args=arguments) if (name := get_callee_name(formatter)) in ("format", "strftime"):
+                templates = [value for item in arguments for value in (item, *self._list_values(item))]
+                is_whole = name == "strftime" and any(map(timestamps.has_time_field, templates))
+            case _:
+                is_whole = True
+        return Form.TIMESTAMP if is_whole and form in (Form.READING, Form.TIMESTAMP) else Form.TEXT
+
+    def _get_member_form(self, member: ast.Attribute, form: Form) -> Form:
+        """Return the form of `member` of a value in `form`. That of a method is the form of its result."""
+        match self._index.parents[member]:
+            case ast.Call(func) as call if func is member and member.attr in _FORMATTERS:
+                return self._get_text_form(call, form)
+            case ast.Call(ast.Attribute(attr="astimezone" | "copy" | "encode") as func) | ast.Call(
+                ast.Attribute(attr="replace") as func, [], [ast.keyword("microsecond")]
+            ) if func is member:
+                return form
+        return Form.TEXT if form.is_text or member.attr in _FORMATTERS else Form.PART
 
     def _follow_uses(self, uses: Iterable[ast.AST] | None, form: Form) -> None:
         if uses is None and form is not Form.TIMER:
@@ -164,6 +235,8 @@ class _Flow:
                 raise _ComputationFound
 
     def _follow_return(self, function: ast.AST, form: Form) -> None:
+        if form is Form.TIMESTAMP and self._kind is TreeKind.NOTEBOOK and timestamps.is_task(function):
+            return
         if self._kind is TreeKind.NOTEBOOK:
             self._follow_uses(self._index.list_calls(function) or None, form)
         elif function is self._index.find_scope(self._call):
@@ -173,15 +246,21 @@ class _Flow:
 
     def _follow_argument(self, call: ast.Call, argument: ast.AST, form: Form) -> None:
         name, callee = get_callee_name(call), ast.unparse(call.func)
+        receiver = call.func.value if isinstance(call.func, ast.Attribute) else call.func
         if self._kind is not TreeKind.CELL and (function := self._index.find_definition(call)):
             parameter = map_arguments(call, function).get(argument)
             self._follow_uses(self._index.list_all_uses(parameter.arg, function) if parameter else None, form)
-        elif self._is_shown(call, form):
+        elif self._is_shown(call, form) or (
+            (form is Form.TIMESTAMP or (form is Form.READING and name == "print"))
+            and timestamps.is_written_content(call, argument, [receiver, *self._list_values(receiver)])
+        ):
             return
-        elif name in _FORMATTERS:
-            self.follow_value(call, Form.TEXT)
+        elif name in _FORMATTERS or callee == "json.dumps":
+            self.follow_value(call, self._get_text_form(call, form))
+        elif form.is_text and name in _INSERTION_METHODS and isinstance(receiver, ast.Name):
+            self._follow_container(receiver, form)
         elif callee in _CONVERTERS:
-            self.follow_value(call, Form.TEXT if (callee, form) == ("dict", Form.TEXT) else Form.PART)
+            self.follow_value(call, form if callee == "dict" and form.is_text else Form.PART)
         else:
             raise _ComputationFound
 
@@ -200,7 +279,7 @@ class _Flow:
             (callee in ("print", "display") and files <= _STREAMS)
             or callee.removesuffix(".write") in _STREAMS - {callee}
             or (is_method_statement and name in _LOG_METHODS)
-            or (takes_text and form is Form.TEXT)
+            or (takes_text and form.is_text)
         )
 
     def _follow_assignment(self, target: ast.AST, form: Form) -> None:
@@ -209,9 +288,9 @@ class _Flow:
                 is_global = not self._index.find_function(target)
                 self.is_exposed |= is_global and self._kind is TreeKind.MODULE and form is not Form.TIMER
                 self._follow_uses(self._index.list_uses(target), form)
-            case ast.Subscript(ast.Attribute(attr="attrs")) if form is Form.TEXT:
+            case ast.Subscript(ast.Attribute(attr="attrs")) if form.is_text:
                 pass
-            case ast.Attribute(owner, name) if form is Form.TEXT and (
+            case ast.Attribute(owner, name) if form.is_text and (
                 name in _STAMP_ATTRIBUTES or self._is_netcdf_file(owner)
             ):
                 pass
@@ -219,12 +298,19 @@ class _Flow:
                 self.is_exposed = True
                 accesses = self._index.list_accesses(target)
                 self._follow_uses((item for item in accesses if isinstance(item.ctx, ast.Load)), form)
-            case ast.Subscript(ast.Name() as owner) if form is Form.TEXT and self._is_own_dictionary(owner):
-                function = self._index.find_function(owner)
-                self.is_exposed |= not function and self._kind is TreeKind.MODULE
-                self._follow_uses(self._index.list_all_uses(owner.id, function), form)
+            case ast.Subscript(ast.Name() as owner, key) if form.is_text:
+                self._add_key(key)
+                self._follow_container(owner, form)
             case _:
                 self._follow_uses(None, form)
+
+    def _follow_container(self, owner: ast.Name, form: Form) -> None:
+        """Follow a value that was inserted into the list or dictionary `owner`."""
+        if not self._is_own_container(owner):
+            raise _ComputationFound
+        function = self._index.find_function(owner)
+        self.is_exposed |= not function and self._kind is TreeKind.MODULE
+        self._follow_uses(self._index.list_all_uses(owner.id, function), form)
 
     def _find_unpacked_target(self, values: ast.Tuple, value: ast.AST) -> ast.AST | None:
         match self._index.parents[values]:
@@ -287,11 +373,11 @@ class _Flow:
     def _is_netcdf_file(self, node: ast.AST) -> bool:
         return all(_is_call_of(value, "Dataset") for value in self._list_values(node))
 
-    def _is_own_dictionary(self, name: ast.Name) -> bool:
-        """Return whether `name` has a new dictionary, which other code can reach only through `name`."""
-        return all(
+    def _is_own_container(self, name: ast.AST) -> bool:
+        """Return whether `name` is the only variable that has a new list or dictionary."""
+        return isinstance(name, ast.Name) and all(
             value
-            and (isinstance(value, ast.Dict) or _is_call_of(value, "dict") or _is_call_of(value, "copy"))
+            and (isinstance(value, ast.Dict | ast.List) or _is_call_of(value, "dict", "copy"))
             and isinstance(statement := self._index.parents[value], ast.Assign)
             and len(statement.targets) == 1
             and statement.targets[0] in self._index.list_bindings(name)
@@ -300,12 +386,20 @@ class _Flow:
 
     def _is_age_or_file_time(self, node: ast.expr) -> bool:
         match node:
-            case ast.Constant() | ast.BinOp(op=ast.Mult()) | ast.Attribute(attr="st_mtime"):
-                return True
             case ast.Name(name):
-                return name in self._age_names
-        return _is_call_of(node, "getmtime")
+                return name in self._age_names or all(map(_is_age_expression, self._list_values(node)))
+        return isinstance(node, ast.Constant) or _is_age_expression(node)
 
 
-def _is_call_of(node: ast.AST | None, name: str) -> bool:
-    return isinstance(node, ast.Call) and get_callee_name(node) == name
+def _is_age_expression(node: ast.AST | None) -> bool:
+    """Return whether `node` gives an age in seconds, or the time of a file."""
+    match node:
+        case ast.BinOp(op=ast.Mult()) | ast.Attribute(attr="st_mtime"):
+            return True
+        case ast.Constant(int(seconds) | float(seconds)):
+            return seconds >= MIN_AGE
+    return _is_call_of(node, "getmtime", "total_seconds")
+
+
+def _is_call_of(node: ast.AST | None, *names: str) -> bool:
+    return isinstance(node, ast.Call) and get_callee_name(node) in names

@@ -75,7 +75,13 @@ class SyntaxIndex:
 
     def list_accesses(self, attribute: ast.Attribute) -> list[ast.Attribute]:
         """Return the nodes that may access the same attribute of `self` as `attribute`."""
-        owners = (None, self.find_class(attribute))
+        own_class = self.find_class(attribute)
+        classes = [node for node in self.parents if isinstance(node, ast.ClassDef)]
+        names = {item.name for item in classes}
+        subclasses = [item for item in classes if names & set(map(ast.unparse, item.bases))]
+        bases = {ast.unparse(base) for item in subclasses for base in item.bases}
+        hierarchy = [*subclasses, *(item for item in classes if item.name in bases)]
+        owners = (None, own_class, *(hierarchy if own_class in hierarchy else ()))
         nodes = (node for node in self.parents if isinstance(node, ast.Attribute))
         return [node for node in nodes if node.attr == attribute.attr and self.find_class(node) in owners]
 

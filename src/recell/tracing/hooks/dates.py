@@ -18,7 +18,7 @@ from recell.formats.module_names import get_package
 from recell.libraries.import_hooks import call_after_import
 from recell.libraries.native_types import patch_class_method, patch_constructor
 from recell.libraries.patching import Function, replace_function
-from recell.tracing.dates.flow import Form, TreeKind, follow_reading
+from recell.tracing.dates.flow import MIN_AGE, Form, TreeKind, follow_reading
 from recell.tracing.dates.notebook_code import name_call
 from recell.tracing.dates.readings import LOCAL_ZONE, format_time, truncate_to_date
 from recell.tracing.dates.scopes import SyntaxIndex
@@ -32,16 +32,16 @@ _DATE_KEYWORDS = ("now", "today")
 # By function of `time`: the zone and form of its result, and the number of arguments that supply a time.
 _TIME_FUNCTIONS = {
     "time": (LOCAL_ZONE, Form.TIMER, 1),
-    "localtime": (LOCAL_ZONE, Form.PART, 1),
-    "gmtime": (_UTC_ZONE, Form.PART, 1),
+    "localtime": (LOCAL_ZONE, Form.READING, 1),
+    "gmtime": (_UTC_ZONE, Form.READING, 1),
     "asctime": (LOCAL_ZONE, Form.TEXT, 1),
     "ctime": (LOCAL_ZONE, Form.TEXT, 1),
     "strftime": (LOCAL_ZONE, Form.TEXT, 2),
 }
 _ARGUMENT_TYPES = frozenset({float, int, str, tuple, time.struct_time, type(None)})
 
-# In seconds. A smaller number is the initial value of a timer, such as 0.
-_MIN_AGE, _MIN_UNIX_TIME = 60, 10**9
+_MIN_UNIX_TIME = 10**9
+_TASK_RUNNERS = ("dask", "recell")
 
 _read_seconds = time.time
 
@@ -66,7 +66,7 @@ class _VariablesWithAges:
         value = (
             self._frame.f_locals.get(str(name)) if is_local else dict.get(self._frame.f_globals, str(name))
         )
-        return isinstance(value, int | float) and _MIN_AGE <= value < _MIN_UNIX_TIME
+        return isinstance(value, int | float) and MIN_AGE <= value < _MIN_UNIX_TIME
 
 
 _usages: dict[tuple[CodeType, str, int, Form], _Usage] = {}
@@ -136,7 +136,7 @@ def _record_library_reading(frame: FrameType | None, zone: str, seconds: float, 
     """A reading by pandas counts if it parses "today" or "now" for user code."""
     is_requested, function_name = True, ""
     if frame is not None and is_library_code(frame.f_code):
-        if get_package(str(dict.get(frame.f_globals, "__name__"))) != "pandas":
+        if _get_frame_package(frame) != "pandas":
             return
         is_requested = False
         while frame is not None and is_library_code(frame.f_code) and frame.f_code.co_name != "<module>":
@@ -145,13 +145,15 @@ def _record_library_reading(frame: FrameType | None, zone: str, seconds: float, 
     if is_requested:
         # Any other function, such as `date_range` or `sel`, has computed with the reading.
         caller = frame if function_name in ("", "to_datetime") else None
-        _record_reading(caller, Form.READING, zone, seconds, has_time)
+        _record_reading(caller, Form.READING if has_time else Form.PART, zone, seconds, has_time)
 
 
 def _record_reading(
     frame: FrameType | None, form: Form, zone: str, seconds: float, has_time: bool = True
 ) -> None:
     """Record the date, unless the call that `frame` is making gives a reading that is only a stamp."""
+    if form is Form.TIMESTAMP and frame and _get_frame_package(frame) in _TASK_RUNNERS:
+        return  # A task has returned it.
     usage = _find_usage(frame, form) if frame and not is_library_code(frame.f_code) else None
     if usage is not None and not usage.is_computation:
         for returned_form in usage.returned_forms:
@@ -162,6 +164,10 @@ def _record_reading(
         subject = f"{zone} {usage.call_name} {form.name}" if usage and usage.call_name else zone
         formatted_time = format_time(zone, seconds)
         add_note(NoteKind.DATE, subject, formatted_time if has_time else truncate_to_date(formatted_time))
+
+
+def _get_frame_package(frame: FrameType) -> str:
+    return get_package(str(dict.get(frame.f_globals, "__name__")))
 
 
 def _find_usage(frame: FrameType, form: Form) -> _Usage:

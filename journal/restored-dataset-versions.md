@@ -49,3 +49,10 @@ file, which is the only order that HDF5's lock allows. Each edit executed the op
 
 The running cell may have read a dataset before it closed it, so its close counts only if the file changed afterwards. Closing another
 dataset that the cell opened itself does not count. A record of 0.3.0 has no such field, so its cells execute once more.
+
+A second independent test compared four notebooks with plain Python. Two printed the sum of the replacing file, 30 instead of 3, as 0.3.0 does:
+
+- One cell closed a dataset, replaced its file through `mv`, and read a second dataset of that file. Closes are recorded by path, so both counted as closed.
+  The running cell's close now counts only if one of the variables that it read has the file open. The price, by reasoning: a cell that closes
+  two datasets of one file, rewrites it and reads it in tasks goes back again.
+- A closed dataset was read again, which reopens its file in plain Python, and the file was replaced afterwards. This is open: no record says that a read reopened it.

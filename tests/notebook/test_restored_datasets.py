@@ -183,6 +183,21 @@ def test_unclosed_chunked_dataset_does_not_read_a_replacing_file(project, source
     assert VERSION_ERROR in project.run([*CHUNKED_CELLS, *sources], exit_code=1).process.stderr
 
 
+def test_closing_one_dataset_does_not_let_another_read_a_replacing_file(project):
+    project.run(cells := [*CHUNKED_CELLS[:2], "other = xr.open_dataset('data/a.nc', chunks={'x': 1})"])
+    source = f"data.close()\n{REPLACEMENTS['subprocess']}\nprint(int(other.t.sum()))"
+    result = project.run([*cells, source], exit_code=1)
+    assert "data/a.nc has changed since its dataset was opened" in result.process.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a read after the close is not recorded")
+def test_dataset_that_a_read_reopened_does_not_read_a_replacing_file(project):
+    project.run(cells := [*CHUNKED_CELLS[:2], "data.close()"])
+    project.write_notebook([*cells, PRINT, REPLACEMENTS["subprocess"], "print(int((data.t + 0).sum()))"])
+    process = project.run_command("run", project.notebook_path, "--name", project.name, exit_code=None)
+    assert process.stdout == "3\n3\n" or VERSION_ERROR in process.stderr
+
+
 def test_kernel_reads_the_new_file_after_a_rerun_of_the_opening_cell(project):
     cells = [*CHUNKED_CELLS, "print(int(doubled.t.sum()))"]
     project.run(CHUNKED_CELLS)

@@ -4,6 +4,7 @@ The saved original of the dataset had its file open, and so kept reading it afte
 removed. A restored dataset, or a task that gets it, opens the path. So does the original once it is closed.
 """
 
+from collections import Counter
 from collections.abc import Container, Iterable, Iterator
 
 from recell.client.task_log import TaskLog
@@ -41,9 +42,7 @@ def find_version_error(
     if not (opened_versions or tasks.batches):
         return None
     read_bindings = dict.fromkeys(filter(None, map(sequence.state.bindings.get, read_names)))
-    # This cell may have read a dataset before it closed it, unless the file changed only afterwards.
-    changed_paths = {path for path, item in closed_versions.copy().items() if read_file_version(path) != item}
-    closed_bindings = [item for item in read_bindings if _has_only_files(sequence, item, changed_paths)]
+    closed_bindings = _select_closed_bindings(sequence, read_bindings)
     for step in sequence.steps:
         closed_bindings += filter(None, map(step.origin.state.bindings.get, step.cell.record.closed_datasets))
     for binding in read_bindings:
@@ -87,6 +86,22 @@ def mark_replaced_inputs(sequence: CellSequence, read_names: Iterable[str], log:
             paths.keys() - sequence.files.get_outputs(step.cell for step in sequence.steps).keys()
         ):
             log.mark_volatile(format_subject(paths[path]), VolatileKind.CHANGED_INPUT)
+
+
+def _select_closed_bindings(sequence: CellSequence, read_bindings: Iterable[Binding]) -> list[Binding]:
+    """Return those of `read_bindings` that the running cell closed before their files changed.
+
+    Closes are recorded by path, so none counts for a file that several of them have open.
+    """
+    changed_paths = {path for path, item in closed_versions.copy().items() if read_file_version(path) != item}
+    subject_sets = {item: set(_list_marked_files(item)) for item in read_bindings} if changed_paths else {}
+    holder_counts = Counter(subject for subjects in subject_sets.values() for subject in subjects)
+    return [
+        binding
+        for binding, subjects in subject_sets.items()
+        if all(holder_counts[subject] == 1 for subject in subjects)
+        and _has_only_files(sequence, binding, changed_paths)
+    ]
 
 
 def _has_only_files(sequence: CellSequence, binding: Binding, paths: Container[str]) -> bool:

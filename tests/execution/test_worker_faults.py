@@ -247,6 +247,29 @@ def test_run_waits_for_no_writer_of_a_living_run_or_of_another_directory(create_
     assert read_output(client.start_script(f"os.chdir('signals')\n{source}")) == "7"
 
 
+def test_unrelated_run_does_not_wait_for_a_killed_task_that_only_logged(create_client, request):
+    _, client = create_client(stores=1, workers=2)
+    source = """
+        @recell.task
+        def log_and_wait():
+            with open("progress.log", "a") as file:
+                file.write("started")
+            wait_for_gate(0)
+
+        log_and_wait.submit().result()
+    """
+    script = client.start_script(source)
+    wait_until(lambda: client.count_starts() == 1)
+    script.kill()
+    script.wait()
+    later_run = client.start_script("print(recell.task(lambda: 7).submit().result())")
+    has_waited = any("interrupted run" in line for line in later_run.stderr)
+    client.open_gate()
+    assert read_output(later_run) == "7"
+    request.applymarker(pytest.mark.xfail(strict=True, reason="the wait ignores which files a task changes"))
+    assert not has_waited
+
+
 def test_shell_may_terminate_the_process_group_of_its_task(create_client):
     _, client = create_client(stores=1, workers=1)
     source = """

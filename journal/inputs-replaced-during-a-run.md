@@ -37,3 +37,6 @@ The rule adds no work to a run. The load test stays, because no other test repla
 An independent test found that the rule refused two values which 0.3.0 had loaded rightly. The notebook had read a file through a symbolic link, and then rewritten
 the target or redirected the link. Its effect names another path than its two readings, so the change looked foreign. A link that the notebook creates now explains
 a change of the paths below it, and so does content that the notebook wrote to the resolved path.
+
+A second test replaced the target, or redirected the link, after runs that had done either. `load_checkpoint` refused the value in all four cases. From reading the
+code, a foreign change between two reads still passes if the notebook also created that link between them, as it does for an update in place.

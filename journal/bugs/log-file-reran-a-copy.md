@@ -17,3 +17,5 @@ several logs, a cell that logged to a renamed one executes.
 **Type and level were too little.** A second test changed the log from `/dev/null` to `run.log`. Lines that go to a device are not saved, so the restored cells left the
 new log empty. A device's handler is described by its path again. A cell that reads `handler.baseFilename` keeps the old name after a rename. That is open: the
 description is shared by all later cells, and only this one should depend on the path.
+Release 0.3.0 was right in both cases. Making a reader of `baseFilename` volatile was considered and not built: a `get_logger` function commonly compares it
+to avoid a second handler, and each cell that calls that function would then run every time.

@@ -27,6 +27,10 @@ the same absolute path. A review counted that as a regression, and the marks are
 | Wait in the supervisor until a mark is gone | Not built: the mark of a killed worker never goes, and the wait looks like a stall. |
 | Mark the open files, and give a marked path a new inode on truncation | Chosen. It now covers `w+` and appends too. Only writers are polled, twice a second; 0.3.0 polled every lease that had passed a gate. |
 
+An independent test found that the marks lost data in a store outage. With no queue to ask, a living run looked ended. Its task then truncated
+a log that it had open for appending, and its next write went to the replaced inode. A writer is now first marked only while its queue is connected
+and its client has had time to resubmit. By reading, a nested task is still marked while only the queue of its outermost parent is down.
+
 So a hard-linked or locked file, a file system without attributes and the first 0.5 s are protected only within one directory. The hard link is an expected failure.
 A queue that has just restarted knows no writers until the workers have registered again, which takes up to 0.2 s.
 

@@ -7,10 +7,12 @@ import sqlite3
 import subprocess
 import sys
 import textwrap
+import time
 
 import nbformat
 import pytest
 
+from recell.execution.worker.writers import MARK_INTERVAL
 from recell.tracing.outputs.orphaned_files import ORPHAN_ATTRIBUTE
 from tests.support.cluster import RECELL_COMMAND, wait_until
 
@@ -234,6 +236,29 @@ def test_task_of_a_killed_client_keeps_the_output_of_a_run_in_another_directory(
     )
     wait_until(lambda: ORPHAN_ATTRIBUTE not in os.listxattr(path))
     assert path.read_text() == "new"
+
+
+def test_store_outage_does_not_detach_the_open_file_of_a_living_run(create_client):
+    cluster, client = create_client(stores=1, workers=1)
+    source = """
+        @recell.task
+        def restart_log():
+            with open("progress.log", "a") as file:
+                wait_for_gate(0)
+                open("progress.log", "w").close()
+                file.write("final")
+
+        restart_log.submit().result()
+    """
+    script = client.start_script(source)
+    wait_until(lambda: client.count_starts() == 1)
+    cluster.kill_nodes("store-0")
+    time.sleep(4 * MARK_INTERVAL)  # The expected outcome is that nothing happens.
+    client.open_gate()
+    time.sleep(MARK_INTERVAL)
+    cluster.start_nodes("store-0")
+    read_output(script)
+    assert (client.directory / "progress.log").read_text() == "final"
 
 
 def test_run_waits_for_no_writer_of_a_living_run_or_of_another_directory(create_client):

@@ -139,6 +139,11 @@ class Claims:
 
         return not any(await asyncio.gather(*map(has_root_call, self._connections.values())))
 
+    def is_failing_over(self, record: AttemptRecord) -> bool:
+        """Return whether the queue of `record` is lost, or so new that a living client may be absent."""
+        now = asyncio.get_running_loop().time()
+        return _get_connection(record).is_closed or now < record.resubmission_deadline
+
     async def wait_for_call(self, task_id: TaskId, *, is_running: bool = False) -> bool:
         """Return whether the call of `task_id` waits, after giving its client time to resubmit it."""
         waited_time = 0.0

@@ -50,8 +50,12 @@ class Writers:
         return list(itertools.compress(writers.values(), are_abandoned))
 
     async def mark_abandoned_files(self) -> None:
-        """Until cancelled, mark the files that running writers whose run has ended have open for writing."""
+        """Until cancelled, mark the files that running writers whose run has ended have open for writing.
+
+        During a failover, a living run looks ended, so only the writers that were marked before it are.
+        """
         marks = OrphanMarks()
+        abandoned: dict[AttemptRecord, int] = {}
         try:
             while True:
                 if not self._writers:
@@ -59,11 +63,16 @@ class Writers:
                     self._has_writers.clear()
                     await self._has_writers.wait()
                 await asyncio.sleep(MARK_INTERVAL)
-                running = [item for record, item in self._writers.items() if self._is_running(record)]
+                running = [(key, item) for key, item in self._writers.items() if self._is_running(key)]
                 are_abandoned = await run_concurrently(
-                    self._claims.has_run_ended(item[0]) for item in running
+                    self._claims.has_run_ended(item[0]) for _, item in running
                 )
-                process_ids = [process_id for *_, process_id in itertools.compress(running, are_abandoned)]
+                abandoned = {
+                    record: process_id
+                    for record, (*_, process_id) in itertools.compress(running, are_abandoned)
+                    if record in abandoned or not self._claims.is_failing_over(record)
+                }
+                process_ids = list(abandoned.values())
                 marks.set_marks(
                     await asyncio.to_thread(list_written_files, process_ids) if process_ids else []
                 )

@@ -193,7 +193,7 @@ def test_closing_one_dataset_does_not_let_another_read_a_replacing_file(project)
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a read after the close is not recorded")
 def test_dataset_that_a_read_reopened_does_not_read_a_replacing_file(project):
     project.run(cells := [*CHUNKED_CELLS[:2], "data.close()"])
-    project.write_notebook([*cells, PRINT, REPLACEMENTS["subprocess"], "print(int((data.t + 0).sum()))"])
+    project.write_notebook([*cells, PRINT, REPLACEMENTS["shell"], "print(int((data.t + 0).sum()))"])
     process = project.run_command("run", project.notebook_path, "--name", project.name, exit_code=None)
     assert process.stdout == "3\n3\n" or VERSION_ERROR in process.stderr
 

@@ -210,13 +210,42 @@ def test_cell_reads_standard_input(project):
         assert run.process.communicate("text\n", timeout=60)[0] == "TEXT\n"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only input() makes a cell volatile")
-def test_cell_that_reads_sys_stdin_gets_new_input(project):
+@pytest.mark.parametrize(
+    "expressions",
+    [
+        ["sys.stdin.readline()", "input()", "next(sys.stdin)", "sys.stdin.read()"],
+        ["os.read(0, 2).decode()", "next(sys.stdin.buffer).decode()", "sys.stdin.buffer.read().decode()"],
+        ["open(0, closefd=False).read()"],
+        ["open('/dev/stdin').read()"],
+    ],
+)
+def test_cells_that_read_standard_input_get_new_input(project, expressions):
+    cells = ["import os, sys", *(f"print({expression}.strip())" for expression in expressions)]
+    for character in "ab":
+        text = f"{character}\n" * len(expressions)
+        with start_run(project, cells, stdin=subprocess.PIPE) as run:
+            assert run.process.communicate(text, timeout=60)[0] == text
+
+
+def test_cells_that_leave_standard_input_unread_are_restored(project):
+    cells = [
+        "import subprocess, sys\nsubprocess.run(['true']).returncode",
+        "stream = sys.stdin\nstream.isatty(), stream.fileno(), stream.encoding, stream.read(0)",
+        "!true",
+    ]
+    for status in ("executed", "restored"):
+        with start_run(project, cells, stdin=subprocess.PIPE) as run:
+            run.process.communicate(status, timeout=60)
+            assert run.list_statuses() == [status] * len(cells)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="native reads of descriptor 0 are not observed")
+def test_program_that_inherits_standard_input_gets_new_input(project):
     for text in ("first", "second"):
         with start_run(
-            project, ["import sys\nprint(sys.stdin.readline().strip())"], stdin=subprocess.PIPE
+            project, ["import subprocess\nsubprocess.run(['cat']);"], stdin=subprocess.PIPE
         ) as run:
-            assert run.process.communicate(f"{text}\n", timeout=60)[0] == f"{text}\n"
+            assert run.process.communicate(text, timeout=60)[0] == text
 
 
 def test_closed_standard_input_is_empty(project):

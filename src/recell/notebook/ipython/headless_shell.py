@@ -14,6 +14,7 @@ from IPython.core.displaypub import DisplayPublisher
 from traitlets.config import Config
 
 from recell.fingerprint.shell_streams import shell_streams
+from recell.notebook.ipython.standard_input import observe_standard_input
 from recell.notebook.ipython.tracked_shell import TrackedShell
 from recell.notebook.outputs import convert_to_json
 from recell.notebook.spools import Spool
@@ -29,6 +30,7 @@ class HeadlessShell(TrackedShell):
         cls, on_message: Callable[[str, dict[str, Any]], None], spools: Sequence[Spool] = ()
     ) -> "HeadlessShell":
         """`spools` are those of standard output and standard error. By default they are private files."""
+        observe_standard_input()
         shell = cls.instance(
             spools=spools or (Spool.create(), Spool.create()),
             config=Config({"HistoryManager": {"enabled": False}}),

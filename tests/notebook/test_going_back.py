@@ -5,6 +5,7 @@ import os
 import sqlite3
 from concurrent.futures import ThreadPoolExecutor
 
+import nbformat
 import pytest
 
 from recell.tracing.hooks.writers import MIN_PARALLEL_REMOVAL_COUNT
@@ -208,12 +209,59 @@ def test_edit_below_an_update_goes_back_before_it(project, source, expected):
     check_tree(project, {"a": expected})
 
 
-@pytest.mark.xfail(strict=True, reason="only the replays for an edited cell precede an update")
-def test_edit_above_an_update_goes_back_before_it(project):
+@pytest.mark.parametrize(
+    "sources",
+    [
+        ["threshold = VALUE", "append_row()"],
+        ["append_row()", "threshold = VALUE"],
+        ["limit = VALUE", "append_row()", "threshold = limit * 1"],
+    ],
+    ids=["above", "below", "indirect"],
+)
+def test_edit_of_a_threshold_cell_goes_back_before_an_update(project, sources):
     for threshold in range(2):
-        reader = "print(len(list(items)) + threshold)"
-        project.run([IMPORTS, SETUP, UNREPEATABLE, f"threshold = {threshold}", "append_row()", reader])
+        cells = [source.replace("VALUE", str(threshold)) for source in sources]
+        result = project.run([IMPORTS, SETUP, UNREPEATABLE, *cells, "print(len(list(items)) + threshold)"])
+        assert result.texts[-1] == f"{8 + threshold}\n"
     check_tree(project, {"a": "1++"})
+
+
+def test_new_parameter_goes_back_before_an_update(project):
+    cells = [IMPORTS, SETUP, UNREPEATABLE, "threshold = 0", "append_row()", "len(list(items)) + threshold"]
+    project.run(cells)
+    notebook = nbformat.read(project.notebook_path, 4)
+    notebook.cells[3].metadata["tags"] = ["parameters"]
+    nbformat.write(notebook, project.notebook_path)
+    assert CONTINUATION in project.run(None, "-p", "threshold", "1").process.stderr
+    check_tree(project, {"a": "1++"})
+
+
+def test_update_does_not_replay_a_cell_for_a_saved_threshold(project):
+    creation = "import threading, time\nstart_time, lock = time.time(), threading.Lock()"
+    cells, reader = [IMPORTS, SETUP, creation, "threshold = 0"], "print(lock.locked(), threshold)"
+    project.run([*cells, reader, "threshold = 1", "append_row()", reader])
+    result = project.run([*cells, "append_row()", reader])
+    assert result.statuses[2:] == ["restored", "restored", "executed", "restored"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the opening cell's log lines are not undone")
+def test_new_process_goes_back_over_a_cell_that_opens_a_log_and_appends(project):
+    project.write_file("helpers.py", "")
+    project.run(cells := [IMPORTS, "\n".join(LOG_SETUP), UNREPEATABLE])
+    project.run([*cells, "import helpers\nhelpers.value = 1", CONSUMER])
+    assert (project.directory / "log").read_text() == "setup\n" * 2
+
+
+def test_run_stops_instead_of_updating_an_extended_attribute_twice(project):
+    os.setxattr(path := project.directory / "data/a", "user.count", b"1")
+    source = "os.setxattr('data/a', 'user.count', os.getxattr('data/a', 'user.count') + b'+')"
+    run_after_unrepeatable_cell(project, [source, CONSUMER], exit_code=1)
+    assert os.getxattr(path, "user.count") == b"1+"
+
+
+def test_run_stops_instead_of_reading_standard_input_twice(project):
+    result = run_after_unrepeatable_cell(project, ["import sys\nsys.stdin.read()", CONSUMER], exit_code=1)
+    assert "cell 4 read standard input" in result.process.stderr
 
 
 @pytest.mark.parametrize("sources", [["print(2)"], ["items = [1]", "print(len(items))"]])

@@ -77,7 +77,7 @@ def list_unrepeatable_changes(
         if step.origin.index >= first_index:
             directories = list_directory_paths(record, view)  # The next execution creates new ones.
             outputs.update(_format_path(path, mapper) for path in directories)
-            changes = sequence.index.find_changed_inputs(entry) if has_writes else []
+            changes = sequence.index.find_changed_inputs(entry)
             accesses = FileAccesses(record.volatile_reasons, changes, has_writes)
             descriptions += _describe_changes(step.origin.index, accesses, outputs, mapper)
         effects = load_record(sequence.session.store, entry.effects, Effects).files
@@ -101,13 +101,15 @@ def _describe_changes(
     paths = [
         _format_path(strip_selector(item.subject), mapper)
         for item in filter(_is_file_observation, accesses.changed_observations)
+        # Without writes, another process changed the file. A change of metadata is not recorded as a write.
+        if accesses.has_writes or item.kind is ObservationKind.METADATA
     ]
     for reason in accesses.reasons:
         if reason.kind in IN_PLACE_KINDS or reason.kind is VolatileKind.UNTRACKED_CHANGE:
             yield f"cell {index} {reason}"
-        elif reason.kind is VolatileKind.CHANGED_INPUT:
+        elif reason.kind is VolatileKind.CHANGED_INPUT and accesses.has_writes:
             paths.append(reason.subject)
-    for path in sorted(paths) if accesses.has_writes else ():  # Otherwise another process changed them.
+    for path in sorted(paths):
         if not is_covered(path, outputs):
             yield f"{path} has changed since cell {index} used it"
 

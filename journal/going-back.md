@@ -58,15 +58,30 @@ and the folds have only a log, the pool's stop named only an append, and the con
 Another 22 cases changed files in a new cell above the reader, with hard links, symbolic links, extended attributes, rotations and
 concurrent writers. None lost data. In one, 0.3.0 removed a concurrent writer's row, which this rule keeps. A file that native cleanup
 removed was kept under a random suffix, but the stopped run did not say so, and now does. A value that a cell derives from an extended
-attribute and writes back is updated twice, as in 0.3.0, because attributes are not observed.
+attribute and writes back was updated twice, as in 0.3.0. The guess that attributes are not observed was wrong: the file's change time is.
+The check took it for another process's change, because setting an attribute is no write. Changed metadata now always stops the run.
+
+## A threshold in its own cell
+
+The early replay covered only a reader that was itself edited. With the threshold in its own cell or from `-p`, every edit still stopped.
+
+| Option | Result |
+| --- | --- |
+| Replay for every later cell that uses an unsaved variable | Reasoned only. An edit of an unrelated cell would replay, or execute, the object's cell. |
+| Also replay for cells whose recorded variables differ now | Reasoned only. It misses a threshold cell below the update, which has not executed yet. |
+| **Predict the state through the remaining cells** | Chosen. A cell takes its last record if its variables match, or else a saved execution. Otherwise it executes, and so do the users of what it binds. |
+
+Four test notebooks (threshold above the update, below it, through a derived value, from `-p`) stopped before and now append once per run. A return to a
+threshold whose result is saved replays nothing. The prediction runs only before a cell that updated files, in a state with an unsaved variable. It was not timed.
+It costs a needless replay if an edited cell below the update produces its old values, or fails.
 
 ## What users lose
 
 - A run fails once if a new cell between the two appends, rewrites an input, or removes a file after testing for it. The next run
   repeats the change, as a second run under ipykernel does.
-- It fails once for each edit if the threshold has a cell of its own, and such a cell lies between the object's cell and its reader.
-  Which unedited cells will execute is not known in advance. It also does if it needs a new process, and the cell that opens a log for
-  appending writes a line itself.
+- It fails once if the reader executes only because a file or a volatile cell's value changed, which the prediction does not see.
+- It fails whenever it needs a new process, if the cell that opens a log for appending writes a line itself. Records have only the text of later cells,
+  so undoing that line needs a new field, and a proof that the cell wrote nothing else to the file. That was not built.
 - A new process may execute a volatile cell above the target again. The check then starts at that cell, also if it would have been restored.
 
 ## Wrong guesses

@@ -1,0 +1,25 @@
+# Reads of standard input
+
+## The problem
+
+`echo second | recell run` printed `first`, from a restored cell that had read `sys.stdin`. The first guess was that `input()` was already safe.
+A test showed it stale too: only the Jupyter kernel observed it. The supervisor sees opens, and descriptor 0 is open from the start.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Intercept `read(0)` in the supervisor | Reasoned only. It misses a cell that is served from Python's buffer, and every program in a pipeline reads its own descriptor 0. |
+| Compare the offset or the pipe's byte count around a cell | Reasoned only. It also misses the buffer, and races with the writer. |
+| Make every cell that starts a program volatile if input is piped | Reasoned only. Such cells would lose their reuse under CI and schedulers. |
+| **Replace `sys.stdin` and its buffer with subclasses that mark their reads** | Chosen, with `os.read(0)` and opens of descriptor 0 or `/dev/stdin`. |
+
+It covered `input()`, iteration, `fileinput` and `pandas.read_csv` of either layer. `isatty`, `fileno` and a program that reads nothing keep their reuse.
+The first version made a cell volatile that only called Click's `get_text_stream`, which probes with `read(0)`. That call is now exempt.
+
+## Costs
+
+- A second execution would find the input consumed, so a run stops instead of going back over such a cell. If it needs a new process, it also stops
+  for such a cell above the target.
+- Each line read passes through a Python function. That was not timed.
+- A subprocess or native code that reads the inherited descriptor is still not observed, and has an expected failure.

@@ -26,7 +26,7 @@ from recell.client.session import Session
 from recell.formats.checkpoint import IndexedEntry
 from recell.formats.content import NO_CONTENT, Content
 from recell.formats.digest import Digest, hash_parts
-from recell.formats.entry import DIGEST_ONLY, SHARED_NAMESPACE, Entry, EntryKind, make_key
+from recell.formats.entry import DIGEST_ONLY, LINK, SELECTOR, SHARED_NAMESPACE, Entry, EntryKind, make_key
 from recell.formats.errors import ContentMissingError
 from recell.formats.merkle import ContentTree, build_tree
 from recell.formats.records import encode_record, load_available_records, load_record, load_records
@@ -275,6 +275,14 @@ class CellIndex:
 
     def load_observations(self, entry: Entry) -> list[Observation]:
         return load_record(self._session.store, entry.observations, list[Observation])
+
+    def find_latest_record(self, code: bytes, state: State) -> CellRecord | None:
+        """Return the latest saved execution of `code` that can follow `state`, without checking its files."""
+        session, read_sets = self._session, self.resolve_read_sets(code, state)
+        keys = [make_key(EntryKind.CELL, item.fingerprint, session.namespace) for item in read_sets]
+        entry_lists = session.store.lookup(keys) if keys else []
+        entries = [item for items in entry_lists for item in items if not item.flags & (SELECTOR | LINK)]
+        return load_record(session.store, entries[-1].result, CellRecord) if entries else None
 
     def find_changed_inputs(self, entry: Entry) -> list[Observation]:
         return self._exclude_own_outputs(entry, self._find_changes(entry.observations))

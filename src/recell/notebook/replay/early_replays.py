@@ -11,7 +11,6 @@ from recell.formats.volatility import IN_PLACE_KINDS, VolatileKind
 from recell.notebook.cell_sequence import CellSequence
 from recell.notebook.cell_source import CellSource
 from recell.notebook.dependencies import describe_changes
-from recell.notebook.prediction import find_latest_record
 from recell.notebook.records import CellRecord, ReadKind
 from recell.notebook.state import Origin, State
 
@@ -62,5 +61,5 @@ def _predict_record(
         if not describe_changes(state, dependencies):
             return record
     with contextlib.suppress(ContentMissingError):
-        return None if source.digest in new_codes else find_latest_record(sequence, source, state)
+        return None if source.digest in new_codes else sequence.index.find_latest_record(source.digest, state)
     return None

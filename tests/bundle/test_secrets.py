@@ -276,6 +276,18 @@ def test_hidden_home_file_of_a_task_is_an_output_unless_it_may_hold_a_credential
     assert [(home / name).stat().st_size for name in (".modelrc", ".mask.nc", ".kernels")] == [1, 10, 70_000]
 
 
+def test_task_may_keep_a_cache_in_a_hidden_home_directory(author, request):
+    author.environment["HOME"] = str(author.write_file("../account/empty", "").parent.resolve())
+    cells = [
+        "import recell\nfrom pathlib import Path\n(cache := Path.home() / '.mylib').mkdir(exist_ok=True)",
+        "recell.task(lambda: (cache / 'index').write_text(open('stations.txt').read())).submit().result()",
+    ]
+    author.write_file("stations.txt", "Oslo")
+    author.run(cells[:1])
+    request.applymarker(pytest.mark.xfail(strict=True, reason="the file counts as a possible credential"))
+    author.run(cells)
+
+
 def test_digits_of_a_saved_variable_are_no_secret(author):
     author.write_file("config.json", f'{{"title": "{"x" * 200}", "seed": 1234}}')
     source = "config = json.load(open('config.json'))\nos.environ['SEED'] = str(config['seed'])"

@@ -302,6 +302,16 @@ print(*(len(pickle.loads(zlib.decompress(item)).result()) for item in pickles))"
     assert project.run().executed == []
 
 
+def test_gc_keeps_a_ref_that_a_script_pickled_into_a_file(project, request):
+    imports = "import os, pathlib, pickle, recell\npath = pathlib.Path('ref.bin')\n"
+    reader = imports + "print(len(pickle.loads(path.read_bytes()).result()))"
+    project.run_python("-c", imports + "path.write_bytes(pickle.dumps(recell.put(os.urandom(2000))))")
+    assert project.run_python("-c", reader).stdout == "2000\n"
+    collect_garbage(project)
+    request.applymarker(pytest.mark.xfail(strict=True, reason="no checkpoint references the value"))
+    assert project.run_python("-c", reader).stdout == "2000\n"
+
+
 def test_export_has_the_value_of_a_hidden_ref_unless_its_variable_is_excluded(project, tmp_path):
     project.run(
         [

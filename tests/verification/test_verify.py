@@ -168,6 +168,18 @@ def test_item_with_a_varying_and_a_stale_part_is_inconclusive(tmp_path, name):
     assert {item["name"] for item in report["inconclusive"]} == {"values"}
 
 
+@pytest.mark.parametrize(
+    "source",
+    ["start_time = time.time()", "with gzip.open('table.csv.gz', 'wt') as file: file.write('1')\ndel file"],
+    ids=["timer", "gzip"],
+)
+def test_timer_and_gzip_timestamp_are_verified(tmp_path, request, source):
+    project = Project(tmp_path)
+    project.run(["import gzip, time", source, "time.sleep(1)"])
+    request.applymarker(pytest.mark.xfail(strict=True, reason="an item that varies is inconclusive"))
+    verify_project(project)
+
+
 def test_varying_text_and_accepted_items_are_verified(tmp_path):
     project = Project(tmp_path)
     (project.log_directory / "factor").write_text("2")

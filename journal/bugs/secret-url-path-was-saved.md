@@ -42,3 +42,6 @@ A token stays plain if its source is a binary file, a text of over 64 KiB, a pro
 | A cell reads a key from `.env`, and a public URL | The exporter's shell lacks the key, so the URL was withheld and the partner's edit failed. 0.3.0 was right. | `loaded_variables.py` finds the value in the files that the loading cell read, by its saved digest. |
 | A local module reads the variable at import, or a cell passes the URL to a task | The store had the plain URL: the requesting work had not read the variable. | A variable whose value of 16 or more characters occurs in the URL is a source. |
 | A module reads the token from a file at import, or a task uses the module's global | The store has the plain URL, or the value among the task's code. | Open: two expected failures of `test_token_that_a_module_read_at_import_is_not_saved`. |
+
+Length alone was too wide a rule. With `PROJECT=sea-surface-temperature` in the author's shell, a colleague's threshold edit executed a cell whose literal URL had that name, although
+no code read the variable. The value now also needs a run of 12 characters that mixes letters and digits. A token without one, such as a passphrase, is a source only if the work itself read it.

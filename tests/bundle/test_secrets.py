@@ -400,6 +400,16 @@ def test_token_that_a_module_read_at_import_is_not_saved(cluster, author, token_
     assert read_stores(cluster).count(secret.encode()) == 0
 
 
+def test_unread_variable_that_names_a_part_of_a_url_is_no_input(author):
+    project_name = author.environment["PROJECT"] = "era5-surface-temperature"
+    with run_http_server({f"/{project_name}/mean.txt": b"1"}) as url:
+        cells = ["import fsspec", f"fsspec.filesystem('http').cat_file('{url}/{project_name}/mean.txt')"]
+        author.run([*cells, "threshold = 1"])
+        colleague = author.copy_for_colleague()
+        del colleague.environment["PROJECT"]
+        assert colleague.run([*cells, "threshold = 2"]).executed == [3]
+
+
 def test_public_url_of_a_cell_that_reads_a_loaded_key_is_exported(author, partner, bundle_path):
     secret = f"s{os.urandom(16).hex()}=="
     author.write_file(".env", f"# Keys\nexport ARCHIVE_KEY='{secret}'  # until May\n")

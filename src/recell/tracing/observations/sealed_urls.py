@@ -13,6 +13,7 @@ import contextlib
 import itertools
 import json
 import os
+import re
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from types import MappingProxyType
 
@@ -30,6 +31,8 @@ MAX_CREDENTIAL_FILE_SIZE = 64 * 1024
 MAX_SOURCE_FILE_COUNT = 16
 # A shorter value may occur in a URL by chance, and a colleague who lacks it would repeat the work.
 MIN_QUOTED_VALUE_LENGTH = 16
+# So may a name such as that of a project. A generated token has a long word of both letters and digits.
+_LONG_WORD = re.compile(r"[A-Za-z0-9]{12,}")
 
 _Source = tuple[ObservationKind, str]
 # The URLs that this process has decrypted, by sealed subject. A cell seals those of its tasks again.
@@ -133,6 +136,7 @@ def _find_quoted_variables(urls: Iterable[str], view: View) -> set[_Source]:
         for name, value in view.environ.items()
         if len(value) >= MIN_QUOTED_VALUE_LENGTH and value in text
         if not (value.startswith("/") or is_session_variable(name))
+        if any(not (word.isalpha() or word.isdigit()) for word in _LONG_WORD.findall(value))
     }
 
 

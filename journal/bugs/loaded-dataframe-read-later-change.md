@@ -25,6 +25,8 @@ written. So `compute` and `persist` compare the inode, size and times of the inp
 from `unpack_collections`, since a script may have imported them before the load. A call that returns futures waits for them first, but only if its
 graph has a loaded part. At first `distributed.Client` waited too, which left an asynchronous one unchecked, and hung a `compute` that precedes `cluster.scale`.
 Its futures are now checked on its event loop when they finish, and before every gather, since any result may derive from them. An unrelated gather can thus get the error.
+An independent test found that `as_completed(with_results=True)` then hung, because its callback expects no exception from the gather. The future now gets the error as its state.
+A gather also checks the computations that were watched when it began, since a concurrent one may report and discard them.
 
 The test of futures showed a further gap: `delayed(function)(bag)` holds an optimized copy of the bag, which had lost its checks. It now inherits them.
 
@@ -44,6 +46,7 @@ It has no recorded content, so it gets the rule of an unread Zarr chunk: its cha
 An independent test found two false refusals, where 0.3.0 was right. After `chmod -R` or a copy that keeps times, a dataframe over 300 CSV files failed. Once it was
 loaded, so did an unrelated Parquet dataframe and a list of delayed calls, because the unread files belonged to the checkpoint. They now belong to the value that names them,
 and one of the recorded size needs only an old modification time. The price is that an older file of that size can replace it unnoticed; the result is then that of a new run.
+That is an expected failure now (8 instead of a refusal). The saved state has no time or inode to tell it from a copy, and a revert would refuse the commoner `chmod -R` again.
 In that test (one run each, shared machine), loading a bag of 200,000 dictionaries took 1.72 s of CPU against 0.78 s with 0.3.0, and 50 computations of one partition 1.24 s against 0.48 s.
 
 Two limits remain. A path that only a user function opens leaves no trace in a run that never called it, and may as well be an output. The times of an

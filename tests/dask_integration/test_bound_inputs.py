@@ -474,6 +474,29 @@ def test_file_that_is_written_while_a_distributed_future_runs_is_refused(project
     assert project.run_python("-c", PRINT_TOTALS + reader).stdout.split() == expected
 
 
+def test_as_completed_and_concurrent_gathers_raise_for_a_written_file(project):
+    project.write_file("counts.csv", "1\n2\n")
+    project.run(COLLECTION_CELLS)
+    reader = f"""
+async def gather_totals(total):
+    options = dict(processes=False, dashboard_address=None, host='127.0.0.1', protocol='tcp')
+    async with distributed.Client(asynchronous=True, **options) as client:
+        futures = client.compute([dask.delayed(touch_input)(total, index) for index in range(2)])
+        await distributed.wait(futures)
+        results = await asyncio.gather(*map(client.gather, futures), return_exceptions=True)
+        print(all(isinstance(item, BaseException) for item in results))
+        future = client.compute(dask.delayed(touch_input)(total, 'as_completed'))
+        try:
+            print(await asyncio.wait_for(anext(distributed.as_completed([future], with_results=True)), 20))
+        except InputChangedError:
+            print('refused')
+
+asyncio.run(gather_totals(dask.delayed(int)(recell.load_checkpoint({project.name!r})['bag'].sum())))
+"""
+    output = project.run_python("-c", PRINT_TOTALS + DISTRIBUTED_READER + reader).stdout
+    assert output.split() == ["True", "refused"]
+
+
 def test_file_that_is_written_while_a_future_runs_is_refused(project):
     project.write_file("counts.csv", "1\n2\n")
     project.run(COLLECTION_CELLS)
@@ -552,3 +575,18 @@ for column in columns:
         print('refused')
 """
     assert project.run_python("-c", PRINT_TOTALS + reader).stdout.split() == ["refused", "2"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its times and size are those of a `cp -a`")
+def test_unread_partition_that_an_older_file_replaced_is_refused(project):
+    for name, value in [("parts/a", 1), ("parts/b", 1), ("backup", 7)]:
+        project.write_file(f"{name}.csv", f"n\n{value}\n")
+    project.run(["import dask.dataframe as dd", "column = dd.read_csv('parts/*.csv').n"])
+    (project.directory / "backup.csv").replace(project.directory / "parts/b.csv")
+    reader = f"""
+try:
+    print(recell.load_checkpoint({project.name!r})['column'].sum().compute(scheduler='sync'))
+except InputChangedError:
+    print('refused')
+"""
+    assert project.run_python("-c", PRINT_TOTALS + reader).stdout.split() == ["refused"]

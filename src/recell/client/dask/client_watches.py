@@ -44,11 +44,25 @@ def watch_futures(client: Any, futures: list[Any], check_inputs: Callable[[], ob
 
 async def gather_checked(original: Any, client: Any, /, *args: Any, **kwargs: Any) -> Any:
     """Wrap `Client._gather`. A failed computation is cancelled, with all that depends on it."""
+    watches = set(_watches.get(client, ()))  # A concurrent gather may report and discard one of these.
     results = await original(client, *args, **kwargs)
-    for watch in list(_watches.get(client, ())):
+    for watch in watches.union(_watches.get(client, ())):
         watch.update_error()
         if watch.error:
             await client.cancel(watch.futures, asynchronous=True, msg=str(watch.error))
             _watches[client].discard(watch)
             raise watch.error
     return results
+
+
+async def get_checked_result(original: Any, future: Any, /, raiseit: bool = True) -> Any:
+    """Wrap `Future._result`. `as_completed` passes `raiseit=False`, and hangs if the call raises."""
+    try:
+        return await original(future, raiseit)
+    except InputChangedError as error:
+        if raiseit:
+            raise
+        # This detaches the future's state, which the scheduler's reports would otherwise overwrite.
+        await future.client.cancel([future], asynchronous=True, msg=str(error))
+        future._state.set_error(error, error.__traceback__)
+        return await original(future, raiseit)

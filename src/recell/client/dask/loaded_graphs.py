@@ -22,7 +22,7 @@ from dask.core import flatten
 from dask.delayed import Delayed
 from dask.highlevelgraph import HighLevelGraph
 
-from recell.client.dask.client_watches import gather_checked, watch_futures
+from recell.client.dask.client_watches import gather_checked, get_checked_result, watch_futures
 from recell.client.dask.internals import optimize_collection
 from recell.client.dask.layers.segments import DeferredLayer
 from recell.client.dask.unbound_reads import (
@@ -97,6 +97,7 @@ def _install_hook() -> None:
     patch_function("distributed.client", "Client.compute", _watch_client_compute, is_optional=True)
     patch_function("distributed.client", "Client.persist", _watch_client_call, is_optional=True)
     patch_function("distributed.client", "Client._gather", gather_checked, is_optional=True)
+    patch_function("distributed.client", "Future._result", get_checked_result, is_optional=True)
     patch_function(_FRAME_MODULE, "FrameBase.__reduce_ex__", _reduce_with_inputs, is_optional=True)
     patch_function("dask.highlevelgraph", "HighLevelGraph.__reduce_ex__", _reduce_with_inputs)
 

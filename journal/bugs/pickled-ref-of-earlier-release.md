@@ -21,3 +21,6 @@ only way to them. A false match names no blob, so it keeps nothing.
 **Test.** `tests/compatibility/test_pickled_refs.py`, on a store that 0.2.0 wrote.
 
 **Cost.** Each cycle reads all values of those runs until they are pruned. A whole cycle was not measured.
+
+**Independent test.** Against an in-memory store, the scan found a Ref at each of 47 offsets around a chunk boundary and a batch boundary. Eight values of 64 MiB had a peak of 320 MiB
+of Python allocations (one run). A missing chunk ends the scan of its value without an error, so the Refs in the rest of that value are not kept.

@@ -151,7 +151,8 @@ def _find_contradiction(absent_input: Observation) -> tuple[str, float] | None:
             names = select_listed_names(list_directory(directory), pattern, excluded_names)
             paths = [os.path.join(directory, name) for name in names]
         if paths:
-            return min(paths), os.stat(min(paths)).st_ctime
+            path = min(paths)  # It may be a new link to an old file.
+            return path, max(os.stat(path).st_ctime, os.lstat(path).st_ctime)
     return None
 
 

@@ -20,3 +20,6 @@ hold the discarded members. Failing the import was rejected, because a script th
 **Test.** `test_result_of_a_late_import_has_the_class_of_the_client` in `tests/execution/test_task_imports.py`.
 
 **Cost.** One scan of the heap for each replacement.
+
+An independent test found that the copy kept its `functools.cache` and `cached_property` methods, so the module's own enum read copied globals: `member.options is units.OPTIONS` was false.
+A copy with any such descriptor that reads globals is no longer adopted.

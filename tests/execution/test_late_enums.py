@@ -4,7 +4,7 @@ import pytest
 
 from tests.support.notebooks import Project
 
-MODULE_SOURCE = "import enum, os\nos.getenv('SCALE')\nOPTIONS = {}\nclass Unit(enum.Enum):\n  "
+MODULE_SOURCE = "import enum, functools, os\nos.getenv('SCALE')\nOPTIONS = {}\nclass Unit(enum.Enum):\n  "
 
 
 @pytest.mark.parametrize(
@@ -14,8 +14,16 @@ MODULE_SOURCE = "import enum, os\nos.getenv('SCALE')\nOPTIONS = {}\nclass Unit(e
         ("KELVIN = 1, OPTIONS", "member.value[1] is units.OPTIONS"),
         ("KELVIN = 1\n  def __init__(self, _): OPTIONS[0] = self", "member is units.OPTIONS[0]"),
         ("KELVIN = 1\n  def get_options(self): return OPTIONS", "member.get_options() is units.OPTIONS"),
+        (
+            "KELVIN = 1\n  @functools.cached_property\n  def options(self): return OPTIONS",
+            "member.options is units.OPTIONS",
+        ),
+        (
+            "KELVIN = 1\n  @functools.cache\n  def get_options(self): return OPTIONS",
+            "member.get_options() is units.OPTIONS",
+        ),
     ],
-    ids=["super", "shared value", "registered member", "global"],
+    ids=["super", "shared value", "registered member", "global", "cached property", "cached method"],
 )
 def test_import_after_a_returned_member_matches_a_plain_import(tmp_path, cluster, body, condition):
     project = Project(tmp_path)

@@ -84,10 +84,18 @@ def _can_adopt_methods(copy: type, cls: Any) -> bool:
     """Return whether `copy` equals the new `cls`, apart from the module variables that their methods read.
 
     A constructor may have stored `cls` or its members in those, and a copied base class keeps its own.
+    So does any other descriptor of `copy`, such as a cached method.
     """
     hooks = [cls.__init__, cls._new_member_, getattr(cls.__init_subclass__, "__func__", None)]
     unadopted: list[object] = [item for item in hooks if isinstance(item, FunctionType)]
     unadopted += set(copy.__bases__).difference(cls.__bases__)
+    unadopted += (
+        value
+        for value in vars(copy).values()
+        if hasattr(type(value), "__get__")
+        and not isinstance(value, _METHOD_TYPES)
+        and type(value).__module__ != "builtins"
+    )
     with contextlib.suppress(SerializationError):
         if not encode_value(unadopted, EncodingContext(is_digest_only=True)).findings.global_values:
             saved, live = (_hash_value(item, _find_method_globals(item)) for item in (copy, cls))

@@ -32,9 +32,40 @@ effect on throughput was not measured. Of three or more nodes, one that restarts
 
 After a power loss that destroys a machine, an administrator must remove it. The same holds if two partners crash in turn, and only the first returns.
 
-**Status of the open case.** `test_old_disk_does_not_serve_if_its_partner_fails_before_the_recovery_ends` is expected to fail.
+**Status of the open case.** `test_old_disk_does_not_serve_if_its_partner_fails_before_the_recovery_ends` and
+`test_old_disk_does_not_replace_a_slow_partner` are expected to fail.
 
-**Prototype for the open case.** Each partition kept, until its recovery ended, the other members of every set with a restarted node, and needed one of each to be up.
-Lost disks and removed nodes left those sets. That took about ten lines of the planner, closed the open case, and passed the other 156 replication tests that ran
-(all but the random faults and slow nodes). It is not in the product, because its cost is unmeasured: after every restart, also a graceful one, the failure of a partner
-stops their partitions for as long as the recovery is unfinished. A marker of a clean shutdown would limit that to crashes.
+## Waiting for the partner: built, measured and not adopted
+
+**Prototype.** Each partition kept, until its recovery ended, the running partners of every restarted node, and needed one of each such set to be up.
+Lost disks and removed nodes left those sets. That took about ten lines of the planner and closed the first of the two tests. The other tests of `tests/cluster`
+and `tests/gc` passed unchanged (524, with the random faults, slow nodes and seeded defects), as did 70 restart, restore and fault tests of `tests/server` and `tests/promises`.
+The condition for adopting it was that no partition stays unavailable. A review found two faults that those tests miss:
+
+- **Reads stop beside a full disk.** The full partner may no longer stay out of the recovery, and cannot write either. The existing test passed because its node
+  is down for 5 s, so that the partner is left out before the restart. `test_reads_continue_after_an_immediate_restart_beside_a_full_disk` now covers this.
+- **The loss needs no second failure.** A node dies, and its partner is slow but stays up because partitions need it. The map that admits the old disk also evicts the partner,
+  which then is not running in the planner's view. The recovery ends without it, and the confirmed entry is gone. The product has this fault too; it is the second test.
+
+**Revision.** It also keeps a partner that was up in the previous map, and never waits for a full disk. Both tests pass, as do the other 284 of
+`tests/cluster/replication` and of GC under faults. By design the loss remains if the partner's disk is full, and the broken link below still lasts.
+
+**Cost.** Virtual seconds in the simulation, as the range of three runs (3, 4 and 5 nodes, 16 partitions). A restarts and its partner B has the fault.
+Except beside the full disk, the backfill is held for 30 s after the restart, as in a large store. Unless a row says otherwise, the figure is the wait until 100 entries and 100 blobs are read.
+
+| Fault of B | Product | Prototype | Revision |
+| --- | --- | --- | --- |
+| Its disk is full, and A or all nodes restart (read 10 s later) | 0 | Still `StorageFullError` after 150 | 0 |
+| Its link to A breaks | 4.5 to 4.6 | 2 to 6 partitions still unavailable after 150 | As the prototype |
+| It is down for 10 s, as in a rolling restart | 0.7 to 1.0 | 10.3 to 10.5 | As the prototype |
+| It is down for 60 s | 0.7 to 1.0 | 60.3 to 60.4 | As the prototype |
+| It dies, and is drained and removed after 20 s | 0.7 to 1.0 | 20.1 to 20.3 | As the prototype |
+| It returns with an empty disk | 0 to 0.2 | 0.1 to 0.2 | As the prototype |
+| Its disk takes 2 s per operation: time until it is evicted | 4 | 35 to 63 | As the prototype |
+| It pauses for 5 s of every 10 s: time with an unavailable partition, of 150 s | 0 | 12.6 to 13.4 | As the prototype |
+
+We found no cycle of waits: every wait ends when B works again or is removed. But the recovery cannot end without B, so after any restart, also a graceful one,
+a single dead partner or broken link stops partitions until then.
+
+**Not built.** A marker of a clean shutdown would limit the cost to crashes. Letting a full node be read as a source would remove the revision's exception.
+For the broken link, the controller could leave out the restarted node instead of its partner, unless both restarted.

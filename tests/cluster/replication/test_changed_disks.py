@@ -144,6 +144,23 @@ async def test_old_disk_does_not_serve_if_its_partner_fails_before_the_recovery_
             assert await client.lookup([key]) == [[FIRST_ENTRY]]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the old disk replaces the evicted partner")
+@simulated
+async def test_old_disk_does_not_replace_a_slow_partner(stalled_backfill, monkeypatch):
+    async with SimulatedCluster(partition_count=16) as cluster:
+        client = await cluster.connect_client()
+        key, outdated, partner, old_disk = await publish_after_disk_copy(cluster, client)
+        outdated.crash()
+        partner.disk_delay = 2
+        await wait_until(lambda: partner.id in cluster.placement.probations)
+        restart_with_disk(outdated, old_disk)
+        await wait_until(lambda: cluster.placement.members[outdated.id].is_up)
+        monkeypatch.undo()  # Resumes the backfill.
+        await wait_until(lambda: cluster.placement.is_clean, timeout=120)
+        await cluster.recover()
+        assert await client.lookup([key]) == [[FIRST_ENTRY]]
+
+
 @pytest.mark.parametrize("store_count", [3, 8])
 @simulated
 async def test_removal_of_a_dead_node_ends_the_wait_after_a_power_loss(store_count):

@@ -142,6 +142,20 @@ async def test_reads_continue_when_a_node_restarts_beside_a_full_disk(restarted_
         await data.verify()
 
 
+@pytest.mark.parametrize("restarted_ids", [["store-0"], ["store-0", "store-1", "store-2"]])
+@simulated
+async def test_reads_continue_after_an_immediate_restart_beside_a_full_disk(restarted_ids):
+    async with SimulatedCluster() as cluster:
+        data = await StoredData(cluster, await cluster.connect_client()).write()
+        await asyncio.sleep(5)
+        cluster.nodes["store-1"].disk.free_bytes = 0
+        for node_id in restarted_ids:
+            cluster.nodes[node_id].crash()
+            cluster.nodes[node_id].start()
+        await asyncio.sleep(10)
+        await data.verify()
+
+
 @pytest.mark.xfail(strict=True, raises=StorageFullError, reason="the recovery needs a write on the full disk")
 @simulated
 async def test_reads_continue_when_one_of_two_nodes_restarts_beside_a_full_disk():

@@ -5,7 +5,6 @@ from collections.abc import Callable, Iterator
 from typing import TYPE_CHECKING
 
 from recell.client.abandoned_writers import AbandonedWriters
-from recell.client.definitions import DefinitionCache
 from recell.client.failed_searches import iterate_failed_searches
 from recell.client.failures import describe_unread_failures
 from recell.client.file_view import FileView
@@ -24,6 +23,7 @@ from recell.tracing.scope import share_staged_writes, suspend_tracing
 
 if TYPE_CHECKING:
     from recell.client.batch import Batch
+    from recell.client.definitions import DefinitionCache
     from recell.client.evaluator import Evaluator
 
 
@@ -32,13 +32,19 @@ class Submitter:
 
     def __init__(self, file_view: FileView, catalog: CatalogClient, resume: Callable[[], None]) -> None:
         self.store = file_view.store
-        self.definitions = DefinitionCache(file_view, catalog)
         self.library_notices = LibraryNotices(file_view.notify)
         self.random_notices = RandomNotices(file_view.notify)
         self.task_output = TaskOutput()
-        self._file_view, self._resume = file_view, resume
+        self._file_view, self._catalog, self._resume = file_view, catalog, resume
         self._log: TaskLog | None = None
         self._abandoned_writers = AbandonedWriters(self.store, file_view.directory, file_view.notify)
+
+    @cached_property
+    def definitions(self) -> "DefinitionCache":
+        # It imports the serializer, which a run that restores every cell does not need.
+        from recell.client.definitions import DefinitionCache
+
+        return DefinitionCache(self._file_view, self._catalog)
 
     @cached_property
     def evaluator(self) -> "Evaluator":
@@ -57,7 +63,8 @@ class Submitter:
             yield self._log
         finally:
             self._log = outer_log
-            self.definitions.clear()  # Each holds a copy of its function's globals.
+            if "definitions" in vars(self):
+                self.definitions.clear()  # Each holds a copy of its function's globals.
 
     def add_batch(self, batch: "Batch") -> None:
         self._resume()

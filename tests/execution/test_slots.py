@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+import uvloop
 
 from recell.execution.protocol import LEASE_DURATION, MAX_LEASE_DURATION
 from recell.execution.worker.capacity import Capacity
@@ -67,3 +68,16 @@ async def test_depth_bound_exempts_other_users_whose_leases_do_not_delay_a_stall
         await asyncio.sleep(STALL_DELAY / 10)
         slots.remove_lease(index)
     assert slots.min_depth == 1
+
+
+def test_extra_offer_beside_a_lease_without_prefetch_delay_under_uvloop():
+    async def create_offer():
+        slots = Slots(1, lambda: None)
+        slots.add_lease("short", 0, "ada")
+        assert await slots.acquire_slot("short", 0.001, 0, 0.0)
+        await asyncio.sleep(0.01)
+        slots.add_lease("next", 0, "ada")
+        assert slots.free_count == 0
+        return slots.create_extra_offer()
+
+    assert uvloop.run(create_offer()) is not None

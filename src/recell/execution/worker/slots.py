@@ -44,7 +44,8 @@ class Slots:
         self._on_change = on_change
         self._counted: set[Hashable] = set()
         self._start_signals: dict[Hashable, asyncio.Future[None]] = {}
-        self._prefetch_timers: dict[Hashable, asyncio.TimerHandle] = {}
+        # Each timer has its due time, because uvloop's handle for a delay near 0 has no `when`.
+        self._prefetch_timers: dict[Hashable, tuple[float, asyncio.Handle]] = {}
         self._blocked_depths: dict[Hashable, int] = {}
         self._parent_depths: dict[Hashable, int] = {}
         self._excess_leases: dict[Hashable, int] = {}  # With their depths, oldest first.
@@ -113,7 +114,7 @@ class Slots:
     def create_extra_offer(self) -> ExtraSlotOffer | None:
         """Return None if a regular slot is free or is expected to be within SLOT_TIMEOUT."""
         now, timers = self._loop.time(), self._prefetch_timers.values()
-        if self.free_count > 0 or any(now < timer.when() < now + SLOT_TIMEOUT for timer in timers):
+        if self.free_count > 0 or any(now < due_time < now + SLOT_TIMEOUT for due_time, _ in timers):
             return None
         return self._capacity.create_extra_offer()
 
@@ -156,7 +157,8 @@ class Slots:
         ):
             lead = min(max(expected_duration * PREFETCH_LEAD_FRACTION, MIN_PREFETCH_LEAD), MAX_PREFETCH_LEAD)
             delay = max(0.0, expected_duration - lead - fetch_duration)
-            self._prefetch_timers[lease] = self._loop.call_later(delay, self._discount_lease, lease)
+            timer = self._loop.call_later(delay, self._discount_lease, lease)
+            self._prefetch_timers[lease] = self._loop.time() + delay, timer
         return True
 
     def block_lease(self, lease: Hashable, depth: int) -> None:
@@ -190,7 +192,8 @@ class Slots:
 
     def _free_slot(self, lease: Hashable) -> None:
         self._update_clock()
-        if timer := self._prefetch_timers.pop(lease, None):
+        if lease in self._prefetch_timers:
+            _, timer = self._prefetch_timers.pop(lease)
             timer.cancel()
         for successor in self._capacity.release_slot(lease):
             self._start_signals.pop(successor).set_result(None)

@@ -16,7 +16,10 @@ the process has another descriptor of it, the descriptor is retained and reused.
 **Cost.** One `F_OFD_GETLK` for each file read, which is a request to the server on NFS.
 
 **A lock between that query and the close.** A SQLite database counts as locked whenever the process has another descriptor of it, since a
-connection on another thread locks it for each statement. So does every file on a system without `F_OFD_GETLK`. That adds one read of 16 bytes.
+connection on another thread locks it for each statement. So does every file on a system without `F_OFD_GETLK`.
+The first version read the 16 bytes of the header before each close. On the test mount, which has no cache, that was one more read and about one more `getattr`
+for each input (4,445 for 300 inputs, against a limit of 4,210). Hashing now reuses the header from the bytes that it has read. Later ranges of a large file,
+and readers that use `open_preserving_locks`, still read it separately.
 
 **Rejected.** Treating every file that is open for update as locked needs a scan of the process's descriptors. With 103 open files, and each scan reused for 20 times its
 duration, hashing a file of 1 kB took 68, 48 and 76 µs against 48, 45 and 54 µs (medians of three alternating runs, shared machine). It also only narrows the window:

@@ -24,22 +24,42 @@ _retained_statuses: dict[int, os.stat_result] = {}
 os.register_at_fork(after_in_child=_retained_statuses.clear)  # A child would share their offsets.
 
 
+class DescriptorReader:
+    """Reads through `descriptor`, and keeps the file's header to save a request on a shared file system."""
+
+    def __init__(self, descriptor: int) -> None:
+        self.descriptor = descriptor
+        self.header: bytes | None = None
+
+    def read_range(self, offset: int, size: int) -> bytes:
+        """Return `size` bytes at `offset`, or raise EOFError."""
+        data = b""
+        while len(data) < size:
+            if not (block := os.pread(self.descriptor, size - len(data), offset + len(data))):
+                raise EOFError
+            data += block
+        if offset == 0:
+            self.header = data[: len(_SQLITE_HEADER)]
+        return data
+
+
 @contextlib.contextmanager
-def open_descriptor(path: str, is_untraced: bool = False) -> Iterator[int]:
-    """Yield a read-only descriptor of `path` at offset 0. If `is_untraced`, `path` must be absolute."""
+def open_descriptor(path: str, is_untraced: bool = False) -> Iterator[DescriptorReader]:
+    """Yield a reader with a read-only descriptor at offset 0. If `is_untraced`, `path` must be absolute."""
     dir_fd = UNTRACED_DESCRIPTOR if is_untraced else None
     if (descriptor := _take_retained_descriptor(path, dir_fd)) is None:
         descriptor = posix.open(path, os.O_RDONLY | os.O_NONBLOCK, dir_fd=dir_fd)
+    reader = DescriptorReader(descriptor)
     try:
-        yield descriptor
+        yield reader
     finally:
-        _release_descriptor(descriptor)
+        _release_descriptor(descriptor, reader.header)
 
 
 @contextlib.contextmanager
 def open_preserving_locks(path: str) -> Iterator[BinaryIO]:
     """As `open(path, "rb")`, for a regular file."""
-    with open_descriptor(path) as descriptor, open(descriptor, "rb", closefd=False) as file:
+    with open_descriptor(path) as reader, open(reader.descriptor, "rb", closefd=False) as file:
         yield file
 
 
@@ -59,20 +79,24 @@ def _take_retained_descriptor(path: str, dir_fd: int | None) -> int | None:
     return result
 
 
-def _release_descriptor(descriptor: int) -> None:
-    if _may_hold_lock(descriptor):
+def _release_descriptor(descriptor: int, header: bytes | None = None) -> None:
+    if _may_hold_lock(descriptor, header):
         _retained_statuses[descriptor] = os.fstat(descriptor)
     else:
         os.close(descriptor)
 
 
-def _may_hold_lock(descriptor: int) -> bool:
+def _may_hold_lock(descriptor: int, header: bytes | None) -> bool:
     with contextlib.suppress(OSError):
-        if _may_be_locked(descriptor) or os.pread(descriptor, len(_SQLITE_HEADER), 0) == _SQLITE_HEADER:
+        if _may_be_locked(descriptor) or _is_sqlite_database(descriptor, header):
             status = os.fstat(descriptor)
             others = set(map(int, os.listdir("/dev/fd"))) - {descriptor, *_retained_statuses.copy()}
             return any(_refers_to_file(item, status) for item in others)
     return False
+
+
+def _is_sqlite_database(descriptor: int, header: bytes | None) -> bool:
+    return (os.pread(descriptor, len(_SQLITE_HEADER), 0) if header is None else header) == _SQLITE_HEADER
 
 
 def _may_be_locked(descriptor: int) -> bool:

@@ -178,6 +178,21 @@ def test_concurrent_clients_hash_a_large_file_once(create_cluster, create_mount)
     assert mount.take_request_counts()["read"] == read_counts
 
 
+def create_fake_worker(node_id, call_worker):
+    return types.SimpleNamespace(
+        info=types.SimpleNamespace(node_id=node_id, owner=None),
+        condition=types.SimpleNamespace(is_quarantined=False),
+        peer=types.SimpleNamespace(call=call_worker),
+    )
+
+
+def create_fake_server(handlers):
+    def register_handler(method, handler, *, is_forwarded=False):
+        handlers[method] = handler
+
+    return types.SimpleNamespace(register=register_handler)
+
+
 def test_requests_share_only_a_check_that_began_after_their_run():
     async def send_requests():
         calls, handlers = asyncio.Queue(), {}
@@ -186,9 +201,8 @@ def test_requests_share_only_a_check_that_began_after_their_run():
             calls.put_nowait(response := asyncio.Future()) if body else (response := asyncio.sleep(0))
             return await response
 
-        info = types.SimpleNamespace(node_id="worker", owner=None)
-        worker = types.SimpleNamespace(info=info, peer=types.SimpleNamespace(call=call_worker))
-        FileRequestRouter([worker], Counter()).register(types.SimpleNamespace(register=handlers.__setitem__))
+        worker = create_fake_worker("worker", call_worker)
+        FileRequestRouter([worker], Counter()).register(create_fake_server(handlers))
         client = types.SimpleNamespace(identity=types.SimpleNamespace(user="user"))
 
         def start_request(max_age):
@@ -214,8 +228,7 @@ def test_worker_that_has_stalled_is_asked_last():
             await asyncio.sleep(600 if node_id == asked_ids[0] else 0)
             return b"stamps"
 
-        info = types.SimpleNamespace(node_id=node_id, owner=None)
-        return types.SimpleNamespace(info=info, peer=types.SimpleNamespace(call=call_worker))
+        return create_fake_worker(node_id, call_worker)
 
     async def send_requests():
         client = types.SimpleNamespace(identity=types.SimpleNamespace(user="user"))
@@ -223,7 +236,7 @@ def test_worker_that_has_stalled_is_asked_last():
 
     asked_ids, handlers = [], {}
     router = FileRequestRouter(list(map(create_worker, "abc")), Counter())
-    router.register(types.SimpleNamespace(register=handlers.__setitem__))
+    router.register(create_fake_server(handlers))
     assert asyncio.run(send_requests()) == [b"stamps"] * 3
     assert list(Counter(asked_ids).values()) == [1, 3]
 

@@ -48,7 +48,8 @@ The condition for adopting it was that no partition stays unavailable. A review 
   which then is not running in the planner's view. The recovery ends without it, and the confirmed entry is gone. The product has this fault too; it is the second test.
 
 **Revision.** It also keeps a partner that was up in the previous map, and never waits for a full disk. Both tests pass, as do the other 284 of
-`tests/cluster/replication` and of GC under faults. By design the loss remains if the partner's disk is full, and the broken link below still lasts.
+`tests/cluster/replication` and of GC under faults. Of the 70 server and promise tests, 69 passed, and one hung on an unrelated fault in the workers (fixed in 46128b64).
+By design the loss remains if the partner's disk is full, and the broken link below still lasts.
 
 **Cost.** Virtual seconds in the simulation, as the range of three runs (3, 4 and 5 nodes, 16 partitions). A restarts and its partner B has the fault.
 Except beside the full disk, the backfill is held for 30 s after the restart, as in a large store. Unless a row says otherwise, the figure is the wait until 100 entries and 100 blobs are read.

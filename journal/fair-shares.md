@@ -110,3 +110,14 @@ Each other user ran a recursive binary tree of 31 no-op tasks. Seconds, one run 
 
 These held: a user with 4 s tasks beside two continuous streams of short maps finished 4 tasks in 9.1 s. Computing tasks of 4 users on 2 pinned cores took 14 s, and neither
 exceeded their timeouts of 10 and 14 s nor were repeated.
+
+## A hang that the simulation could not show
+
+Recomputing 8 nested results on a two-slot worker sometimes never finished. The first suspects, the 30 s wait for another worker and the depth bound, were wrong:
+the worker's log had an `AttributeError` from `create_extra_offer`. For a delay of up to about 0.5 ms, uvloop's `call_later` returns a handle without `when`, and a lease of under 20 ms has a prefetch delay of 0.
+If the exception reached `TaskProcess._read_messages`, that reader ended while its process lived, and the lease waited indefinitely. The simulated loop is not uvloop. `Slots` now keeps each due time itself (46128b64).
+
+| Workload, on the shared machine at a load average of 30 to 80 | Hangs before | Hangs after |
+| --- | --- | --- |
+| The regression script, including instrumented copies before the change | 5 of 23 | 0 of 12 |
+| Repeated recomputations on one cluster, until the first hang | 10 of 28 | 0 of 36 |

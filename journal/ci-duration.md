@@ -82,5 +82,5 @@ libraries, and one case of `station_list_url_fails_partner.py`, which was tried 
 
 ## Result
 
-The whole script has not yet been timed on an idle machine. From the sums above, 16 to 18 minutes on 32 cores is an extrapolation. On
+With 24 slots, beside other work that kept the load near 50, all stages took 37 minutes at cb4c9f25. From the sums above, 16 to 18 minutes on 32 cores is an extrapolation. On
 2 cores the same work takes hours, as it did before.

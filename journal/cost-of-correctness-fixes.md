@@ -59,3 +59,18 @@ The same method. The release differs from 2cb96c1 only in the `invalidate` comma
 | Edit of cell 9, 100 tasks | 2.1, 2.0, 2.2 s | 2.8, 2.8, 2.3 s |
 
 The medians are 17% and 33% higher. Every edit restored cells 1 to 8. The increase was not attributed to single fixes.
+
+## After the rules for known losses, the controller and the handling of sick machines
+
+`edit_overhead --files 20000 --edits 5` ran three times each for 5e4fb11e and ba1c8a1c, alternately, on 32 cores with no other work. Every answer
+and execution count was checked. Each figure is one run's median.
+
+| | 5e4fb11e | ba1c8a1c |
+| --- | --- | --- |
+| Overhead of the edit | 4.08, 3.54, 3.62 s | 3.62, 3.21, 6.65 s |
+| Unchanged run | 1.13, 1.08, 1.08 s | 1.31, 1.09, 2.15 s |
+| First run | 16.8, 14.4, 13.9 s | 17.9, 14.3, 30.8 s |
+| Cells 11 to 15 as a plain script | 2.41, 2.14, 2.07 s | 2.11, 1.99, 3.89 s |
+
+The host took CPU time from the last run, as its plain script shows. The other runs show no change beyond the noise. The cost of each change
+by itself was not measured here.

@@ -121,3 +121,16 @@ If the exception reached `TaskProcess._read_messages`, that reader ended while i
 | --- | --- | --- |
 | The regression script, including instrumented copies before the change | 5 of 23 | 0 of 12 |
 | Repeated recomputations on one cluster, until the first hang | 10 of 28 | 0 of 36 |
+
+## Repeated on an idle machine
+
+`fair_shares --scenarios edits` ran three times at 9632fa99, on 32 otherwise idle cores. 0.3.0 was not repeated.
+
+| Edit | Idle cluster | Behind 30 s tasks |
+| --- | --- | --- |
+| Script | 0.33, 0.40, 0.38 s | 0.41, 0.35, 0.40 s |
+| Whole `recell run` | 0.81, 0.87, 0.95 s | 0.92, 0.86, 0.93 s |
+| Script with nested tasks | 0.75, 0.64, 0.68 s | 0.82, 0.73, 0.78 s |
+| Script whose tasks import xarray | 2.29, 2.07, 1.81 s | 0.47, 0.42, 1.56 s |
+
+The slow xarray edits probably reached a worker that had not imported it yet. That was not confirmed.

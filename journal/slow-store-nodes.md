@@ -90,3 +90,17 @@ The space rule estimates a partition's size from the slow node's packs, includin
 eviction begins: bringing the node back after the disks have filled would free nothing.
 
 The three-node case of the balanced-read test is back. It passes with a corrupt blob, and is an expected failure with a blob that is deleted without a trace.
+
+## Repeated on an idle machine
+
+`slow_store --seconds 6 --faults disk:0.2 disk:2` ran on 32 otherwise idle cores, three times each for 5e4fb11e and 9632fa99, alternately.
+The table has the range of the runs' medians, from 5 s after the fault.
+
+| Node | Map, 0.3.0 | Map, now | Edit, 0.3.0 | Edit, now |
+| --- | --- | --- | --- | --- |
+| Healthy | 39–46 ms | 40–46 ms | 0.72–0.80 s | 0.72–0.77 s |
+| 0.2 s per durable write | 808–819 ms | 41–42 ms | 1.8–2.2 s | 0.68–0.86 s |
+| 2 s per durable write | 7.8 s | 43–47 ms | 12.4–17.8 s | 0.70–0.82 s |
+| Dead | 40–47 ms | 37–44 ms | 0.81–0.88 s | 0.63–0.82 s |
+
+The map that meets the 2 s fault before the eviction still takes 3.0 to 3.4 s.

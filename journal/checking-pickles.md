@@ -56,7 +56,8 @@ runs backwards, but not the width of a gap, so no more bytes are stored. Task in
 
 Correcting a docstring reruns the function's tasks. Leaving it out is unsound: a task that returns `inspect.getdoc(helper)` never
 names `__doc__`, and neither does one whose library copies a docstring into attributes. Reading `__doc__` raises no event, so it
-cannot be observed either. tests/fingerprint/test_function_snapshots.py has the counterexample.
+cannot be observed either. tests/fingerprint/test_function_snapshots.py has the counterexample. A proof that a function is only
+called [later removed most of these reruns](used-parts.md).
 
 ## Many small objects
 

@@ -82,5 +82,5 @@ libraries, and one case of `station_list_url_fails_partner.py`, which was tried 
 
 ## Result
 
-With 24 slots, beside other work that kept the load near 50, all stages took 37 minutes at cb4c9f25. From the sums above, 16 to 18 minutes on 32 cores is an extrapolation. On
-2 cores the same work takes hours, as it did before.
+With 24 slots, beside other work that kept the load near 50, all stages took 37 minutes at cb4c9f25. I extrapolated 16 to 18 minutes on 32 cores, which was wrong: at e679f642, in a fresh clone on
+an idle machine, they took 25 minutes (`tests` 1,507 s, `oldest` 1,490 s), since about 29,500 test-seconds are bound by the CPU. On 2 cores the same work takes hours, as it did before.

@@ -16,9 +16,22 @@ def scale_value(value):
     return value * weights[1]"""
 TASK_CELLS = ["import recell", TASK, "print(scale_value.submit(3).result())"]
 DASK_CELLS = ["import dask", DELAYED_FUNCTION, "print(dask.delayed(scale_value)(3).compute())"]
+XARRAY_CELLS = [
+    "import numpy as np, xarray as xr",
+    'config = {"scale": 2, "threshold": 28}',
+    """def scale_block(block):
+    "Retrun the scaled block."
+    COUNT("call")
+    return block * config["scale"]""",
+    """data = xr.DataArray(np.ones(3)).chunk()
+scaled = xr.apply_ufunc(scale_block, data, dask="parallelized", output_dtypes=[float])""",
+    'print(int(scaled.where(scaled < config["threshold"]).sum()))',
+]
 EDITS = {
     "docstring": (TASK_CELLS, "Retrun", "Return"),
     "unused dictionary entry": (TASK_CELLS, "Draft", "Final"),
+    "docstring of a block function": (XARRAY_CELLS, "Retrun", "Return"),
+    "threshold beside a block function's entry": (XARRAY_CELLS, "28", "29"),
     "added Client": (DASK_CELLS, "print", "from dask.distributed import Client\nclient = Client()\nprint"),
 }
 
@@ -29,7 +42,8 @@ def test_irrelevant_edit_executes_no_task(cluster, tmp_path, request, name):
     assert project.run(cells).counts["call"] == 1
     result = project.run([cell.replace(old_text, new_text) for cell in cells])
     assert result.texts[-1] == "6\n"
-    request.applymarker(pytest.mark.xfail(strict=True, reason="the edit changes the task's fingerprint"))
+    if name == "added Client":
+        request.applymarker(pytest.mark.xfail(strict=True, reason="the edit changes the task's fingerprint"))
     assert not result.counts["call"]
 
 

@@ -5,6 +5,7 @@ source, for tracebacks and `inspect`. It is stored beside a payload and is part 
 """
 
 import contextlib
+import functools
 import importlib
 import linecache
 import marshal
@@ -21,7 +22,7 @@ from recell.fingerprint.context import EncodingContext, Findings, get_decoding_c
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.environment import PYTHON_VERSION, is_library_path
 from recell.fingerprint.registry import Reduction, Reference, make_call, reduce_immutable, register_reducer
-from recell.fingerprint.source_code import normalize_layout
+from recell.fingerprint.source_code import normalize_layout, remove_docstring
 from recell.formats.digest import Digest, hash_parts
 from recell.formats.errors import SerializationError
 
@@ -59,6 +60,12 @@ class _Sidecar(msgspec.Struct, array_like=True):
     submodules: list[str]
 
 
+class BareCode(msgspec.Struct):
+    """Encodes as the function `code` would without its docstring."""
+
+    code: types.CodeType
+
+
 def encode_code(code: types.CodeType) -> bytes:
     """Return the canonical encoding of `code`."""
     if (encoding := _encodings.get(code)) is None:
@@ -67,10 +74,23 @@ def encode_code(code: types.CodeType) -> bytes:
     return encoding
 
 
+@functools.lru_cache(maxsize=1024)
+def encode_bare_code(code: types.CodeType) -> bytes | None:
+    """Return the encoding that the function `code` would have without its docstring, if it has one."""
+    bare_code = remove_docstring(code)
+    return bare_code and _encode_fields(bare_code)
+
+
 @register_reducer(types.CodeType)
 def _reduce_code(code: types.CodeType, encoder: Encoder) -> Reduction:
     encoder.findings.code_objects.append(code)
     return make_call(restore_code, PYTHON_VERSION, encode_code(code))
+
+
+@register_reducer(BareCode)
+def _reduce_bare_code(bare: BareCode, encoder: Encoder) -> Reduction:
+    encoder.findings.code_objects.append(bare.code)
+    return make_call(restore_code, PYTHON_VERSION, encode_bare_code(bare.code))
 
 
 def restore_code(python_version: str, encoding: bytes) -> types.CodeType:

@@ -36,6 +36,8 @@ class EncodingContext(msgspec.Struct):
     assigned_variables: frozenset[str] | None = frozenset()
     # The code of a task with such modules.
     task_codes: tuple[types.CodeType, ...] = ()
+    # A PartSelector. The output then covers only the used parts of globals, and cannot be loaded.
+    selector: Any = None
     # The iteration order of sets is left out.
     sorts_sets: bool = False
     keeps_set_tables: bool = False
@@ -101,6 +103,8 @@ class Findings(msgspec.Struct):
     complete_scope_ids: set[int] = set()
     classes: list[type] = []
     code_objects: list[types.CodeType] = []
+    # The functions whose globals are in the payload.
+    functions: list[types.FunctionType] = []
     global_names: set[str] = set()
     global_values: dict[str, object] = {}
     # The types that may fail to load.

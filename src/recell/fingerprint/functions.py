@@ -5,6 +5,7 @@ import types
 from collections.abc import Callable
 from typing import Any
 
+from recell.fingerprint.code import BareCode
 from recell.fingerprint.code_analysis import analyze_code
 from recell.fingerprint.context import get_decoding_context
 from recell.fingerprint.definitions import assign_token, resolve_token
@@ -14,6 +15,7 @@ from recell.fingerprint.local_references import reduce_extension_reference, redu
 from recell.fingerprint.modules import MAIN_MODULE, find_attribute, is_local_module, is_user_module
 from recell.fingerprint.registry import Reduction, Reference, Sharing, make_call, register_reducer
 from recell.fingerprint.scopes import capture_references, get_scope
+from recell.fingerprint.used_parts import CalledFunction
 from recell.formats.digest import Digest
 
 _ATTRIBUTES = ("__name__", "__qualname__", "__module__", "__doc__", "__defaults__")
@@ -73,6 +75,16 @@ def _reduce_function(function: Any, encoder: Encoder) -> Reduction | Reference:
         state_setter=set_function_state,
         sharing=Sharing.ALIASED if has_data or (is_anonymous and is_notebook_function) else Sharing.PRESERVED,
     )
+
+
+@register_reducer(CalledFunction)
+def _reduce_called_function(callee: CalledFunction, encoder: Encoder) -> Reduction | Reference:
+    reduction = _reduce_function(function := callee.function, encoder)
+    if isinstance(reduction, Reference) or reduction.function is not create_function:
+        return reduction
+    code, state = BareCode(function.__code__), list(reduction.state)
+    state[_ATTRIBUTES.index("__doc__")] = None
+    return reduction._replace(arguments=(code, *reduction.arguments[1:]), state=tuple(state))
 
 
 def create_function(

@@ -53,6 +53,7 @@ from recell.fingerprint.quoted_functions import find_called_names
 from recell.fingerprint.registry import Reduction, Sharing, make_call, register_reducer
 from recell.fingerprint.scope_decoding import create_scope, evaluate_global, get_namespace, retain_subclasses
 from recell.fingerprint.task_patches import extend_module_path, find_colormaps, register_colormap
+from recell.fingerprint.used_parts import CalledFunction
 from recell.formats.errors import SerializationError
 from recell.formats.module_names import get_package
 
@@ -94,6 +95,7 @@ def capture_references(function: types.FunctionType, encoder: Encoder) -> None:
         findings.global_names |= list_global_names(function)
         findings.modules.update(item.module_name for item in references.imports if not item.level)
         return
+    findings.functions.append(function)
     if references.lists_subclasses() and SUBCLASSES not in findings.global_names:
         findings.global_names.add(SUBCLASSES)
         for cls in findings.classes:
@@ -106,7 +108,7 @@ def capture_references(function: types.FunctionType, encoder: Encoder) -> None:
         if locator := find_global_locator(function, name, encoder):
             assignment = make_call(setattr, get_scope(scope, encoder), name, locator)
             encoder.defer_statement((id(scope), name, locator), assignment)
-        else:
+        elif not _capture_used_parts(function, name, encoder):
             _capture_global(scope, name, references.attribute_paths.get(name, [()]), encoder)
     for name in sorted(_find_quoted_names(function)):
         _capture_global(scope, name, [()], encoder)
@@ -234,6 +236,20 @@ def _capture_global(
     encoder.defer_statement(
         (id(scope), name), make_call(setattr, get_scope(scope, encoder), name, value), f"the global {name!r}"
     )
+
+
+def _capture_used_parts(function: types.FunctionType, name: str, encoder: Encoder) -> bool:
+    """Cover what `function` observes of its global `name`. Return False if that is all of it."""
+    scope, selector = function.__globals__, encoder.context.selector
+    if selector is None or (value := scope.get(name, _MISSING)) is _MISSING:
+        return False
+    if (parts := selector.select_global(function, name, value)) is value:
+        return False
+    # Each function may select other entries, but all that only call `value` share one statement.
+    key = (id(scope), name) if type(parts) is CalledFunction else (id(scope), name, function)
+    assignment = make_call(setattr, get_scope(scope, encoder), name, parts)
+    encoder.defer_statement((CalledFunction, key), assignment)
+    return True
 
 
 def _capture_attributes(module: types.ModuleType, paths: Iterable[AttributePath], encoder: Encoder) -> None:

@@ -31,6 +31,7 @@ from recell.fingerprint.modules import (
     preimported_paths,
     replace_modules,
 )
+from recell.fingerprint.objects import encode_value
 from recell.fingerprint.packed_settings import (
     PackedSetting,
     join_settings,
@@ -43,6 +44,7 @@ from recell.fingerprint.registry import Reduction
 from recell.fingerprint.scopes import list_scopes
 from recell.fingerprint.shared_scopes import SharedScopes
 from recell.fingerprint.task_patches import revert_patches
+from recell.fingerprint.used_parts import create_selector
 from recell.fingerprint.values import hash_value, set_constant_classes, set_shared_scopes
 from recell.fingerprint.verification import encode_verified
 from recell.formats.content import Payload
@@ -59,14 +61,16 @@ _MIN_MAPPED_SIZE = 1024 * 1024
 class FunctionSnapshot(msgspec.Struct, frozen=True):
     """A callable with everything that it reaches, as of one moment.
 
-    `identity` covers code, captured values and `environment`. `payload` owns its bytes and also has
-    source positions. `components` has a digest per global and function, to explain a changed identity.
+    `identity` covers code, the used parts of captured values, and `environment`; `digest` all of them.
+    `payload` owns its bytes, and has those values whole, and source positions.
+    `components` has a digest per global and function, to explain a changed identity.
     `modules` are the libraries that the callable uses, and `scopes` the live globals of its user code.
     `assigned_variables` are those of CodeReferences, if the code also has an import statement.
     `settings` is the group's part from `split_settings`. It is not in `payload`, as it may be a secret.
     """
 
     identity: Digest
+    digest: Digest
     payload: Payload
     environment: dict[str, str]
     components: dict[str, Digest]
@@ -106,11 +110,15 @@ def snapshot_function(
     modules = sorted(name for name in findings.modules if not is_user_module(name))
     environment = get_environment(modules)
     settings, setting_digests = pack_settings(list_settings(modules, environment), findings)
-    identity = hash_parts(
-        msgspec.msgpack.encode((FINGERPRINT_VERSION, environment)),
-        encoder.compute_digest(),
-        *(name.encode() + digest for name, digest in setting_digests.items()),
-    )
+
+    def hash_encoding(source: Encoder) -> Digest:
+        return hash_parts(
+            msgspec.msgpack.encode((FINGERPRINT_VERSION, environment)),
+            source.compute_digest(),
+            *(name.encode() + digest for name, digest in setting_digests.items()),
+        )
+
+    digest = hash_encoding(encoder)
     is_stateful = bool(findings.objects or findings.borrowed or findings.has_mutable_code_state)
     has_plain_state = MUTABLE_CONTAINER_TYPES.issuperset(map(type, findings.objects.values())) and not (
         findings.borrowed
@@ -128,8 +136,9 @@ def snapshot_function(
         trailer.preimported_names = {name: list_unchanged_modules(name) for name in list(preimported_paths)}
     settings, trailer.encrypted_settings = split_settings(settings)
     trailer_data = msgspec.msgpack.encode(trailer)
-    if previous and (previous.identity, previous.payload.frames[-1]) == (identity, trailer_data):
+    if previous and (previous.digest, previous.payload.frames[-1]) == (digest, trailer_data):
         return previous
+    parts_encoder = _encode_used_parts(function, encoder)
     payload = encoder.build_payload()
     payload.frames = [*map(bytes, payload.frames), trailer_data]
     locators = [value for value in findings.global_values.values() if type(value) is Locator]
@@ -138,7 +147,8 @@ def snapshot_function(
     has_imports = any(item.imports for item in references)
     assigned_variables = {name for item in references if has_imports for name in item.assigned_variables}
     return FunctionSnapshot(
-        identity,
+        hash_encoding(parts_encoder) if parts_encoder else digest,
+        digest,
         payload,
         environment,
         components,
@@ -170,6 +180,21 @@ def _encode_function(function: Callable[..., Any], roots: dict[str, str]) -> Enc
             ),
         )
     return encoder
+
+
+def _encode_used_parts(function: Callable[..., Any], encoder: Encoder) -> Encoder | None:
+    """Return an encoder of the parts that `function` can observe, or None if that is all of `encoder`."""
+    is_analyzable = not (encoder.context.shadowing_names or encoder.findings.has_late_imports)
+    if not is_analyzable or (selector := create_selector(function, encoder.findings)) is None:
+        return None
+    context = EncodingContext(
+        portable_roots=encoder.context.portable_roots,
+        assigned_variables=encoder.context.assigned_variables,
+        repairs=encoder.context.repairs,
+        selector=selector,
+    )
+    parts_encoder = encode_value(selector.select_callee(function), context)
+    return parts_encoder if selector.containers.keys().isdisjoint(parts_encoder.findings.objects) else None
 
 
 class LoadedFunction:

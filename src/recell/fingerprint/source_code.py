@@ -2,48 +2,108 @@
 
 Dropping line tables is not enough to ignore layout: the compiler keeps a NOP for each line that has no
 other instruction, and threads jumps only within a line.
+
+Source counts only if it compiles to exactly the code, so a file that was edited after its import is never
+trusted.
 """
 
 import __future__
 
 import ast
+import copy
 import functools
 import linecache
 import types
 import warnings
+from typing import TypeAlias, TypeGuard
 
 from recell.fingerprint.code_analysis import iterate_code
 
+Definition: TypeAlias = ast.FunctionDef | ast.AsyncFunctionDef | ast.Lambda
+_Statements: TypeAlias = tuple[ast.stmt, ...]
+
 
 def normalize_layout(code: types.CodeType) -> types.CodeType:
-    """Return what the source of `code` compiles to without comments and line breaks.
+    """Return what the source of `code` compiles to without comments and line breaks, or else `code`."""
+    statements = _find_statements(code)
+    return _pair_code(statements, _get_flags(code))[code] if statements else code
 
-    Returns `code` itself unless the available source compiles to exactly `code`, so a file that was
-    edited after its import is never trusted.
-    """
-    source = "".join(linecache.getlines(code.co_filename))
-    flags = code.co_flags & __future__.annotations.compiler_flag | ast.PyCF_ALLOW_TOP_LEVEL_AWAIT
+
+def find_definition(code: types.CodeType) -> Definition | None:
+    """Return the syntax tree of the function `code`, if its source is available and unambiguous."""
+    return _find_node(_find_statements(code), code)
+
+
+def remove_docstring(code: types.CodeType) -> types.CodeType | None:
+    """As `normalize_layout`, for a top-level function without its docstring. Return None for other code."""
+    statements = _find_statements(code)
+    if (node := _find_node(statements, code)) not in statements or not _has_docstring(node):
+        return None
+    return _pair_code(statements, _get_flags(code), keeps_docstrings=False).get(code)
+
+
+def _has_docstring(node: ast.AST | None) -> TypeGuard[ast.FunctionDef]:
+    return isinstance(node, ast.FunctionDef) and ast.get_docstring(node) is not None
+
+
+def _find_statements(code: types.CodeType) -> _Statements:
+    """Return the top-level statements whose compilation contains `code`, or none."""
     try:
-        statements = _parse_source(source)
+        statements = _parse_source("".join(linecache.getlines(code.co_filename)))
         # IPython compiles each top-level statement separately, and an import compiles the whole file.
         enclosing = tuple(item for item in statements if (item.end_lineno or 0) >= code.co_firstlineno)[:1]
-        return _pair_code(enclosing, flags).get(code) or _pair_code(statements, flags).get(code, code)
+        candidates = (enclosing, statements)
+        return next((item for item in candidates if code in _pair_code(item, _get_flags(code))), ())
     except (SyntaxError, ValueError):
-        return code
+        return ()
+
+
+def _find_node(statements: _Statements, code: types.CodeType) -> Definition | None:
+    nodes = [
+        node
+        for statement in statements
+        if (statement.end_lineno or 0) >= code.co_firstlineno >= _get_first_line(statement)
+        for node in ast.walk(statement)
+        if isinstance(node, Definition)
+        and (getattr(node, "name", "<lambda>"), _get_first_line(node)) == (code.co_name, code.co_firstlineno)
+    ]
+    return nodes[0] if len(nodes) == 1 else None
+
+
+def _get_first_line(node: ast.stmt | ast.expr) -> int:
+    return min(item.lineno for item in (node, *getattr(node, "decorator_list", ())))
+
+
+def _get_flags(code: types.CodeType) -> int:
+    return code.co_flags & __future__.annotations.compiler_flag | ast.PyCF_ALLOW_TOP_LEVEL_AWAIT
 
 
 @functools.lru_cache(maxsize=64)
-def _parse_source(source: str) -> tuple[ast.stmt, ...]:
+def _parse_source(source: str) -> _Statements:
     with warnings.catch_warnings(action="ignore"):
         return tuple(ast.parse(source).body)
 
 
-@functools.lru_cache(maxsize=256)
-def _pair_code(statements: tuple[ast.stmt, ...], flags: int) -> dict[types.CodeType, types.CodeType]:
-    tree = ast.Module(list(statements), [])
+def _compile_tree(tree: ast.Module | str, flags: int) -> list[types.CodeType]:
     with warnings.catch_warnings(action="ignore"):
-        original = list(iterate_code(compile(tree, "", "exec", flags, dont_inherit=True)))
-        normalized = list(iterate_code(compile(ast.unparse(tree), "", "exec", flags, dont_inherit=True)))
+        return list(iterate_code(compile(tree, "", "exec", flags, dont_inherit=True)))
+
+
+@functools.lru_cache(maxsize=256)
+def _pair_code(
+    statements: _Statements, flags: int, keeps_docstrings: bool = True
+) -> dict[types.CodeType, types.CodeType]:
+    original = _compile_tree(ast.Module(list(statements), []), flags)
+    body = list(statements if keeps_docstrings else map(_strip_docstring, statements))
+    normalized = _compile_tree(ast.unparse(ast.Module(body, [])), flags)
     if [code.co_qualname for code in original] != [code.co_qualname for code in normalized]:
         return {}
     return dict(zip(original, normalized, strict=True))
+
+
+def _strip_docstring(statement: ast.stmt) -> ast.stmt:
+    if not _has_docstring(statement):
+        return statement
+    function = copy.copy(statement)
+    function.body = statement.body[1:] or [ast.Pass()]
+    return function

@@ -7,7 +7,7 @@ import itertools
 import time
 import types
 import warnings
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any, TypeAlias
 
@@ -89,6 +89,11 @@ class ProgramRunner:
     modules: tuple[types.ModuleType, ...]
 
     __recell_immutable__ = True
+
+    def __recell_select_callees__(self, select_callee: Callable[[Any], object]) -> "ProgramRunner":
+        """One of several functions may be an argument of another, which may read its docstring."""
+        is_alone = len(self.functions) == 1
+        return ProgramRunner((select_callee(self.functions[0]),), self.modules) if is_alone else self
 
     def __call__(self, code: bytes, inputs: list[Any], options: CallOptions | None) -> Any:
         """Run the encoded Program `code`."""

@@ -1,0 +1,101 @@
+"""What the source of a function does with the value of each name."""
+
+import ast
+import enum
+import functools
+import re
+import types
+from typing import NamedTuple
+
+from recell.fingerprint.code_analysis import analyze_code, iterate_code
+from recell.fingerprint.source_code import find_definition
+
+# With these, code gets at its variables without naming them.
+_FRAME_NAMES = frozenset({"locals", "vars", "f_locals", "currentframe", "_getframe"})
+
+
+class Access(enum.Enum):
+    ITEM = enum.auto()  # `value[key]`, `value.get(key)` or `key in value`, for a literal key
+    ATTRIBUTE = enum.auto()
+    CALL = enum.auto()
+    ARGUMENT = enum.auto()  # The key is the dotted name of a global function, and a position or keyword.
+
+
+class Step(NamedTuple):
+    access: Access
+    key: object = None
+
+
+# After its last step, a use may do anything with the value that it has reached.
+Use = tuple[Step, ...]
+ANY_USE: frozenset[Use] = frozenset({()})
+
+
+def list_uses(code: types.CodeType, name: str) -> frozenset[Use]:
+    """Return what the function `code` does with its global or parameter `name`."""
+    return _analyze_uses(code).get(name, ANY_USE)
+
+
+@functools.lru_cache(maxsize=1024)
+def _analyze_uses(code: types.CodeType) -> dict[str, frozenset[Use]]:
+    """The uses of a variable that shadows a name count for that name too, which only adds uses."""
+    references, definition = analyze_code(code), find_definition(code)
+    names = references.global_names | references.attribute_names
+    if definition is None or references.reads_all_globals or references.has_query() or names & _FRAME_NAMES:
+        return {}
+    body = [definition.body] if isinstance(definition, ast.Lambda) else definition.body
+    nodes = [node for statement in body for node in ast.walk(statement)]
+    parents = {child: node for node in nodes for child in ast.iter_child_nodes(node)}
+    bound_names = references.written_globals.union(
+        *(item.co_varnames + item.co_cellvars + item.co_freevars for item in iterate_code(code)),
+        (node.id for node in nodes if isinstance(node, ast.Name) and not isinstance(node.ctx, ast.Load)),
+    )
+    # A library may evaluate a string, such as a formula, in this function's frame.
+    strings = " ".join(item for item in references.constants if type(item) is str)
+    quoted_names = set(re.findall(r"(\w+)[\[.]\S", strings))
+    uses: dict[str, set[Use]] = {}
+    for node in nodes:
+        # A class changes the names that start with two underscores.
+        if isinstance(node, ast.Name) and node.id not in quoted_names and not node.id.startswith("__"):
+            uses.setdefault(node.id, set()).add(_follow_value(node, parents, bound_names))
+    return {name: frozenset(items) for name, items in uses.items()}
+
+
+def _follow_value(node: ast.AST, parents: dict[ast.AST, ast.AST], bound_names: set[str]) -> Use:
+    """Return the steps that are applied to the value of the expression `node`."""
+    if not isinstance(getattr(node, "ctx", ast.Load()), ast.Load):
+        return ()
+    parent = parents.get(node)
+    outer = parents.get(parent) if parent else None
+    match parent:
+        case ast.Subscript(value, ast.Constant(key), ast.Load()) if value is node:
+            return (Step(Access.ITEM, key), *_follow_value(parent, parents, bound_names))
+        case ast.Compare(ast.Constant(key), [ast.In() | ast.NotIn()], [value]) if value is node:
+            return (Step(Access.ITEM, key),)
+        case ast.Attribute(_, "get", ast.Load()) if _is_lookup(outer, parent):
+            assert isinstance(outer, ast.Call) and isinstance(outer.args[0], ast.Constant)
+            return (Step(Access.ITEM, outer.args[0].value), *_follow_value(outer, parents, bound_names))
+        case ast.Attribute(_, name, ast.Load()) if not name.startswith("__"):
+            return (Step(Access.ATTRIBUTE, name), *_follow_value(parent, parents, bound_names))
+        case ast.Call(function) if function is node:
+            return (Step(Access.CALL),)
+        case ast.Call(function, arguments) if not any(isinstance(item, ast.Starred) for item in arguments):
+            return _pass_argument(function, arguments.index(node), bound_names)  # type: ignore[arg-type]
+        case ast.keyword(str(keyword)) if isinstance(outer, ast.Call):
+            return _pass_argument(outer.func, keyword, bound_names)
+    return ()
+
+
+def _is_lookup(call: ast.AST | None, method: ast.AST) -> bool:
+    is_call = isinstance(call, ast.Call) and call.func is method
+    return is_call and isinstance(next(iter(getattr(call, "args", ())), None), ast.Constant)
+
+
+def _pass_argument(function: ast.expr, parameter: int | str, bound_names: set[str]) -> Use:
+    names: list[str] = []
+    while isinstance(function, ast.Attribute):
+        names.insert(0, function.attr)
+        function = function.value
+    if not isinstance(function, ast.Name) or function.id in bound_names:
+        return ()
+    return (Step(Access.ARGUMENT, ((function.id, *names), parameter)),)

@@ -23,4 +23,6 @@ only way to them. A false match names no blob, so it keeps nothing.
 **Cost.** Each cycle reads all values of those runs until they are pruned. A whole cycle was not measured.
 
 **Independent test.** Against an in-memory store, the scan found a Ref at each of 47 offsets around a chunk boundary and a batch boundary. Eight values of 64 MiB had a peak of 320 MiB
-of Python allocations (one run). A missing chunk ends the scan of its value without an error, so the Refs in the rest of that value are not kept.
+of Python allocations (one run). A missing chunk ended the scan of its value without an error, so the Refs in the rest of that value were not kept.
+The scan now skips missing blobs (`test_scan_finds_the_refs_beside_a_missing_chunk`). Aborting the cycle was rejected: one lost chunk of an old run would stop
+the collection of the whole store, and the values of a thin import are missing by design.

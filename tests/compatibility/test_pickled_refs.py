@@ -3,10 +3,18 @@
 That release wrote the fixture: `python -m tests.compatibility.test_pickled_refs`.
 """
 
+import asyncio
+import pickle
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
+from recell.cluster.content_client import ContentClient
+from recell.cluster.reachability import scan_legacy_values
+from recell.formats.blob import encode_blob
+from recell.formats.content import Payload, make_stored_content
+from recell.formats.merkle import CHUNK_SIZE, build_tree
 from tests.compatibility.test_unlinked_contents import (
     NOTEBOOK_NAME,
     create_fixture,
@@ -57,6 +65,26 @@ def test_export_includes_the_value_of_a_pickled_ref(collected_project, create_cl
     partner.run_command("import", tmp_path / "bundle")
     for expression in EXPRESSIONS:
         check_ref_value(partner, expression)
+
+
+@pytest.mark.parametrize("missing_index", [0, 1])
+def test_scan_finds_the_refs_beside_a_missing_chunk(missing_index):
+    expected = [make_stored_content(bytes([index]) * 32, 2000) for index in range(3)]
+    data = b"".join(pickle.dumps(content).ljust(CHUNK_SIZE, b"x") for content in expected)
+    tree = build_tree(Payload([data]))
+    blobs = {
+        node.digest: encode_blob(node)
+        for node in tree.nodes
+        if expected[missing_index] not in bytes(node.body)
+    }
+
+    async def get_blobs(digests):
+        return [blobs.get(digest) for digest in digests]
+
+    contents = ContentClient(SimpleNamespace(get_blobs=get_blobs))
+    assert asyncio.run(scan_legacy_values(contents, [tree.content])) == {*expected} - {
+        expected[missing_index]
+    }
 
 
 def check_ref_value(project, expression):

@@ -302,14 +302,39 @@ print(*(len(pickle.loads(zlib.decompress(item)).result()) for item in pickles))"
     assert project.run().executed == []
 
 
-def test_gc_keeps_a_ref_that_a_script_pickled_into_a_file(project, request):
+def test_gc_keeps_a_file_in_a_compressed_pickle_or_a_file(project):
+    project.run(
+        [
+            "import os, pathlib, pickle, recell, tempfile, zlib\n"
+            "def dump_file():\n"
+            "    with tempfile.TemporaryDirectory() as directory:\n"
+            "        pathlib.Path(directory, 'data').write_bytes(os.urandom(2000))\n"
+            "        return zlib.compress(pickle.dumps(recell.File(f'{directory}/data')))",
+            "data = dump_file()",
+            "returned = recell.task(dump_file).submit().result()",
+            "pathlib.Path('file.bin').write_bytes(dump_file());",
+        ]
+    )
+    collect_garbage(project)
+    script = """import os, pathlib, pickle, sys, recell, zlib
+state = recell.load_checkpoint(sys.argv[1])
+pickles = state['data'], state['returned'], pathlib.Path('file.bin').read_bytes()
+print(*(os.path.getsize(pickle.loads(zlib.decompress(item))) for item in pickles))"""
+    assert project.run_python("-c", script, project.name).stdout == "2000 2000 2000\n"
+    assert project.run().executed == []
+
+
+def test_ref_that_a_script_pickled_lasts_for_the_retention_and_then_names_gc(project):
     imports = "import os, pathlib, pickle, recell\npath = pathlib.Path('ref.bin')\n"
-    reader = imports + "print(len(pickle.loads(path.read_bytes()).result()))"
+    reader = imports + (
+        "try: print(len(pickle.loads(path.read_bytes()).result()))\n"
+        "except recell.RecellError as error: print(error)"
+    )
     project.run_python("-c", imports + "path.write_bytes(pickle.dumps(recell.put(os.urandom(2000))))")
+    project.run_command("gc")
     assert project.run_python("-c", reader).stdout == "2000\n"
     collect_garbage(project)
-    request.applymarker(pytest.mark.xfail(strict=True, reason="no checkpoint references the value"))
-    assert project.run_python("-c", reader).stdout == "2000\n"
+    assert "`recell gc` deletes" in project.run_python("-c", reader).stdout
 
 
 def test_export_has_the_value_of_a_hidden_ref_unless_its_variable_is_excluded(project, tmp_path):

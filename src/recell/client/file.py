@@ -12,9 +12,10 @@ import msgspec
 
 from recell.client.file_cache import FileCache
 from recell.client.live_references import add_holder
+from recell.client.refs import is_pickling_in_work
 from recell.client.result_source import current
 from recell.cluster.process_store import get_process_store
-from recell.formats.content import NO_CONTENT, Content, Links, get_size, pack_links
+from recell.formats.content import NO_CONTENT, Content, Links, get_size, is_stored, pack_links
 from recell.formats.digest import hash_parts
 from recell.formats.errors import ContentMissingError, SerializationError
 from recell.formats.merkle import hash_stream
@@ -84,6 +85,10 @@ class File(os.PathLike[str]):
         self._capture_members()
         if not self._members:
             raise SerializationError(f"recell.File({self._given_path!r}) does not exist")
+        contents = list(filter(is_stored, self.list_references()))
+        # A restored File stays with the work that created it.
+        if contents and self._source_path and is_pickling_in_work():
+            current.get_or_start().retain_values("recell.File", contents)
         links = Links(pack_links(member.content for member in self._members))
         return restore_file, (msgspec.msgpack.encode(self._members), links)
 

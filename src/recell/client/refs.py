@@ -32,8 +32,6 @@ from recell.tracing.scope import is_recording, mark_volatile, state
 FETCH_BLOCK_LENGTH = 1024
 # The name of the ResultColumn of a value that this process has saved with `recell.put`.
 PUT_NAME = "recell.put"
-# Receives such values when another pickler writes their Refs. task.py, which defines `put`, adds it.
-put_value_retainers: list[Callable[[str, list[Content]], None]] = []
 TIMEOUT_REASON = "stopped waiting for a task after a timeout"
 
 
@@ -246,13 +244,17 @@ def _require_done(refs: RefList, timeout: float | None) -> None:
         raise TimeoutError(f"Tasks are still running after timeout={timeout} seconds")
 
 
+def is_pickling_in_work() -> bool:
+    """Return whether a reduction is for another pickler than recell's own, in a recorded cell or task."""
+    return serialized_links.get() is None and is_recording() and not state.is_forked_from_work
+
+
 def _retain_put_values(refs: RefList) -> None:
     """recell's own serializer links the values, and a task's result stays with the work that submitted it."""
-    if serialized_links.get() is None and is_recording() and not state.is_forked_from_work:
+    if is_pickling_in_work():
         segments = [segment for segment in refs.segments if segment[0].name == PUT_NAME]
         if contents := [item for item in RefList(segments=segments).get_contents() if item[:1] == STORED_TAG]:
-            for retain_values in put_value_retainers:
-                retain_values(PUT_NAME, contents)
+            current.get_or_start().retain_values(PUT_NAME, contents)
 
 
 def _get_contents_to_serialize(refs: RefList) -> list[Content]:

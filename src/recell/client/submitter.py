@@ -66,7 +66,8 @@ class Submitter:
             if "definitions" in vars(self):
                 self.definitions.clear()  # Each holds a copy of its function's globals.
 
-    def add_batch(self, batch: "Batch") -> None:
+    def add_batch(self, batch: "Batch", *, may_execute: bool = True) -> None:
+        """`may_execute` is false if `batch` has all its results, so that no task needs the staged files."""
         self._resume()
         if context := get_task_context():
             from recell.client.nested_reports import report_batch
@@ -78,7 +79,8 @@ class Submitter:
         elif self._log is None:
             self._wait_for_abandoned_writers()
         if self._log:
-            share_staged_writes()
+            if may_execute:
+                share_staged_writes()
             self._log.batches.append(batch)
             batch.is_logged, batch.written_files = True, self._log.written_files
             batch.discard_results, batch.force_id = self._log.discard_results, self._log.force_id
@@ -90,6 +92,12 @@ class Submitter:
                 force_id,
             )
         self.evaluator.add_batch(batch)
+
+    def retain_values(self, name: str, contents: list[bytes]) -> None:
+        """Add `contents` to the task results of the running cell or task, under `name`."""
+        from recell.client.pickled_refs import publish_as_results
+
+        self.add_batch(publish_as_results(self._file_view, name, contents), may_execute=False)
 
     def is_recording(self) -> bool:
         return self._log is not None

@@ -10,8 +10,7 @@ from typing import Any, Generic, ParamSpec, TypeVar, cast, overload
 from recell.client.batch import Batch
 from recell.client.capture import Capture, CapturedArgument
 from recell.client.local_calls import run_calls_locally
-from recell.client.pickled_refs import retain_pickled_values
-from recell.client.refs import PUT_NAME, Ref, RefList, put_value_retainers
+from recell.client.refs import PUT_NAME, Ref, RefList
 from recell.client.session import get_session
 from recell.cluster.process_store import get_process_store
 from recell.execution.task_context import get_task_context
@@ -23,8 +22,6 @@ from recell.tracing.scope import mark_volatile
 
 P = ParamSpec("P")
 R = TypeVar("R")
-
-put_value_retainers.append(retain_pickled_values)
 
 
 class Task(Generic[P, R]):

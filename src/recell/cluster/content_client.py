@@ -178,16 +178,28 @@ class ContentClient:
                 async for bodies in batches:
                     await asyncio.to_thread(file.writelines, bodies)
 
-    async def iterate_bytes(self, content: Content) -> AsyncGenerator[bytes]:
-        """Yield the frames of the stored `content` in bounded parts, after any frame size table."""
-        digest = get_digest(content)
-        root = _require_node((await self._get_nodes([digest]))[0], digest)
+    async def iterate_available_bytes(self, content: Content) -> AsyncGenerator[bytes]:
+        """Yield the frames of the stored `content` in bounded parts, after any frame size table.
+
+        Missing blobs are skipped. The chunks below a missing branch are unreachable.
+        """
+        (root,) = await self._get_nodes([get_digest(content)])
+        if root is None:
+            return
         if not isinstance(layout := read_root(root), ChunkedLayout):
             yield b"".join(layout)
             return
-        async with contextlib.aclosing(self._iterate_chunks(root, layout)) as batches:
-            async for bodies in batches:
-                yield b"".join(bodies)
+        digests = split_digests(root.children)
+        for _ in range(layout.depth):
+            branches = await self._get_nodes(digests)
+            digests = split_digests(b"".join(node.children for node in branches if node))
+        # After a missing branch, the list ends with links, whose bytes are also reachable from `content`.
+        batches = map_concurrently(
+            self._get_nodes, split_by_length(digests[: layout.chunk_count], BATCH_CHUNK_COUNT)
+        )
+        async with contextlib.aclosing(batches):
+            async for nodes in batches:
+                yield b"".join(node.body for node in nodes if node)
 
     async def _get_chunked_root(self, content: Content) -> tuple[Node, ChunkedLayout]:
         digest = get_digest(content)
@@ -302,4 +314,8 @@ def _needs_thread(size: int, blob_count: int) -> bool:
 def _create_missing_error(digests: list[Digest]) -> ContentMissingError:
     digests = list(dict.fromkeys(digests))
     others = f" and {len(digests) - 1} more" if len(digests) > 1 else ""
-    return ContentMissingError(f"The store lacks content {digests[0].hex()[:16]}{others}", tuple(digests))
+    message = (
+        f"The store lacks content {digests[0].hex()[:16]}{others}. All copies were lost, or no checkpoint "
+        "referenced it: `recell gc` deletes such data once it is unused for --keep-unused"
+    )
+    return ContentMissingError(message, tuple(digests))

@@ -1,7 +1,6 @@
 """Confirms that everything a content references is in the store or in an attached bundle."""
 
 import asyncio
-import contextlib
 from collections.abc import Iterable, Sequence
 
 from recell.cluster.content_client import ContentClient
@@ -17,7 +16,6 @@ from recell.formats.cell_links import (
 from recell.formats.content import Content, get_digest, get_roots, is_stored
 from recell.formats.digest import Digest, split_digests
 from recell.formats.entry import Entry
-from recell.formats.errors import ContentMissingError
 from recell.formats.task_tree import TaskTable
 
 
@@ -91,7 +89,7 @@ async def load_pickled_contents(contents: ContentClient, cells: Iterable[Entry])
 
 
 async def scan_legacy_values(contents: ContentClient, values: Iterable[Content]) -> set[Content]:
-    """Return what `find_pickled_contents` finds in `values`. Nothing can be loaded through a missing one."""
+    """Return what `find_pickled_contents` finds in the available chunks of `values`."""
     found: set[Content] = set()
 
     async def scan_value(content: Content) -> None:
@@ -99,10 +97,9 @@ async def scan_legacy_values(contents: ContentClient, values: Iterable[Content])
             found.update(find_pickled_contents(content))
             return
         tail = b""
-        with contextlib.suppress(ContentMissingError):
-            async for part in contents.iterate_bytes(content):
-                found.update(await asyncio.to_thread(find_pickled_contents, data := tail + part))
-                tail = data[-SCAN_OVERLAP:]
+        async for part in contents.iterate_available_bytes(content):
+            found.update(await asyncio.to_thread(find_pickled_contents, data := tail + part))
+            tail = data[-SCAN_OVERLAP:]
 
     async for _ in map_concurrently(scan_value, values):
         pass

@@ -37,8 +37,6 @@ that an earlier cell started, and would keep forcing one that outlives the cell.
 
 ## What it costs
 
-- The marker belongs to the cell's source. If the cell is edited first, only the listed results are gone, whereas the deleted mechanisms also reached unfinished
-  and forked calls then. `%%recell force` covers that case.
 - The next execution in the cell's own notebook is forced whatever its variables, so it also recomputes calls that were saved for other ones:
   9 tasks instead of 5 after an upstream edit from 4 to 9 items, of which 8 had been saved.
 - `invalidate` of 40,000 tasks took 2.35 s, and 1.75 s in 0.3.0 (one run each, on a shared machine).
@@ -50,6 +48,24 @@ and all of a lazy one, which are the cell's own tasks. A colleague's run, two co
 
 The marker of a cell that catches a task's failure, as for one corrupt file of many, was never removed. Each later change of a variable forced the cell again, and
 discarded a colleague's results. Such a marker now loses its notebook after the first execution. It is not removed, because a failed parent may have calls left to make.
+
+## An edited cell
+
+The marker belongs to the cell's source. If the cell was edited first, only the listed results were gone, whereas the deleted mechanisms had also reached unfinished and
+forked calls. `invalidate` now also indexes the notebook's sources and the cell's position, under the notebook's name. Once the invalidated source is gone, the new cells
+between its unchanged neighbours inherit the marker. If there are none, as after a move, all new cells do. The last of them removes the position when it succeeds.
+
+| Option (the others were not built) | Outcome |
+| --- | --- |
+| The cell's id, or its index | Many files have no ids, and an insertion or a split changes the index. |
+| Every new cell of the notebook | An edit of cell 2 would repeat its tasks because cell 5 was invalidated. |
+| Compare with the last checkpoint instead of saving the position | A typing error in the edit commits a checkpoint without the invalidated cell. |
+| The position among the sources | Chosen. |
+
+The marker itself stays, so a return to the original source is forced too, under the same id, and keeps what the edit computed.
+
+It costs one index lookup for each executed cell, not timed. An edited direct neighbour is forced too, since it cannot be told from one half of a split. So is the next
+new cell if the invalidated one was deleted, and any unsaved source from a front end that sends no cell ids.
 
 ## A cell under a new id
 

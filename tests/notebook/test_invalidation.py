@@ -1,8 +1,11 @@
 """`invalidate` reaches the tasks that outlived their callers, and counts each task once."""
 
+import json
+
 import pytest
 
 from tests.support.cluster import wait_until
+from tests.support.kernels import start_kernel
 from tests.support.notebooks import Project
 
 # `query_database` reads an unobserved input. `hold_value` runs until the file `gate` exists.
@@ -77,11 +80,12 @@ def test_invalidate_discards_the_results_of_unfinished_calls(
     assert (result.texts[1], result.counts) == ("new\n", {})
 
 
-def test_invalidate_discards_the_result_of_a_task_that_is_still_running(project):
-    run_failing_notebook(project, True, CRASH, TASK_CALL)
+@pytest.mark.parametrize("edit", ["", "\npass"])
+def test_invalidate_discards_the_result_of_a_task_that_is_still_running(project, edit):
+    definitions, call = run_failing_notebook(project, True, CRASH, TASK_CALL)
     project.run_command("invalidate", project.name, "--cell", "2")
     (project.log_directory / "gate").touch()
-    assert project.run().texts[1] == "new\n"
+    assert project.run([definitions, call + edit]).texts[1] == "new\n"
 
 
 POOL_DEFINITIONS = """import multiprocessing, pathlib, recell
@@ -122,15 +126,65 @@ def test_tasks_of_a_forked_process_are_discarded(project, setup, call, is_forced
     assert (result.texts[2], result.counts) == ("new\n", {})
 
 
-@pytest.mark.xfail(strict=True, reason="The marker belongs to the cell's source")
-def test_tasks_of_a_forked_process_are_discarded_for_an_edited_cell(project):
+def invalidate_pool_cell(project):
+    """Return cells of which the fourth is invalidated. The second and the last have tasks of their own."""
     database = project.log_directory / "database"
-    definitions = POOL_DEFINITIONS.format(str(database))
+    cells = [
+        POOL_DEFINITIONS.format(str(database)) + "\ncount_call = recell.task(lambda name: COUNT(name))",
+        "count_call.submit('above').result()",
+        "separator = 0",
+        "print(*use_pool())",
+        "separator = 0",
+        "count_call.submit('below').result()",
+    ]
     database.write_text("old")
-    project.run([definitions, "print(*use_pool())"])
+    project.run(cells)
     database.write_text("new")
-    project.run_command("invalidate", project.name, "--cell", "2")
-    assert project.run([definitions, "print(*sorted(use_pool()))"]).texts[1] == "new\n"
+    project.run_command("invalidate", project.name, "--cell", "4")
+    return cells
+
+
+@pytest.mark.parametrize(
+    "replacements",
+    [["print(*sorted(use_pool()))"], ["title = 1", "print(*sorted(use_pool()))"]],
+    ids=["edit", "split"],
+)
+def test_only_the_replacements_of_an_edited_cell_are_forced(project, replacements):
+    definitions, above, _, call, separator, below = invalidate_pool_cell(project)
+    prefix, suffix = [definitions, above + "; pass", separator], [separator, below + "; pass"]
+    result = project.run([*prefix, *replacements, *suffix])
+    assert (result.texts[-3], result.counts) == ("new\n", {"query": 60})
+    # Neither a further edit nor the original source executes the tasks again.
+    for source in (f"{call}; count_call.submit('below').result()", call):
+        result = project.run([*prefix, source, *suffix])
+        assert (result.texts[3], result.counts) == ("new\n", {})
+
+
+def test_edited_cell_is_forced_after_a_failure_and_a_move(project):
+    definitions, above, _, _, separator, below = invalidate_pool_cell(project)
+    project.run([definitions, above, "print(*use_pol())", separator, below], exit_code=1)
+    result = project.run([definitions, above, separator, below, "print(*sorted(use_pool()))"])
+    assert (result.texts[4], result.counts) == ("new\n", {"query": 60})
+
+
+def test_edit_of_another_cell_is_not_forced(project):
+    cells = invalidate_pool_cell(project)
+    cells[1] += "; pass"
+    result = project.run(cells)
+    assert (result.texts[3], result.counts) == ("new\n", {"query": 60})
+
+
+def test_unsaved_edit_in_a_kernel_is_forced(project):
+    cells = invalidate_pool_cell(project)
+    notebook = json.loads(project.notebook_path.read_text()) | {"nbformat_minor": 5}
+    for index, cell in enumerate(notebook["cells"]):
+        cell["id"] = f"id{index}"
+    project.notebook_path.write_text(json.dumps(notebook))
+    names = {"RECELL_NAME": project.name, "JPY_SESSION_NAME": str(project.notebook_path)}
+    with start_kernel(project.directory, project.environment | names) as kernel:
+        kernel.execute_cell("".join(notebook["cells"][0]["source"]), "id0")
+        assert "1 reused" in kernel.execute_cell(cells[1] + "; pass", "id1").status_text
+        assert kernel.execute_cell("print(*sorted(use_pool()))", "id3").text == "new\n"
 
 
 def test_cell_that_handles_a_failed_task_is_forced_only_once_for_other_variables(project):

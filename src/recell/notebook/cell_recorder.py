@@ -64,6 +64,7 @@ from recell.notebook.replay.unused_settings import find_unused_settings
 from recell.notebook.report import CellReport, TaskGroupReport, TaskReport
 from recell.notebook.reporting.task_explanations import explain_task_groups
 from recell.notebook.restored_datasets import opened_versions, reset_dataset_accesses
+from recell.notebook.saving.edited_cells import CellLocator, find_inherited_markers
 from recell.notebook.saving.forced_execution import ForcedExecution, select_invalidation_markers
 from recell.notebook.state import Binding, Origin, State
 from recell.notebook.temporary_directories import record_exclusive_directories
@@ -169,13 +170,18 @@ class CellRecorder:
         self.interpreter.variables.load_variables(self._list_transformer_globals())
 
     def begin_cell(
-        self, index: int, source: CellSource, later_sources: Sequence[CellSource] = ()
+        self,
+        index: int,
+        source: CellSource,
+        locate_cell: CellLocator,
+        later_sources: Sequence[CellSource] = (),
     ) -> RunningCell:
         """Prepare the process for `source`, and start observing it.
 
         Its waits for tasks are used for the deferred imports that the cells `later_sources` may need.
         """
         markers = select_invalidation_markers(self._sequence.index, self._sequence.name, source)
+        inherited = find_inherited_markers(self._session, self._sequence.name, locate_cell)
         assumptions = self._session.file_view.assumptions
         assumptions.omitted_outputs.reused_paths.clear()
         assumptions.omitted_outputs.select_unwritten_reads = lambda observations: select_unwritten_reads(
@@ -196,8 +202,8 @@ class CellRecorder:
             execution.tracker.read_variables(self._list_transformer_globals())
             tasks = scopes.enter_context(self._session.submitter.record_tasks())
             forced = None
-            if (source.is_forced or markers) and not view.sandbox:
-                forced = ForcedExecution(self._session, source, markers, tasks)
+            if (source.is_forced or markers or inherited.markers) and not view.sandbox:
+                forced = ForcedExecution(self._session, source, markers, inherited, tasks)
                 scopes.enter_context(share_force_id(tasks.force_id))
             self._running_tasks.append(tasks)
             scopes.callback(self._running_tasks.remove, tasks)

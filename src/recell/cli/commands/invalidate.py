@@ -5,6 +5,7 @@ import click
 from recell.cli.options import cluster_option
 from recell.client.session import get_session
 from recell.notebook.checkpoints import find_checkpoint
+from recell.notebook.saving.edited_cells import publish_position
 from recell.notebook.saving.forced_execution import publish_invalidation_marker
 from recell.notebook.saving.invalidation import invalidate_cell, invalidate_file_writers
 
@@ -25,5 +26,7 @@ def command(name: str, index: int) -> None:
     session.use_namespace(checkpoint.run.namespace)
     tasks = invalidate_cell(session, cell)
     task_count = len(tasks | invalidate_file_writers(session, checkpoint, index))
-    publish_invalidation_marker(session, checkpoint.run.name, cell, {fingerprint for fingerprint, _ in tasks})
+    fingerprints = {fingerprint for fingerprint, _ in tasks}
+    marker = publish_invalidation_marker(session, checkpoint.run.name, cell, fingerprints)
+    publish_position(session, checkpoint, index, marker)
     click.echo(f"Discarded cell {index} of {checkpoint.run.name} and {task_count:,} task results")

@@ -32,7 +32,7 @@ def run_cell(
         nonlocal cell
         if preparation_error is not None:
             raise preparation_error
-        cell = recorder.begin_cell(index, source, sources[index:])
+        cell = recorder.begin_cell(index, source, lambda: (sources, index - 1), sources[index:])
         on_start(cell)
         return cell.execution
 

@@ -166,11 +166,28 @@ class InteractiveEngine:
             item.origin for item in sequence.list_steps(request.source) if item.cell_id == request.cell_id
         ]
         exclude_refused_replays(sequence, replayer, executions)
-        request.running = self.recorder.begin_cell(report.index, request.source)
+        request.running = self.recorder.begin_cell(
+            report.index, request.source, lambda: self._locate_cell(request)
+        )
         if self._unrecorded_index:  # It may have changed libraries in ways that the state lacks.
             mark_volatile(f"cell [{self._unrecorded_index}] could not be recorded; restart the kernel")
         request.status_line.tasks = request.running.tasks
         return request.running.execution
+
+    def _locate_cell(self, request: CellRequest) -> tuple[list[CellSource], int]:
+        """A CellLocator for the saved notebook. A cell that is not in it counts as the last one."""
+        cells = request.document.code_cells if request.document else []
+        sources = [CellSource(cell["source"]) for cell in cells]
+        ids, digests = [cell.get("id") for cell in cells], [source.syntax_digest for source in sources]
+        if request.cell_id and request.cell_id in ids:
+            index = ids.index(request.cell_id)
+        elif request.source.syntax_digest in digests:
+            index = digests.index(request.source.syntax_digest)
+        elif request.cell_id and any(ids):
+            index = len(cells)
+        else:  # Without ids, an unsaved source may be an edit of any cell.
+            return [request.source], 0
+        return [*sources[:index], request.source, *sources[index + 1 :]], index
 
     def finish_request(self, request: CellRequest, error: BaseException | None) -> None:
         """Save the cell if it executed, also if it raised `error`, since the kernel keeps its changes."""

@@ -20,6 +20,7 @@ from recell.formats.digest import DIGEST_SIZE, Digest, hash_parts
 from recell.formats.entry import SELECTOR, SHARED_NAMESPACE, Entry, EntryKind, make_key
 from recell.notebook.cell_index import CellIndex, SavedCell, compute_marker_fingerprint
 from recell.notebook.cell_source import CellSource
+from recell.notebook.saving.edited_cells import InheritedMarkers
 
 if TYPE_CHECKING:
     from recell.client.task_log import TaskLog
@@ -29,13 +30,14 @@ _NO_NOTEBOOK = bytes(DIGEST_SIZE)
 
 def publish_invalidation_marker(
     session: Session, notebook_name: str, cell: SavedCell, discarded_fingerprints: Collection[Digest]
-) -> None:
+) -> Entry:
     """The marker is the entry of `cell` under another key. Its variant has the notebook and the force id."""
     variant = hash_parts(notebook_name.encode()) + os.urandom(DIGEST_SIZE)
     _publish_survivors(session, variant[-FORCE_ID_SIZE:], list(discarded_fingerprints))
     marker = Entry(variant, cell.entry.result, cell.entry.observations)
     key = make_key(EntryKind.CELL, compute_marker_fingerprint(cell.record.code), session.namespace)
     session.store.publish([(key, marker)])
+    return marker
 
 
 def _publish_survivors(session: Session, force_id: bytes, fingerprints: list[Digest]) -> None:
@@ -69,17 +71,29 @@ def select_invalidation_markers(index: CellIndex, notebook_name: str, source: Ce
 
 
 class ForcedExecution:
-    """Forces `tasks`, which are those of `source`. That is itself forced, or has invalidation `markers`."""
+    """Forces `tasks`, which are those of `source`. That is itself forced, or has invalidation `markers`.
 
-    def __init__(self, session: Session, source: CellSource, markers: list[Entry], tasks: "TaskLog") -> None:
+    An `inherited` marker stays with its own source, which the user may return to.
+    """
+
+    def __init__(
+        self,
+        session: Session,
+        source: CellSource,
+        markers: list[Entry],
+        inherited: InheritedMarkers,
+        tasks: "TaskLog",
+    ) -> None:
         from recell.client.forced_tasks import ForcedTasks
 
-        self._session, self._tasks = session, tasks
+        self._session, self._tasks, self._positions = session, tasks, inherited.positions
         fingerprint = compute_marker_fingerprint(source.digest)
         self._markers = [IndexedEntry(EntryKind.CELL, fingerprint, marker) for marker in markers]
         # With the marker's id, a repetition of an interrupted execution keeps the results of the first.
         tasks.force_id = (
-            os.urandom(FORCE_ID_SIZE) if source.is_forced else markers[-1].variant[-FORCE_ID_SIZE:]
+            os.urandom(FORCE_ID_SIZE)
+            if source.is_forced
+            else [*inherited.markers, *markers][-1].variant[-FORCE_ID_SIZE:]
         )
         self._forced_tasks = ForcedTasks(session.file_view, tasks.force_id)
         tasks.discard_results = self._forced_tasks.discard_results
@@ -91,6 +105,8 @@ class ForcedExecution:
         hold only for the invalidated variables and inputs.
         """
         self._forced_tasks.end_execution()
+        if self._positions and not has_raised:
+            self._session.store.run(self._session.store.client.discard(self._positions))
         if has_raised or not self._markers:
             return
         markers = self._markers

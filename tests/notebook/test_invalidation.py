@@ -155,7 +155,7 @@ def test_only_the_replacements_of_an_edited_cell_are_forced(project, replacement
     result = project.run([*prefix, *replacements, *suffix])
     assert (result.texts[-3], result.counts) == ("new\n", {"query": 60})
     # Neither a further edit nor the original source executes the tasks again.
-    for source in (f"{call}; count_call.submit('below').result()", call):
+    for source in (f"{call}; count_call.submit('below').result();", call):
         result = project.run([*prefix, source, *suffix])
         assert (result.texts[3], result.counts) == ("new\n", {})
 

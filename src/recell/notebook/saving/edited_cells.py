@@ -4,6 +4,7 @@
 """
 
 import contextlib
+import difflib
 import json
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
@@ -90,18 +91,14 @@ def _list_replacement_indexes(position: _Position, sources: Sequence[CellSource]
     invalidated_digest = previous_digests[position.index]
     if digests.count(invalidated_digest) >= previous_digests.count(invalidated_digest):
         return []
-    above, below = set(previous_digests[: position.index]), set(previous_digests[position.index + 1 :])
-    only_above, only_below = above - below, below - above
     new_indexes = [
         index
         for index, source in enumerate(sources)
         if not source.is_empty and source.syntax_digest not in previous_digests
     ]
-    return [
-        index
-        for index in new_indexes
-        if only_below.isdisjoint(digests[:index]) and only_above.isdisjoint(digests[index:])
-    ] or new_indexes
+    blocks = difflib.SequenceMatcher(None, previous_digests, digests, autojunk=False).get_opcodes()
+    start, stop = next(block[3:] for block in blocks if block[1] <= position.index < block[2])
+    return [index for index in new_indexes if start <= index < stop] or new_indexes
 
 
 def _make_position_key(session: Session, notebook_name: str) -> Key:

@@ -44,8 +44,8 @@ overload, which is 780 edits an hour for a core.
 ### A failure of the measurement
 
 For the profile I started a second generator while another still ran, with the same users. Two runs then shared a notebook file and an
-answer file, and 7 of 240 answers failed their check. All 7 began after the second generator did. None of the other 862 edits failed, but I
-did not reproduce the collision. Leftover background maps also ran during that profile, and I left the 38 edits that overlapped it out of
+answer file, and 7 of 240 answers failed their check. All 7 began after the second generator did. None of the other 862 edits failed, and the
+collision was [reproduced later](bugs/wrong-answers-in-group-day.md). Leftover background maps also ran during that profile, and I left the 38 edits that overlapped it out of
 the lower rate's row.
 
 The xarray first run of this archive took 388 s, against 78 s with tasks. `open_mfdataset` had 235 s, most of it CPU time of the client.

@@ -2,7 +2,7 @@
 
 Run `python -m benchmarks.archive DIRECTORY --interfaces xarray tasks --edits 0` first. Then run `edit` on
 each login machine with its users' cluster files, and pass all the output to `summarize`.
-Two commands must not run as one user at the same time, because they would share that user's files.
+A second command for one user is refused, because the two would share that user's files.
 
 An edit sets a new threshold and selects consecutive members. Their number and the first one both follow
 Zipf's law with exponent 1. The affected tasks compute for about 0.1 ms each, so the wait is reported as the
@@ -10,8 +10,10 @@ overhead, with nothing subtracted.
 """
 
 import argparse
+import fcntl
 import itertools
 import json
+import os
 import random
 import resource
 import sys
@@ -62,6 +64,12 @@ def run_user(archive: Archive, cluster_file: Path, duration: float, mean_pause: 
 def run_users(options: argparse.Namespace) -> None:
     archive = Archive.load(options.directory.absolute())
     archive.load_checksums()
+    for path in options.cluster_files:  # The descriptors stay open, and so hold the locks until the exit.
+        descriptor = os.open(archive.directory / f"{path.stem}.lock", os.O_WRONLY | os.O_CREAT)
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            sys.exit(f"Another command is running the edits of the user {path.stem}")
     with ThreadPoolExecutor(len(options.cluster_files)) as pool:
         futures = [
             pool.submit(run_user, archive, path.absolute(), options.duration, options.pause)

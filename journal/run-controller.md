@@ -32,8 +32,7 @@ no parent, unlike `PR_SET_PDEATHSIG`, and no GIL, unlike a thread. What a spawne
 umask, limits, cgroup, `sys.argv`, ignored signals, further descriptors, and the controlling terminal. Without the last, Ctrl-Z has to be forwarded and
 `/dev/tty` does not open. SIGINT needs no change: the controller forwards whichever one the child does not report.
 
-**For detaching.** The event lines are the log, but nothing writes them to a file yet, because nothing would read it. `attach` can feed such a file
-to `Terminal`. The progress rate is chosen in the child from `has_terminal`, so a detached run should ask for the terminal's rate. `cancel` is SIGINT to the controller.
+**For detaching,** the event lines are the log: see [detached-runs.md](detached-runs.md).
 
 ## Choices
 

@@ -89,6 +89,12 @@ class RunEnded(_Event):
     import_s: float = 0.0
 
 
+class LineWritten(_Event):
+    """The controller's own status line, such as its summary of the run."""
+
+    text: str
+
+
 class RestartRequested(_Event):
     """The run must continue in a new process, which needs the encoded RunProgress `progress`."""
 
@@ -134,6 +140,7 @@ Event: TypeAlias = (
     | OutputsRecorded
     | CellFinished
     | RunEnded
+    | LineWritten
     | RestartRequested
     | SpoolRead
     | SignalHandled

@@ -2,16 +2,21 @@
 
 import os
 import signal
+from collections.abc import Collection
+from pathlib import Path
+from typing import Any, NoReturn
 
 import click
+from click.core import ParameterSource
 
 from recell.cli.options import cluster_option, name_option, parameters_option
-from recell.cli.units import DURATION
+from recell.cli.units import DURATION, SIZE
 from recell.formats.errors import InvalidInputError
 from recell.notebook.controller.controller import RunController
 from recell.notebook.controller.launcher import CellProcess
 from recell.notebook.controller.protocol import RunRequest
-from recell.notebook.document import read_document
+from recell.notebook.controller.terminal import Terminal
+from recell.notebook.document import Document, read_document
 
 
 def _resolve_output_path(context: click.Context, parameter: click.Parameter, path: str | None) -> str | None:
@@ -61,10 +66,20 @@ def _is_same_file(first: str, second: str) -> bool:
     type=DURATION,
     help="Fail instead of executing cells above the first edited one that took longer than this in all.",
 )
+@click.option("--detach", is_flag=True, help="Run in the background, beyond this terminal's end.")
+@click.option("--submit", type=click.Choice(["slurm", "pbs"]), help="Run the cells in a batch job.")
+@click.option("--job-cpus", "cpu_count", type=click.IntRange(1), default=2, help="Of that job. Default: 2.")
+@click.option("--job-memory", "memory_bytes", type=SIZE, default="8G", help="Of that job. Default: 8G.")
+@click.option("--job-time", "time_limit", type=DURATION, default="12h", help="Its limit. Default: 12h.")
+@click.option("--queue", help="Its SLURM partition or PBS queue.")
+@click.option("--account", help="The account to charge for it.")
+@click.option("--directive", "directives", multiple=True, help="Additional #SBATCH or #PBS line. Repeatable.")
+@click.option("--run-directory", type=Path, hidden=True)
 @cluster_option
 @click.pass_obj
 def command(
     process: CellProcess,
+    /,
     notebook: str,
     output: str | None,
     name: str | None,
@@ -74,8 +89,16 @@ def command(
     from_cell: int | None,
     checkpoint: str | None,
     max_rerun: float | None,
+    detach: bool,
+    submit: str | None,
+    run_directory: Path | None,
+    **job_options: Any,
 ) -> None:
     """Bring every cell of NOTEBOOK up to date and commit a checkpoint."""
+    if run_directory:
+        _control_detached_run(process, run_directory)
+    if not submit:
+        _reject_options(job_options.keys(), "--submit")
     if report and any(_is_same_file(report, path) for path in (notebook, output) if path):
         raise InvalidInputError(f"--report {report} would overwrite a notebook; choose another file")
     if checkpoint is not None and from_cell is None:
@@ -93,7 +116,41 @@ def command(
         max_rerun=max_rerun,
         has_terminal=os.isatty(2),
     )
-    status = RunController(document, output, report, shows_outputs=not quiet).run_notebook(process, request)
+    if detach or submit:
+        from recell.cli.detached_runs import detach_run, submit_run
+        from recell.notebook.controller.run_directory import Launch
+
+        request.has_terminal = True  # `recell attach` may have one.
+        launch = Launch(request, output, report, shows_outputs=not quiet)
+        job_options["time_limit"] = int(job_options["time_limit"])
+        _exit_with_status(submit_run(launch, submit, **job_options) if submit else detach_run(launch))
+    terminal = Terminal(len(document.code_cells), shows_outputs=not quiet)
+    _exit_with_status(RunController(document, output, report, terminal).run_notebook(process, request))
+
+
+def _reject_options(names: Collection[str], required_flag: str) -> None:
+    context = click.get_current_context()
+    for option in context.command.params:
+        if option.name in names and context.get_parameter_source(option.name) is not ParameterSource.DEFAULT:
+            raise InvalidInputError(f"{option.opts[0]} needs {required_flag}")
+
+
+def _control_detached_run(process: CellProcess, path: Path) -> NoReturn:
+    from recell.notebook.controller.event_log import EventLog
+    from recell.notebook.controller.run_directory import RunDirectory
+
+    directory = RunDirectory(path)
+    launch = directory.read_launch()
+    controller = RunController(
+        Document(launch.request.notebook), launch.output_path, launch.report_path, EventLog(directory)
+    )
+    status = controller.run_notebook(process, launch.request)
+    directory.record_exit_status(status if status >= 0 else 1)
+    _exit_with_status(status)
+
+
+def _exit_with_status(status: int) -> NoReturn:
+    """A negative `status` is a signal to die of."""
     if status < 0:
         signal.signal(-status, signal.SIG_DFL)
         signal.raise_signal(-status)

@@ -17,7 +17,7 @@ from recell.notebook.controller.launcher import CellProcess
 from recell.notebook.controller.protocol import RunRequest, read_event_batches, write_message
 from recell.notebook.controller.run_record import RunRecord
 from recell.notebook.controller.signals import TERMINATING_SIGNALS, SignalForwarder
-from recell.notebook.controller.terminal import Terminal
+from recell.notebook.controller.terminal import Display
 from recell.notebook.document import Document, write_file_atomically
 from recell.notebook.records import Message
 from recell.notebook.report import RunReport, format_duration
@@ -32,12 +32,12 @@ class RunController:
     """One run of `document`, which has no outputs. After RunStarted, every end of it writes the files."""
 
     def __init__(
-        self, document: Document, output_path: str | None, report_path: str | None, shows_outputs: bool
+        self, document: Document, output_path: str | None, report_path: str | None, terminal: Display
     ) -> None:
         self._start_time = time.monotonic()
         self._output_path, self._report_path = output_path, report_path
         self._record = RunRecord(document)
-        self._terminal = Terminal(len(document.code_cells), shows_outputs)
+        self._terminal = terminal
         self._exit_status: int | None = None  # Is set when the run ends.
 
     def run_notebook(self, process: CellProcess, request: RunRequest) -> int:

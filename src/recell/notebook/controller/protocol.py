@@ -73,13 +73,14 @@ def read_event_batches(descriptor: int) -> Iterator[list[Event]]:
         *line_ends, remainder = data.split(b"\n")
         for line_end in line_ends:
             line, line_parts = b"".join([*line_parts, line_end]), []
-            if line and (event := _decode_event(line)):
+            if line and (event := decode_event(line)):
                 events.append(event)
         line_parts.append(remainder)
         yield events
 
 
-def _decode_event(line: bytes) -> Event | None:
+def decode_event(line: bytes) -> Event | None:
+    """Return None for an empty or incomplete `line`."""
     try:
         fields = json.loads(line)
     except json.JSONDecodeError:

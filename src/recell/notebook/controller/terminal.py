@@ -5,13 +5,27 @@ import errno
 import os
 import re
 from collections.abc import Iterator
-from typing import TextIO
+from typing import Protocol, TextIO
 
 from recell.notebook import events
 from recell.notebook.outputs import get_plain_text
 from recell.notebook.records import Message
 
 _CLEAR_LINE = "\r\x1b[K"
+
+
+class Display(Protocol):
+    """Where a controller shows a run. Terminal documents the members."""
+
+    write_error: str
+
+    def handle_event(self, event: events.Event) -> None: ...
+
+    def write_line(self, text: str) -> None: ...
+
+    def flush_streams(self) -> None: ...
+
+    def discard_output(self) -> None: ...
 
 
 class Terminal:
@@ -40,6 +54,8 @@ class Terminal:
             case events.Notice() if event.text not in self._shown_notices:
                 self._shown_notices.add(event.text)
                 self.write_line(f"Note: {event.text}")
+            case events.LineWritten():
+                self.write_line(event.text)
             case events.CellReplayed():
                 self.write_line(f"Note: Cell {event.index} {event.describe()}")
             case events.LookupStarted():

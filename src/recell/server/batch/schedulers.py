@@ -49,6 +49,8 @@ class JobResources(msgspec.Struct, frozen=True, kw_only=True):
 class Scheduler(ABC):
     directive_prefix: str
     job_id_variable: str
+    # For a job that runs a notebook: it has the submitter's environment, and is never repeated.
+    client_directives: tuple[str, ...]
 
     def render_script(self, resources: JobResources, commands: Sequence[str]) -> str:
         header = [f"{self.directive_prefix} {directive}" for directive in self._collect_directives(resources)]
@@ -81,6 +83,7 @@ class Scheduler(ABC):
 class Slurm(Scheduler):
     directive_prefix = "#SBATCH"
     job_id_variable = "SLURM_JOB_ID"
+    client_directives = ("--export=ALL", "--no-requeue")
 
     def submit_job(self, resources: JobResources, script: str) -> str:
         options = shlex.split("\n".join(self._collect_directives(resources)), comments=True)
@@ -120,6 +123,7 @@ class Pbs(Scheduler):
 
     directive_prefix = "#PBS"
     job_id_variable = "PBS_JOBID"
+    client_directives = ("-V", "-r n")
 
     def submit_job(self, resources: JobResources, script: str) -> str:
         return _run_command(["qsub"], script)

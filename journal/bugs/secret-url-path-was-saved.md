@@ -41,7 +41,17 @@ A token stays plain if its source is a binary file, a text of over 64 KiB, a pro
 | --- | --- | --- |
 | A cell reads a key from `.env`, and a public URL | The exporter's shell lacks the key, so the URL was withheld and the partner's edit failed. 0.3.0 was right. | `loaded_variables.py` finds the value in the files that the loading cell read, by its saved digest. |
 | A local module reads the variable at import, or a cell passes the URL to a task | The store had the plain URL: the requesting work had not read the variable. | A variable whose value of 16 or more characters occurs in the URL is a source. |
-| A module reads the token from a file at import, or a task uses the module's global | The store has the plain URL, or the value among the task's code. | Open: two expected failures of `test_token_that_a_module_read_at_import_is_not_saved`. |
+| A module reads the token from a file at import, or a task uses the module's global | The store has the plain URL, or the value among the task's code. | See below, and [the task's globals](module-secret-was-saved-with-task.md). |
 
 Length alone was too wide a rule. With `PROJECT=sea-surface-temperature` in the author's shell, a colleague's threshold edit executed a cell whose literal URL had that name, although
 no code read the variable. The value now also needs a run of 12 characters that mixes letters and digits. A token without one, such as a passphrase, is a source only if the work itself read it.
+
+**Inputs of earlier work.** That price left passphrases plain, and files that a module read at import were no sources. Both now go by what the URL quotes (`url_sources.py`), and the view tells workers:
+
+| Source | Rule | Rejected (by reasoning) |
+| --- | --- | --- |
+| A variable | Any quoted value of 16 characters, unless all its words are in the notebook's code, which the store has anyway. This replaces the guess from letters and digits. | "Some earlier cell read it" fails open: a script's reads are unobserved. |
+| A file that an import read | It shares 12 consecutive bytes with the URL. The files come from the earlier cells' records and, for a cell that imports and submits, from an audit hook. | Every such file: a colleague with an own token would repeat each cell that reads a public URL. |
+
+A script has no notebook code, so there a project name of 16 characters in both a variable and a URL makes a colleague without that variable repeat the task.
+A file that a script's module read is unknown, since the import may precede `import recell`. A token that was transformed, or has under 12 characters, is not quoted.

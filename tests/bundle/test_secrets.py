@@ -4,6 +4,8 @@ import contextlib
 import io
 import json
 import os
+import random
+import string
 
 import pytest
 
@@ -371,7 +373,6 @@ def test_colleague_with_equal_inputs_checks_a_sealed_url(cluster, author, source
     assert secret.encode() not in read_stores(cluster)
 
 
-UNSEALED_FILE = pytest.mark.xfail(strict=True, reason="a file that an import read is no source of a URL")
 SAVED_GLOBAL = pytest.mark.xfail(strict=True, reason="a task's code is saved with the globals that it uses")
 
 
@@ -380,12 +381,13 @@ SAVED_GLOBAL = pytest.mark.xfail(strict=True, reason="a task's code is saved wit
     [
         ("os.environ['API_TOKEN']", "read()"),
         pytest.param("os.environ['API_TOKEN']", "recell.task(read).submit().result()", marks=SAVED_GLOBAL),
-        pytest.param("open('token.txt').read()", "read()", marks=UNSEALED_FILE),
+        ("open('token.txt').read()", "read()"),
+        pytest.param("open('token.txt').read()", "recell.task(read).submit().result()", marks=SAVED_GLOBAL),
     ],
-    ids=["cell", "task", "file"],
+    ids=["cell", "task", "file", "file_and_task"],
 )
 def test_token_that_a_module_read_at_import_is_not_saved(cluster, author, token_source, call):
-    secret = f"s{os.urandom(16).hex()}"
+    secret = "-".join("".join(random.choices(string.ascii_lowercase, k=6)) for _ in range(4))  # A passphrase.
     author.environment["API_TOKEN"] = secret if "environ" in token_source else ""
     author.write_file("token.txt", secret)
     author.write_file("settings.py", f"import os\nTOKEN = {token_source}")
@@ -398,6 +400,18 @@ def test_token_that_a_module_read_at_import_is_not_saved(cluster, author, token_
         bodies[f"/{secret}"] = b"2"
         assert colleague.run().texts[2] == "b'2'\n"
     assert read_stores(cluster).count(secret.encode()) == 0
+
+
+def test_unquoted_file_of_an_import_is_no_source_of_a_url(author):
+    author.write_file("token.txt", f"s{os.urandom(16).hex()}")
+    author.write_file("settings.py", "TOKEN = open('token.txt').read()")
+    with run_http_server({"/public/stations/mean.txt": b"1"}) as url:
+        reader = f"fsspec.filesystem('http').cat_file('{url}/public/stations/mean.txt')"
+        cells = ["import fsspec", "import settings", reader]
+        author.run([*cells, "threshold = 1"])
+        colleague = author.copy_for_colleague()
+        colleague.write_file("token.txt", f"s{os.urandom(16).hex()}")
+        assert colleague.run([*cells, "threshold = 2"]).executed == [2, 4]
 
 
 def test_unread_variable_that_names_a_part_of_a_url_is_no_input(author):

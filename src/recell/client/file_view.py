@@ -60,6 +60,7 @@ class FileView:
                 options,
                 modes,
                 dict(latest_configuration),
+                state.url_context,
             )
         cached_view, cached_sources = self._cached_view
         if sources == cached_sources:

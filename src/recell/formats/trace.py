@@ -47,6 +47,18 @@ class Sandbox(msgspec.Struct, frozen=True):
     shifts_clock: bool = False
 
 
+class UrlContext(msgspec.Struct, array_like=True, frozen=True):
+    """What a notebook knows about the origins of the text in a URL (tracing/observations/url_sources.py).
+
+    Local modules read `import_subjects` in earlier cells, and `import_paths` in this process. The notebook's
+    code has all words of the values of `public_variables`.
+    """
+
+    import_subjects: list[str] = []
+    import_paths: list[str] = []
+    public_variables: list[str] = []
+
+
 class View(msgspec.Struct, frozen=True):
     """How one client sees files and the environment. It is sent to workers and never stored.
 
@@ -74,6 +86,7 @@ class View(msgspec.Struct, frozen=True):
     namespace: str = ""
     assumed_entries: dict[str, dict[str, bool]] = {}
     configuration: dict[str, str] = {}
+    url_context: UrlContext = msgspec.field(default_factory=UrlContext)
 
 
 class ObservationKind(enum.IntEnum):

@@ -43,7 +43,7 @@ from recell.notebook.ipython.directory_history import DirectoryHistory
 from recell.notebook.ipython.output_history import find_history_holders, provide_output_history
 from recell.notebook.ipython.tracked_shell import TrackedShell
 from recell.notebook.libraries.early_imports import EarlyImports
-from recell.notebook.libraries.local_modules import adopt_edited_sources
+from recell.notebook.libraries.local_modules import adopt_edited_sources, list_executed_sources
 from recell.notebook.omitted_outputs import select_unwritten_reads
 from recell.notebook.outputs import has_live_widgets, has_timings, hash_printed_text
 from recell.notebook.process.library_options import add_task_options
@@ -82,6 +82,7 @@ from recell.tracing.observations.identity import observe_outer_paths
 from recell.tracing.observations.nested_work import merge_effects, merge_observations
 from recell.tracing.observations.resolution import name_path
 from recell.tracing.observations.sealed_urls import seal_urls
+from recell.tracing.observations.url_sources import update_url_context
 from recell.tracing.observations.withheld import list_variable_searches
 from recell.tracing.options import monitor
 from recell.tracing.outputs.backups import Backups
@@ -188,6 +189,11 @@ class CellRecorder:
             assumptions, self._sequence.state, observations
         )
         self.prepare_process()
+        origins = [step.origin for step in self._sequence.steps]
+        update_url_context(
+            (subject for origin in origins for subject in origin.record.import_inputs),
+            "\n".join([source.text, *(origin.source for origin in origins), *list_executed_sources()]),
+        )
         reset_dataset_accesses()
         history_names = provide_output_history(self.interpreter, self._sequence.steps, source)
         earlier_jobs = self.interpreter.background_work.list_writers()

@@ -9,7 +9,7 @@ import weakref
 from collections.abc import Callable, Iterator
 from typing import Protocol
 
-from recell.formats.trace import Sandbox, View
+from recell.formats.trace import Sandbox, UrlContext, View
 from recell.formats.volatility import VolatileKind
 from recell.tracing.recording.access_log import Note, NoteKind
 
@@ -54,6 +54,7 @@ class TracingState:
         self.change_feed_path = ""
         self.previous_entry_directory = ""  # If set, PreviousEntries captures what a cell replaces.
         self.sandbox: Sandbox | None = None
+        self.url_context = UrlContext()
         self.assumed_entries: dict[str, dict[str, bool]] = {}
         # See path_origins.py. The first are those of the latest observation, the others those of values.
         self.path_origins: dict[str, str] = {}

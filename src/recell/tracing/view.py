@@ -40,6 +40,7 @@ def capture_view(directory: str | os.PathLike[str]) -> View:
             replaced_variables=dict(state.replaced_variables),
             account=capture_account(),
             sandbox=state.sandbox,
+            url_context=state.url_context,
             assumed_entries=state.assumed_entries,
             configuration=capture_configuration(),
         )

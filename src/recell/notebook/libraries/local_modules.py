@@ -59,6 +59,10 @@ def adopt_edited_sources() -> list[str]:
     return names
 
 
+def list_executed_sources() -> list[str]:
+    return [source.decode(errors="replace") for source in _executed_sources.values()]
+
+
 def forget_source(path: str) -> None:
     """Let the file at `path` be in effect again, after its module was unloaded."""
     _executed_sources.pop(path, None)

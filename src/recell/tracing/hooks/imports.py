@@ -15,9 +15,11 @@ from recell.formats.errors import InvalidInputError
 from recell.formats.module_names import get_package
 from recell.formats.untraced_files import read_untraced, stat_untraced
 from recell.tracing.environment.preimported_modules import repeated_imports
+from recell.tracing.hooks.audit_events import use_audit_handler
 from recell.tracing.hooks.callers import get_library_prefixes, is_user_call
 from recell.tracing.hooks.patching import Function, call_untraced, wrap_function, wrap_permanently
 from recell.tracing.locations.paths import NOTEBOOK_ROOT
+from recell.tracing.observations.url_sources import record_import_read
 from recell.tracing.recording.access_log import Note, NoteKind
 from recell.tracing.scope import add_note, is_recording, record_read, resume_tracing, state
 
@@ -160,6 +162,7 @@ def _execute_module(original: Function, loader: Any, module: Any) -> None:
             if state.view is not None and not state.staging_directory:
                 state.send_note(Note(NoteKind.BEGIN_IMPORT))
                 stack.callback(state.send_note, Note(NoteKind.END_IMPORT))
+                stack.enter_context(use_audit_handler("open", record_import_read))
         original(loader, module)
 
 

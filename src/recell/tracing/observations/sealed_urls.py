@@ -2,8 +2,8 @@
 
 Work can only have taken such a token from an input of which the store has a digest: an environment variable
 or a small text file. The URL is encrypted under the contents of those inputs, which are its sources. Whoever
-may reuse the work has equal inputs, and so the key. A variable whose long value occurs in the URL is a source
-too: an earlier cell, the import of a module or the caller of a task may have read it.
+may reuse the work has equal inputs, and so the key. An input of earlier work that the URL quotes is a source
+too (url_sources.py): an earlier cell, the import of a module or the caller of a task may have read it.
 
 A sealed subject has three lines: the origin, the sources as JSON, and the ciphertext.
 """
@@ -13,7 +13,6 @@ import contextlib
 import itertools
 import json
 import os
-import re
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from types import MappingProxyType
 
@@ -22,17 +21,18 @@ from msgspec.structs import replace
 from recell.formats.digest import hash_parts
 from recell.formats.file_locks import open_preserving_locks
 from recell.formats.trace import Observation, ObservationKind, View
-from recell.tracing.environment.variables import is_host_variable, is_session_variable
+from recell.tracing.environment.variables import is_host_variable
 from recell.tracing.locations.paths import PathMapper
+from recell.tracing.observations.url_sources import (
+    has_common_excerpt,
+    list_import_files,
+    list_quoted_variables,
+)
 from recell.tracing.observations.urls import HTTP_PREFIXES, VersionUnavailableError, describe_url
 from recell.tracing.scope import suspend_tracing
 
 MAX_CREDENTIAL_FILE_SIZE = 64 * 1024
 MAX_SOURCE_FILE_COUNT = 16
-# A shorter value may occur in a URL by chance, and a colleague who lacks it would repeat the work.
-MIN_QUOTED_VALUE_LENGTH = 16
-# So may a name such as that of a project. A generated token has a long word of both letters and digits.
-_LONG_WORD = re.compile(r"[A-Za-z0-9]{12,}")
 
 _Source = tuple[ObservationKind, str]
 # The URLs that this process has decrypted, by sealed subject. A cell seals those of its tasks again.
@@ -90,7 +90,7 @@ def seal_urls(
         if has_changed_input:
             return observations.difference(plain_urls)
         sources = list(_iterate_sources(observations.intersection(own), view)) if plain_urls else []
-        sources += sorted(_find_quoted_variables(plain_urls.values(), view).difference(sources))
+        sources += sorted(_find_quoted_sources(plain_urls.values(), view).difference(sources))
         key = _derive_key(sources, view, {})
         return observations.difference(plain_urls).union(
             replace(item, subject=_seal_url(url, sources, key) if sources else url)
@@ -128,15 +128,15 @@ def _iterate_sources(observations: Collection[Observation], view: View) -> Itera
     yield from itertools.islice(texts, MAX_SOURCE_FILE_COUNT)
 
 
-def _find_quoted_variables(urls: Iterable[str], view: View) -> set[_Source]:
-    """Return the variables whose values occur in the path or query of `urls`. A path is no token."""
-    text = "\n".join(url.partition("://")[2].partition("/")[2] for url in urls)
-    return {
-        (ObservationKind.ENVIRONMENT_VARIABLE, name)
-        for name, value in view.environ.items()
-        if len(value) >= MIN_QUOTED_VALUE_LENGTH and value in text
-        if not (value.startswith("/") or is_session_variable(name))
-        if any(not (word.isalpha() or word.isdigit()) for word in _LONG_WORD.findall(value))
+def _find_quoted_sources(urls: Iterable[str], view: View) -> set[_Source]:
+    """Return the variables, and the files that imports read, whose text is in the path or query of `urls`."""
+    if not (text := "\0".join(url.partition("://")[2].partition("/")[2] for url in urls)):
+        return set()
+    mapper = PathMapper(view)
+    return {(ObservationKind.ENVIRONMENT_VARIABLE, name) for name in list_quoted_variables(text, view)} | {
+        (ObservationKind.FILE, subject)
+        for subject in list_import_files(view)
+        if has_common_excerpt(text, read_small_text(mapper.to_path(subject) or ""))
     }
 
 

@@ -27,11 +27,15 @@ ResultDiscarder = Callable[[list[Digest], View], Awaitable[None]]
 
 
 class TaskDefinition(msgspec.Struct, frozen=True):
-    """A function with its options. `identity` covers all of a fingerprint except the arguments."""
+    """A function with its options. `identity` covers all of a fingerprint except the arguments.
+
+    `worker_versions` select the workers, besides the group's `environment`. They are no part of `identity`.
+    """
 
     identity: Digest
     group: TaskGroup
     components: dict[str, Digest]
+    worker_versions: dict[str, str] = {}
 
 
 class Batch(ResultColumn):
@@ -104,6 +108,8 @@ class Batch(ResultColumn):
                 group = msgspec.structs.replace(group, call_keywords=list(keywords))
             elif keywords:
                 group = msgspec.structs.replace(group, shared_keywords=keywords)
+            if versions := self.definition.worker_versions:
+                group = msgspec.structs.replace(group, environment=versions | group.environment)
             if self.force_id:
                 group = msgspec.structs.replace(group, force_id=self.force_id)
             self._prefix = hash_parts(self.definition.identity, msgspec.msgpack.encode(keywords))

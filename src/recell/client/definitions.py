@@ -11,6 +11,7 @@ from recell.client.file_view import FileView
 from recell.cluster.catalog_client import CatalogClient
 from recell.execution.messages import TaskGroup
 from recell.fingerprint.edited_packages import hash_environment_edits
+from recell.fingerprint.environment import get_environment, get_worker_environment
 from recell.fingerprint.snapshot import FunctionSnapshot, snapshot_function
 from recell.formats.digest import hash_parts
 from recell.formats.errors import SerializationError
@@ -90,12 +91,14 @@ class DefinitionCache:
             retries=task.retries,
             timeout=task.timeout,
             cache=task.cache and not view.sandbox,
-            library_edits=hash_environment_edits(tuple(snapshot.environment)),
+            library_edits=hash_environment_edits(tuple(get_environment(snapshot.modules))),
             library_settings=snapshot.settings,
             needs_fresh_imports=not all(map(is_session_variable, snapshot.assigned_variables)),
         )
         identity = hash_parts(snapshot.identity, task.version.encode(), hash_settings(view))
-        definition = TaskDefinition(identity, group, snapshot.components)
+        with suspend_tracing():
+            worker_versions = get_worker_environment(snapshot.modules)
+        definition = TaskDefinition(identity, group, snapshot.components, worker_versions)
         captured = CapturedDefinition(definition, capture.trees, snapshot, settings)
         self._definitions[task.name] = captured
         return captured

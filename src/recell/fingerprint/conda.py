@@ -39,7 +39,6 @@ _PLATFORM_PACKAGE = (
 _OPTIONAL_DEPENDENCIES = {
     "hdf5": "hdf5-external-filter-plugins*",
     "libgdal-core": "libgdal-*",
-    "pandas": "tzdata",
     "proj": "proj-data",
 }
 

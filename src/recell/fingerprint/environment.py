@@ -6,10 +6,11 @@ The native packages of a conda environment count as distributions whose names st
 
 import contextlib
 import functools
+import itertools
 import os
 import re
 import sys
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import NamedTuple
 
 from recell.fingerprint.conda import CONDA_PREFIX, STANDARD_LIBRARY_PACKAGES, CondaPackages
@@ -18,6 +19,7 @@ from recell.formats.digest import hash_parts
 from recell.formats.file_content import hash_file
 from recell.formats.module_names import get_package
 from recell.formats.untraced_files import read_untraced, stat_untraced
+from recell.libraries.incidental_imports import is_incidental_import
 
 ALL_MODULES = "*"
 PYTHON = "python"
@@ -68,12 +70,49 @@ def is_library_path(path: str) -> bool:
 
 
 def get_environment(module_names: Iterable[str]) -> dict[str, str]:
-    """Return the versions of Python, the distributions of `module_names` and their installed dependencies.
+    """Return the versions of Python, the distributions of `module_names` and their installed requirements.
 
     recell is left out: its format version, not its release, is part of a fingerprint.
     """
-    packages = frozenset(get_package(name) for name in module_names)
-    return dict(_compute_environment(packages - _UNVERSIONED_PACKAGES))
+    return dict(_compute_environment(frozenset(map(get_package, module_names)), follows_requirements=True))
+
+
+def get_direct_environment(module_names: Iterable[str]) -> dict[str, str]:
+    """As `get_environment`, without the requirements. Work observes those that it uses."""
+    return dict(_compute_environment(frozenset(map(get_package, module_names)), follows_requirements=False))
+
+
+def get_worker_environment(module_names: Iterable[str]) -> dict[str, str]:
+    """As `get_environment`, without the requirements that a library has not imported in this process."""
+    return select_environment(
+        module_names, lambda name, requirement: not _is_loaded(name) or _is_loaded(requirement)
+    )
+
+
+def select_environment(
+    module_names: Iterable[str], is_selected: Callable[[str, str], bool]
+) -> dict[str, str]:
+    """As `get_environment`, with the requirements for which `is_selected(distribution, requirement)`."""
+    packages = set(map(get_package, module_names)) - _UNVERSIONED_PACKAGES
+    pending = [name for package in packages - sys.stdlib_module_names for name in get_providers(package)]
+    roots = [name for package, name in STANDARD_LIBRARY_PACKAGES.items() if package in packages]
+    names = {PYTHON, *(CONDA_PREFIX + name for name in scan_conda_packages().find_native_closure(roots))}
+    while pending:
+        name = pending.pop()
+        if name not in names:
+            names.add(name)
+            names.update(find_native_packages(name))
+            pending += [item for item in _read_requirements(name) if is_selected(name, item)]
+    return {name: str(get_version(name)) for name in sorted(names)}
+
+
+def has_modules(distribution_name: str) -> bool:
+    """Return False for a distribution that has only programs, data or requirements."""
+    return any(map(_find_module_entries, get_packages(distribution_name)))
+
+
+def _is_loaded(distribution_name: str) -> bool:
+    return any(map(sys.modules.__contains__, get_packages(distribution_name)))
 
 
 @functools.cache
@@ -248,17 +287,8 @@ def refresh_environment() -> None:
 
 
 @functools.cache
-def _compute_environment(packages: frozenset[str]) -> dict[str, str]:
-    pending = [name for package in packages - sys.stdlib_module_names for name in get_providers(package)]
-    roots = [name for package, name in STANDARD_LIBRARY_PACKAGES.items() if package in packages]
-    names = {PYTHON, *(CONDA_PREFIX + name for name in scan_conda_packages().find_native_closure(roots))}
-    while pending:
-        name = pending.pop()
-        if name not in names:
-            names.add(name)
-            names.update(find_native_packages(name))
-            pending += _read_requirements(name)
-    return {name: str(get_version(name)) for name in sorted(names)}
+def _compute_environment(packages: frozenset[str], follows_requirements: bool) -> dict[str, str]:
+    return select_environment(packages, lambda name, requirement: follows_requirements)
 
 
 @functools.cache
@@ -290,14 +320,25 @@ def find_native_packages(distribution_name: str) -> list[str]:
 
 @functools.cache
 def _read_requirements(distribution_name: str) -> list[str]:
-    """Return the installed distributions that `distribution_name` requires without extras."""
+    """Return the installed distributions that `distribution_name` requires, except incidental ones.
+
+    Extras are left out.
+    """
     distributions = _scan_distributions()
     distribution = distributions.get(distribution_name)
     metadata = _read_metadata(distribution, "METADATA") if distribution else ""
-    return [
+    names = (
         normalize_name(name)
         for name, marker in parse_requirements(metadata)
         if normalize_name(name) in distributions and name != "recell" and evaluate_marker(marker)
+    )
+    return [
+        name
+        for name in names
+        if not any(
+            is_incidental_import(*pair)
+            for pair in itertools.product(get_packages(distribution_name), get_packages(name))
+        )
     ]
 
 

@@ -94,7 +94,7 @@ class GroupLibraries:
                 add_import_inputs(find_usage(self.modules).packages, self._group.view)
 
     def observe_task(self) -> list[Observation]:
-        """Return what the task that just ran depends on through libraries, besides its group's versions."""
+        """Return what the task that just ran depends on through libraries."""
         check_mapped_copies()
         check_withheld_flags()
         if late_variables:
@@ -110,9 +110,7 @@ class GroupLibraries:
         return self._observations[key]
 
     def _observe_subjects(self, subjects: frozenset[Subject]) -> list[Observation]:
-        known = {
-            (ObservationKind.DISTRIBUTION, name) for name in (environment.PYTHON, *self._group.environment)
-        }
+        known = {(ObservationKind.DISTRIBUTION, environment.PYTHON)}
         known.update((ObservationKind.LIBRARY_VARIABLES, name) for name in IMPLICIT_VARIABLES)
         observations = LibraryInputs(self._group.view).observe_subjects(subjects - known)
         return [pack_observations(observations)] if observations else []

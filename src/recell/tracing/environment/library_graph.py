@@ -7,14 +7,24 @@ that answer, although only the first asks. The hooks that report here stay activ
 import collections
 import functools
 import sys
-from collections.abc import Container, Iterable, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 from typing import NamedTuple
 
+from recell.fingerprint.conda import CONDA_PREFIX
 from recell.fingerprint.edited_packages import can_have_edits
-from recell.fingerprint.environment import get_environment, get_packages, get_providers
+from recell.fingerprint.environment import (
+    get_conda_prefixes,
+    get_environment,
+    get_packages,
+    get_providers,
+    has_modules,
+    select_environment,
+)
 from recell.fingerprint.modules import is_local_module, is_user_module
 from recell.formats.module_names import get_package
 from recell.formats.trace import ObservationKind
+from recell.libraries.incidental_imports import is_incidental_import
+from recell.libraries.packages import is_audited
 
 Subject = tuple[ObservationKind, str]
 
@@ -41,10 +51,16 @@ _INCIDENTAL_IMPORTERS = frozenset(
     }
 )
 _SHELL_PACKAGES = frozenset({"IPython", "ipykernel", "matplotlib_inline"})
+# Work that reaches none of these, and only audited packages, cannot get a time zone from a cache.
+_TIME_ZONE_PACKAGES = frozenset({"datetime", "dateutil", "pandas", "pyarrow", "pytz", "zoneinfo"})
 
 
 class Usage(NamedTuple):
-    """`packages` are the loaded libraries that work can reach, and `local_modules` their local plugins."""
+    """`packages` are the loaded libraries that work can reach, and `local_modules` their local plugins.
+
+    `subjects` are the inputs of the work. Unlike `packages`, they leave out a declared requirement that no
+    library of the work has imported.
+    """
 
     subjects: frozenset[Subject]
     packages: frozenset[str]
@@ -59,6 +75,25 @@ _imports_by_unit: dict[str, set[str]] = {}
 _subjects_by_unit: dict[str, set[Subject]] = {}
 _separate_subpackages: set[str] = set()
 _usages: dict[frozenset[str], Usage] = {}
+# The packages that have loaded native code, or were imported before the hooks were installed.
+_opaque_packages: set[str] = set()
+# The distributions with time zone data, once this process has loaded a zone.
+_time_zone_distributions: list[str] = []
+
+
+def add_opaque_package(package: str) -> None:
+    """Record that `package` may use its declared requirements without an observable import."""
+    if package not in _opaque_packages:
+        _opaque_packages.add(package)
+        _usages.clear()
+
+
+def add_time_zone_data() -> list[str]:
+    """Record that a time zone is loaded, which later work gets from a cache. Return its distributions."""
+    if not _time_zone_distributions:
+        _time_zone_distributions[:] = ["tzdata", *([f"{CONDA_PREFIX}tzdata"] if get_conda_prefixes() else [])]
+        _usages.clear()
+    return _time_zone_distributions
 
 
 def add_module(name: str, is_package_executing: bool) -> None:
@@ -153,12 +188,33 @@ def resolve_providers(subjects: Iterable[Subject]) -> Iterator[Subject]:
 
 
 def _compute_usage(module_names: frozenset[str]) -> Usage:
+    reachable = _follow_imports(module_names, get_environment)
+    used = _follow_imports(module_names, lambda names: select_environment(names, _is_use_unobservable))
+    packages = used.packages.union(map(get_package, module_names))
+    has_time_zones = any(
+        package in _TIME_ZONE_PACKAGES or not is_audited(package) for package in packages
+    )
+    names = _time_zone_distributions if has_time_zones else ()
+    return reachable._replace(
+        subjects=used.subjects.union((ObservationKind.DISTRIBUTION, name) for name in names)
+    )
+
+
+def _is_use_unobservable(distribution_name: str, requirement: str) -> bool:
+    """Return whether `distribution_name` may use `requirement` although no import of it was observed."""
+    loaded_packages = get_packages(distribution_name) & sys.modules.keys()
+    return not (loaded_packages and _opaque_packages.isdisjoint(loaded_packages) and has_modules(requirement))
+
+
+def _follow_imports(
+    module_names: frozenset[str], find_environment: Callable[[set[str]], dict[str, str]]
+) -> Usage:
     subjects: set[Subject] = set()
     names, visited = set(module_names), set[str]()
     while True:
         named_units = set(map(_get_unit, names))
         packages = {*map(get_package, named_units)} - VERSIONLESS_PACKAGES
-        environment = get_environment(named_units)
+        environment = find_environment(named_units)
         required = {package for name in environment for package in get_packages(name)} & sys.modules.keys()
         units = {*packages, *required, *named_units} - VERSIONLESS_PACKAGES - visited
         if not units:
@@ -193,5 +249,6 @@ def _is_ignored(importing_package: str, package: str) -> bool:
     return (
         package in VERSIONLESS_PACKAGES
         or package in _SHELL_PACKAGES
+        or is_incidental_import(importing_package, package)
         or (package in _INCIDENTAL_PACKAGES and importing_package in _MODULAR_PACKAGES - {package})
     )

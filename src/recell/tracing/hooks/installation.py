@@ -25,6 +25,7 @@ from recell.tracing.environment.library_graph import (
     add_dynamic_import,
     add_library_input,
     add_module,
+    add_opaque_package,
     pending_imports,
 )
 from recell.tracing.environment.library_inputs import LIBRARY_PREFIX, PACKAGE_PREFIX, find_conda_dependencies
@@ -33,6 +34,7 @@ from recell.tracing.environment.preimported_modules import check_preimported_mod
 from recell.tracing.hooks.audit_events import set_audit_handler
 from recell.tracing.hooks.callers import find_caller, get_library_prefixes, is_user_call
 from recell.tracing.hooks.imports import check_shadowed_library
+from recell.tracing.hooks.library_data import install_library_data_hooks
 from recell.tracing.hooks.patching import Function, wrap_permanently
 from recell.tracing.locations.path_literals import source_paths
 from recell.tracing.recording.access_log import NoteKind
@@ -103,6 +105,9 @@ def install_installation_hooks() -> None:
     wrap_permanently(_XARRAY_PLUGINS, "get_backend", _get_backend)
     wrap_permanently(_XARRAY_PLUGINS, "guess_engine", _guess_engine)
     sys.meta_path.insert(0, _ImportObserver())
+    install_library_data_hooks()
+    for package in set(map(get_package, list(sys.modules))):
+        add_opaque_package(package)
 
 
 class _ImportObserver:
@@ -169,6 +174,7 @@ def _execute_source(original: Function, loader: Any, module: ModuleType, is_comp
 def _execute_extension(original: Function, loader: Any, module: ModuleType) -> None:
     _execute_source(original, loader, module, is_compiled=True)
     package = get_package(loader.name)
+    add_opaque_package(package)
     values = getattr(module, "__dict__", {}).values()
     pending_imports.update((package, value.__name__, True) for value in values if type(value) is ModuleType)
     if package not in NATIVE_VARIABLES:
@@ -212,6 +218,8 @@ def _load_library(original: Function, loader: Any, name: Any, *args: Any, **kwar
         for conda_name in find_conda_dependencies(os.fspath(name)):
             _add_input(ObservationKind.DISTRIBUTION, conda_name)
         caller, is_library = find_caller()
+        if is_library:
+            add_opaque_package(get_package(caller))
         if is_library and (package := get_package(caller)) not in NATIVE_VARIABLES:
             add_library_input(package, ObservationKind.BINARY_VARIABLES, PACKAGE_PREFIX + package)
     return original(loader, name, *args, **kwargs)

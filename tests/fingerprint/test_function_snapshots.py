@@ -171,13 +171,12 @@ def test_components_name_what_changed():
     assert [name for name in first if first[name] != second[name]] == ["threshold"]
 
 
-def test_environment_has_used_distributions_and_their_dependencies():
+def test_environment_has_the_distributions_that_the_code_names():
     assert list(snapshot_cell("import json, pandas\ndef run(): return json.dumps(1)").environment) == [
         "python"
     ]
     environment = snapshot_cell("def run():\n import sklearn.svm").environment
-    assert {"scikit-learn", "scipy", "numpy"} <= environment.keys()
-    assert not {"pytest", "xarray"} & environment.keys()
+    assert {name for name in environment if not name.startswith("conda:")} == {"python", "scikit-learn"}
 
 
 def test_docstring_that_only_a_library_reads_is_part_of_the_identity():

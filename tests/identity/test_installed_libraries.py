@@ -55,22 +55,6 @@ STATE_CHANGES = {
 }
 
 
-@pytest.fixture
-def site_directory(tmp_path, monkeypatch):
-    directory = tmp_path / "site-packages"
-    directory.mkdir()
-    monkeypatch.setenv("PYTHONPATH", str(directory))
-    monkeypatch.setenv("PYTHONDONTWRITEBYTECODE", "1")
-    return directory
-
-
-@pytest.fixture
-def private_cluster(site_directory, create_cluster, monkeypatch):
-    cluster = create_cluster(stores=1, workers=1)
-    monkeypatch.setenv("RECELL_CLUSTER", str(cluster.cluster_file))
-    return cluster
-
-
 def install_compiled_model(site_directory, source):
     (site_directory / "model").mkdir()
     command = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", site_directory / "model/core.so"]

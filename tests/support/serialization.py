@@ -1,5 +1,6 @@
 """Helpers for tests of the serializer."""
 
+import importlib.metadata
 import itertools
 import linecache
 import shutil
@@ -46,6 +47,18 @@ def install_library(directory, name, version, source=""):
     (directory / f"{name}-{version}.dist-info").mkdir(parents=True)
     (directory / f"{name}-{version}.dist-info/RECORD").write_text(f"{name}.py,,\n")
     (directory / f"{name}.py").write_text(source)
+
+
+def override_version(directory, name, version):
+    """Make the installed distribution `name` have `version` for processes with `directory` on their path."""
+    distribution = importlib.metadata.distribution(name)
+    stem = name.lower().replace("-", "_")
+    for previous in directory.glob(f"{stem}-*.dist-info"):
+        shutil.rmtree(previous)
+    (metadata_directory := directory / f"{stem}-{version}.dist-info").mkdir(parents=True)
+    for file_name in ("METADATA", "RECORD", "entry_points.txt", "top_level.txt"):
+        if text := distribution.read_text(file_name):
+            (metadata_directory / file_name).write_text(text)
 
 
 def run_script(project: Project, source: str) -> str:

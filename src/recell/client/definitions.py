@@ -11,7 +11,7 @@ from recell.client.file_view import FileView
 from recell.cluster.catalog_client import CatalogClient
 from recell.execution.messages import TaskGroup
 from recell.fingerprint.edited_packages import hash_environment_edits
-from recell.fingerprint.environment import get_environment, get_worker_environment
+from recell.fingerprint.environment import get_environment, get_worker_environment, join_distribution_names
 from recell.fingerprint.snapshot import FunctionSnapshot, snapshot_function
 from recell.formats.digest import hash_parts
 from recell.formats.errors import SerializationError
@@ -78,7 +78,9 @@ class DefinitionCache:
                 self._file_view.get_task_view()
             )  # Loading the globals may have imported a library that has options.
         # An upload is protected from GC only for the registration that made it.
-        settings = (view, task.version, task.retries, task.timeout, task.cache, self._catalog.session)
+        settings: tuple[object, ...] = (view, task.version, task.retries, task.timeout, task.cache)
+        requirements = get_environment(snapshot.modules)
+        settings += (self._catalog.session, requirements, join_distribution_names())
         if previous and previous.snapshot is snapshot and previous.settings == settings:
             return previous
         capture = Capture(self._file_view.store)
@@ -91,7 +93,8 @@ class DefinitionCache:
             retries=task.retries,
             timeout=task.timeout,
             cache=task.cache and not view.sandbox,
-            library_edits=hash_environment_edits(tuple(get_environment(snapshot.modules))),
+            library_edits=hash_environment_edits(tuple(requirements)),
+            installed_distributions=join_distribution_names(),
             library_settings=snapshot.settings,
             needs_fresh_imports=not all(map(is_session_variable, snapshot.assigned_variables)),
         )

@@ -23,6 +23,7 @@ class TaskGroup(msgspec.Struct, frozen=True, omit_defaults=True):
     `worker_owner` is that of EncodedGroup. If it `is_unstaged`, its tasks change the real files.
     If it `needs_fresh_imports`, a task may set a variable for one, so each gets a process with no library.
     `library_settings` are those of the FunctionSnapshot. `library_edits` has a digest per edited package.
+    `installed_distributions` are the client's, separated by spaces. A worker hides its others from the tasks.
     `force_id` identifies the execution of a `%%recell force` cell, whose nested tasks must not be reused.
     """
 
@@ -41,6 +42,7 @@ class TaskGroup(msgspec.Struct, frozen=True, omit_defaults=True):
     needs_fresh_imports: bool = False
     library_settings: bytes = b""
     library_edits: dict[str, bytes] = {}
+    installed_distributions: str = ""
     force_id: bytes = b""
 
 

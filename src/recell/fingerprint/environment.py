@@ -46,6 +46,9 @@ class _Distribution(NamedTuple):
 _replaced_distributions: dict[str, _Distribution] = {}
 # Those of the library directories when they were last scanned.
 _scanned_modification_times: list[int] = []
+# What `exclude_distributions` has excluded: the distributions and their top-level modules.
+_hidden_distributions: set[str] = set()
+hidden_packages: set[str] = set()
 
 
 @functools.cache
@@ -78,7 +81,7 @@ def get_environment(module_names: Iterable[str]) -> dict[str, str]:
 
 
 def get_direct_environment(module_names: Iterable[str]) -> dict[str, str]:
-    """As `get_environment`, without the requirements. Work observes those that it uses."""
+    """As `get_environment`, without the requirements."""
     return dict(_compute_environment(frozenset(map(get_package, module_names)), follows_requirements=False))
 
 
@@ -197,6 +200,44 @@ def get_installed_versions() -> dict[str, str]:
 
 
 @functools.cache
+def join_distribution_names() -> str:
+    """Return the names of the installed distributions, separated by spaces."""
+    return " ".join(sorted(_scan_distributions()))
+
+
+@functools.lru_cache(maxsize=256)
+def find_extra_distributions(client_names: str, module_names: tuple[str, ...]) -> frozenset[str]:
+    """Return the distributions that are not in a client's `join_distribution_names`.
+
+    Those that `module_names` require are left out, because a task that names them could only fail otherwise.
+    """
+    names = _scan_distributions().keys() - client_names.split() if client_names else set()
+    return frozenset(names and names - get_environment(module_names).keys())
+
+
+def exclude_distributions(names: Iterable[str]) -> set[str]:
+    """Treat `names` as not installed from now on, and return the metadata directories of those excluded.
+
+    One stays if it is imported, is found through a .pth file, or shares a package with one that stays.
+    """
+    excluded = {
+        name
+        for name in _scan_distributions().keys() & names
+        if not _is_loaded(name) and ".pth," not in _read_metadata(_scan_distributions()[name], "RECORD")
+    }
+    while excluded:
+        packages = set().union(*map(get_packages, _scan_distributions().keys() - excluded))
+        if not (sharing := {name for name in excluded if not packages.isdisjoint(get_packages(name))}):
+            break
+        excluded -= sharing
+    metadata_directories = set(map(get_metadata_directory, excluded))
+    hidden_packages.update(*map(get_packages, excluded))
+    _hidden_distributions.update(excluded)
+    refresh_environment()
+    return metadata_directories
+
+
+@functools.cache
 def get_conda_prefixes() -> tuple[str, ...]:
     """Return the conda environments that hold the library directories. A venv can be based on one."""
     matches = (
@@ -284,6 +325,8 @@ def refresh_environment() -> None:
     _compute_environment.cache_clear()
     _read_requirements.cache_clear()
     _read_entry_points.cache_clear()
+    join_distribution_names.cache_clear()
+    find_extra_distributions.cache_clear()
 
 
 @functools.cache
@@ -301,7 +344,8 @@ def _scan_distributions() -> dict[str, _Distribution]:
             if entry.endswith(_METADATA_SUFFIXES):
                 name, version, *_ = *entry.rpartition(".")[0].split("-"), "unknown"
                 distribution = _Distribution(version, os.path.join(directory, entry))
-                distributions.setdefault(normalize_name(name), distribution)
+                if normalize_name(name) not in _hidden_distributions:
+                    distributions.setdefault(normalize_name(name), distribution)
     return distributions | _replaced_distributions
 
 
@@ -365,7 +409,7 @@ def _index_directory(directory: str, modification_time: int) -> dict[str, list[s
 
 
 def _find_module_entries(package: str) -> list[str]:
-    for directory in get_library_directories()[:-1]:
+    for directory in () if package in hidden_packages else get_library_directories()[:-1]:
         with contextlib.suppress(OSError):
             if entries := _index_directory(directory, stat_untraced(directory).st_mtime_ns).get(package):
                 return entries

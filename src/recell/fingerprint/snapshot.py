@@ -19,7 +19,7 @@ from recell.fingerprint.custom_serializers import get_custom_serializers, instal
 from recell.fingerprint.definitions import clear_definitions
 from recell.fingerprint.edited_packages import hash_environment_edits
 from recell.fingerprint.encoder import Encoder
-from recell.fingerprint.environment import get_environment
+from recell.fingerprint.environment import PYTHON_VERSION, get_direct_environment, get_environment
 from recell.fingerprint.library_objects import list_settings
 from recell.fingerprint.locators import Locator
 from recell.fingerprint.mapped_copies import reset_mapped_copies
@@ -53,7 +53,7 @@ from recell.formats.system_calls import create_anonymous_file
 from recell.libraries.formulas import list_fallback_names
 
 # Part of every function's identity. Increment it when equal encodings stop meaning equal behaviour.
-FINGERPRINT_VERSION = 2
+FINGERPRINT_VERSION = 3
 
 _MIN_MAPPED_SIZE = 1024 * 1024
 
@@ -61,7 +61,8 @@ _MIN_MAPPED_SIZE = 1024 * 1024
 class FunctionSnapshot(msgspec.Struct, frozen=True):
     """A callable with everything that it reaches, as of one moment.
 
-    `identity` covers code, the used parts of captured values, and `environment`; `digest` all of them.
+    `identity` covers code, the used parts of captured values, and Python's version; `digest` all of them.
+    `environment` has the distributions that the code names. Each task observes the versions that it uses.
     `payload` owns its bytes, and has those values whole, and source positions.
     `components` has a digest per global and function, to explain a changed identity.
     `modules` are the libraries that the callable uses, and `scopes` the live globals of its user code.
@@ -108,12 +109,12 @@ def snapshot_function(
     encoder = _encode_function(function, roots or {})
     findings = encoder.findings
     modules = sorted(name for name in findings.modules if not is_user_module(name))
-    environment = get_environment(modules)
-    settings, setting_digests = pack_settings(list_settings(modules, environment), findings)
+    environment, requirements = get_direct_environment(modules), get_environment(modules)
+    settings, setting_digests = pack_settings(list_settings(modules, requirements), findings)
 
     def hash_encoding(source: Encoder) -> Digest:
         return hash_parts(
-            msgspec.msgpack.encode((FINGERPRINT_VERSION, environment)),
+            msgspec.msgpack.encode((FINGERPRINT_VERSION, PYTHON_VERSION)),
             source.compute_digest(),
             *(name.encode() + digest for name, digest in setting_digests.items()),
         )
@@ -128,7 +129,7 @@ def snapshot_function(
         or findings.indexes
     )
     trailer = _Trailer(is_stateful, encode_sidecar(findings, []), get_custom_serializers(), has_plain_state)
-    trailer.edits = b"".join(hash_environment_edits(tuple(environment)).values())
+    trailer.edits = b"".join(hash_environment_edits(tuple(requirements)).values())
     trailer.preimported_paths = {
         name: os.fsencode(path) for name, path in preimported_paths.copy().items() if name in findings.modules
     }
@@ -136,6 +137,8 @@ def snapshot_function(
         trailer.preimported_names = {name: list_unchanged_modules(name) for name in list(preimported_paths)}
     settings, trailer.encrypted_settings = split_settings(settings)
     trailer_data = msgspec.msgpack.encode(trailer)
+    if previous and previous.environment != environment:
+        previous = None
     if previous and (previous.digest, previous.payload.frames[-1]) == (digest, trailer_data):
         return previous
     parts_encoder = _encode_used_parts(function, encoder)

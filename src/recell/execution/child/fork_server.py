@@ -21,6 +21,7 @@ import msgspec
 from recell.execution.child import channel
 from recell.execution.child.descendants import kill_descendants, mark_task_process
 from recell.execution.child.distributed_locks import redirect_locks
+from recell.execution.child.hidden_distributions import hide_distributions
 from recell.execution.child.libraries import cache_library_states
 from recell.execution.child.patching_imports import watch_import
 from recell.execution.child.task_loop import serve_batches
@@ -206,5 +207,7 @@ def run_fork_server(descriptor: int, supervisor_count: int, scratch_directory: s
 
 
 if __name__ == "__main__":
+    hide_distributions(sys.argv[4:])
+    del sys.argv[4:]
     call_with_large_stack(run_fork_server, int(sys.argv[1]), int(sys.argv[2]), sys.argv[3])
     os._exit(0)

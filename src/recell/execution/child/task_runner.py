@@ -18,6 +18,7 @@ from recell.execution.child.descendants import SurvivorSearch
 from recell.execution.child.failures import describe_failure, name_system_error
 from recell.execution.child.file_references import TaskFileResolver, observe_file_references
 from recell.execution.child.file_retention import OpenFiles, release_files
+from recell.execution.child.hidden_distributions import observe_hidden_searches
 from recell.execution.child.libraries import switch_library_view
 from recell.execution.child.origins import select_absent_inputs
 from recell.execution.child.output import OutputCapture
@@ -179,6 +180,7 @@ class TaskRunner:
                 self.setup_end_time = start_time
             if tracer.log:
                 details.observations += observe_job_variables(tracer.log, group.view)
+                details.observations += observe_hidden_searches(tracer.log, group.view)
             details.observations += self._state.libraries.observe_task()
             serialized = self._files.serialize_result(value, tracer.log, details)
             details.observations += observe_serialized_arguments(group.view.environ)

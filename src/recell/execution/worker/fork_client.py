@@ -33,7 +33,13 @@ class ForkClient:
     Processes with fewer than `min_module_count` preloaded modules are replaced.
     """
 
-    def __init__(self, supervisor_count: int, scratch_directory: str, environ: dict[str, str]) -> None:
+    def __init__(
+        self,
+        supervisor_count: int,
+        scratch_directory: str,
+        environ: dict[str, str],
+        hidden_distributions: Iterable[str] = (),
+    ) -> None:
         self.modules: set[str] = set()
         self.import_order: list[str] = []
         self.is_running = True
@@ -43,7 +49,7 @@ class ForkClient:
         self._exits: dict[int, asyncio.Future[channel.Exited]] = {}
         self._sender = ThreadPoolExecutor(1, "fork-client")
         self._connection, remote = socket.socketpair()
-        arguments = [str(remote.fileno()), str(supervisor_count), scratch_directory]
+        arguments = [str(remote.fileno()), str(supervisor_count), scratch_directory, *hidden_distributions]
         with remote:
             self.process = subprocess.Popen(
                 [sys.executable, "-P", "-m", "recell.execution.child.fork_server", *arguments],

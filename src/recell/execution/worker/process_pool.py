@@ -11,6 +11,7 @@ from recell.execution.protocol import GroupId
 from recell.execution.worker.fork_client import ForkClient
 from recell.execution.worker.preload_history import select_self_contained
 from recell.execution.worker.task_process import TaskProcess
+from recell.fingerprint.environment import find_extra_distributions
 from recell.formats.module_names import get_package
 from recell.libraries.packages import SELF_CONTAINED_PACKAGES
 
@@ -27,6 +28,7 @@ class _ServerKey(NamedTuple):
     variables: frozenset[tuple[str, str | None]] = frozenset()
     packages: frozenset[str] = frozenset()
     can_preload: bool = True
+    hidden_distributions: frozenset[str] = frozenset()
 
 
 _logger = logging.getLogger(__name__)
@@ -36,7 +38,8 @@ class ProcessPool:
     """A process that a task made unusable is replaced by a fresh fork. Its imports are preloaded first.
 
     Libraries read environment variables while they are imported. Clients that differ in such a variable
-    get separate fork servers. So do groups with different libraries, once one library has patched another.
+    get separate fork servers. So do groups with different libraries, once one library has patched another,
+    and clients that lack different distributions of the worker's.
     A library whose import starts a thread is not preloaded.
     """
 
@@ -175,7 +178,10 @@ class ProcessPool:
         overrides = frozenset(item for item in values.items() if item[1] != self._environ.get(item[0]))
         packages = map(get_package, group.preload_modules if self._patching_packages else ())
         return _ServerKey(
-            overrides, frozenset(packages) - SELF_CONTAINED_PACKAGES, not group.needs_fresh_imports
+            overrides,
+            frozenset(packages) - SELF_CONTAINED_PACKAGES,
+            not group.needs_fresh_imports,
+            find_extra_distributions(group.installed_distributions, tuple(group.preload_modules)),
         )
 
     def _use_server(self, key: _ServerKey) -> ForkClient:
@@ -198,7 +204,7 @@ class ProcessPool:
     def _start_server(self, key: _ServerKey) -> ForkClient:
         variables = {**self._environ, **dict(key.variables)}
         environ = {name: value for name, value in variables.items() if value is not None}
-        return ForkClient(self._slot_count, self._scratch_directory, environ)
+        return ForkClient(self._slot_count, self._scratch_directory, environ, key.hidden_distributions)
 
     def _retire_server(self, key: _ServerKey) -> None:
         self._replaced.append(server := self._servers.pop(key))

@@ -191,9 +191,7 @@ def _compute_usage(module_names: frozenset[str]) -> Usage:
     reachable = _follow_imports(module_names, get_environment)
     used = _follow_imports(module_names, lambda names: select_environment(names, _is_use_unobservable))
     packages = used.packages.union(map(get_package, module_names))
-    has_time_zones = any(
-        package in _TIME_ZONE_PACKAGES or not is_audited(package) for package in packages
-    )
+    has_time_zones = any(package in _TIME_ZONE_PACKAGES or not is_audited(package) for package in packages)
     names = _time_zone_distributions if has_time_zones else ()
     return reachable._replace(
         subjects=used.subjects.union((ObservationKind.DISTRIBUTION, name) for name in names)

@@ -237,7 +237,10 @@ def find_required_versions(changes: Iterable[Observation]) -> dict[str, str]:
     names = set()
     packed = (item for item in changes if item.kind is ObservationKind.LIBRARIES)
     for item in (member for change in packed for member in unpack_observations(change)):
-        if item.kind is ObservationKind.DISTRIBUTION:
+        # A worker that hides a distribution has observed its absence.
+        if item.kind is ObservationKind.DISTRIBUTION and (
+            item.state or environment.get_version(item.subject)
+        ):
             names.add(item.subject)
         elif item.kind is ObservationKind.MODULE:
             names.update(environment.get_providers(item.subject))

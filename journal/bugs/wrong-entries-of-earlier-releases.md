@@ -14,3 +14,22 @@ recognized. `show`, `diff`, `export`, `import`, `load_checkpoint`, `--from-cell`
 **Tests.** `tests/compatibility/test_earlier_formats.py`.
 
 **Cost.** Every cell and task executes once more after the upgrade, unless `--from-cell` continues the old checkpoint.
+
+## Again for 0.3.0
+
+0.3.0 did not observe the date, standard input, Dask's `pool`, or a `globals()` lookup after a long loop. The first plan kept its results, and told users to invalidate such cells.
+
+**Evidence.** 0.3.0 ran a notebook of seven cells, and this release ran it again on that store with other text piped in. It restored all seven, and printed the old text. The record of the cell with
+`date.today()` has a read of `datetime`, the variable `TZ` and the Python version, as would one with `date(2000, 1, 1)`. A task that calls `np.datetime64` on a file's content has that file and numpy as inputs,
+whether the file says `today` or `2000-01-01`. An entry has no time of its own either.
+
+| Option | Outcome |
+| --- | --- |
+| Keep the entries, with advice in the changelog | Wrong answers by default. |
+| Reject only work whose code names a clock, `stdin`, `pool` or `globals` | Not built. It proves nothing: the name can come from an argument, a file or a library, as in that task. What remains provably safe uses no library and no input, and is cheap. |
+| Change only the cells' version | The cell executes, and reuses its stale task. |
+| Give a replay under `--from-cell` the old task fingerprints | Not built. The encoding of a function has changed too, so the old one would have to stay in the code. |
+| Change both versions | Chosen. |
+
+Checkpoints open as before, and the saved Dask blocks of their arrays are found through the checkpoint, not by fingerprint. Saved digests of input files stay valid. A replay under `--from-cell`
+executes its tasks again and compares their results, as for 0.2.0. A partner who lacks the inputs of a 0.3.0 bundle needs `--from-cell`, or a new export.

@@ -55,7 +55,7 @@ def test_bundle_imports(fixture_path, cluster):
 
 
 def test_early_release_is_continued_with_a_notice_but_not_reused(fixture_path, create_cluster, tmp_path):
-    if fixture_path.name not in ("0.1.0", "0.2.0"):
+    if fixture_path.name not in ("0.1.0", "0.2.0", "0.3.0"):
         pytest.skip("this release has the present fingerprint versions")
     cluster, notice = create_cluster(stores=1, workers=1), "predate the fixes"
     assert notice in cluster.run_recell("import", fixture_path / "bundle", "--name", "old").stderr

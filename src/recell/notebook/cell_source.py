@@ -11,7 +11,7 @@ import warnings
 from recell.formats.digest import Digest, hash_parts
 from recell.formats.module_names import get_package
 
-CELL_VERSION = 3
+CELL_VERSION = 4
 _KEY_VERSION = b"cell-%d" % CELL_VERSION
 # Cell magics whose body is Python.
 _PYTHON_CELL_MAGIC = re.compile(r"\s*(%%(?:time|timeit|capture|prun)\b.*)\n?")

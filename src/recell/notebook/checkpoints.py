@@ -16,6 +16,7 @@ from recell.formats.entry import EntryKind
 from recell.formats.errors import ContentMissingError, InvalidInputError
 from recell.formats.records import load_record, load_records
 from recell.notebook.cell_index import SavedCell
+from recell.notebook.cell_source import CELL_VERSION
 from recell.notebook.records import CellRecord, NotebookSource
 from recell.notebook.state import Origin, State
 
@@ -88,9 +89,9 @@ class StoredCheckpoint:
 
 def report_early_release(name: str, records: Iterable[CellRecord]) -> None:
     """Print a notice to stderr if a release with known wrong answers saved one of the `records`."""
-    if not all(record.cell_version for record in records):
+    if any(record.cell_version < CELL_VERSION for record in records):
         print(
-            f"recell: {name} has cells that predate the fixes of wrong and stale answers in 0.3.0; "
+            f"recell: {name} has cells that predate the fixes of wrong and stale answers in this release; "
             "`recell run` without --from-cell executes them again",
             file=sys.stderr,
         )

@@ -20,6 +20,7 @@ from recell.formats.records import load_record
 from recell.formats.task_tree import TaskTable
 from recell.formats.trace import EffectKind, Effects, Observation, ObservationKind
 from recell.notebook.cell_sequence import CellSequence, Step
+from recell.notebook.cell_source import CELL_VERSION
 from recell.notebook.dependencies import join_phrases
 from recell.notebook.process.background_work import BackgroundWork
 from recell.notebook.read_handles import add_handles
@@ -117,11 +118,11 @@ def isolate_imports(
 def _check_recomputed_results(sequence: CellSequence, step: Step, tasks: TaskLog) -> None:
     """Raise ReplayError if an unsaved object may have other task results than in the saved execution.
 
-    A replay executes the tasks that failed or were volatile again. It also executes those of a record without
-    `cell_version`, which had other fingerprints.
+    A replay executes the tasks that failed or were volatile again. It also executes those of a record with an
+    earlier `cell_version`, which had other fingerprints.
     """
     record, names = step.cell.record, {batch.name for batch in tasks.batches}
-    if record.cell_version:
+    if is_current := record.cell_version == CELL_VERSION:
         reasons = (
             record.volatile_reasons + tasks.list_task_reasons() if record.has_values_without_content() else []
         )
@@ -138,7 +139,7 @@ def _check_recomputed_results(sequence: CellSequence, step: Step, tasks: TaskLog
             if batch.name == name and index not in batch.errors  # A table has no row for a failed task.
         ]
         if expected != results:
-            source = "were saved" if record.cell_version else "an earlier release saved"
+            source = "were saved" if is_current else "an earlier release saved"
             reason = f"task {name} gives other results than those that {source}"
             raise ReplayError(reason, [step.origin])
 

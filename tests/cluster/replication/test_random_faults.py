@@ -25,8 +25,6 @@ DEFECTS = {
     "empty disks trusted": (planner._EpochPlanner, "_remove_lost_disks", lambda self, nodes: nodes),
     "stale records merged": (Holdings, "_erase_record_pages", lambda *arguments: iter(())),
 }
-# Few seeds detect these defects, so the search starts with one that does.
-FIRST_SEEDS = {"no fence": 60, "no epoch check on reads": 5}
 
 
 @pytest.mark.parametrize("seed", range(24))
@@ -48,7 +46,7 @@ def test_seed_determines_the_history():
 def test_simulation_detects_a_seeded_defect(monkeypatch, defect):
     monkeypatch.setattr(*DEFECTS[defect])
     violations = []
-    for seed in dict.fromkeys([FIRST_SEEDS.get(defect, 0), *range(60)]):
+    for seed in range(60):
         try:
             run_simulation(simulate_faults(seed))
         except* AssertionError as group:

@@ -12,7 +12,7 @@ from recell.cluster.store_client import StoreClient
 from recell.formats.blob import Blob, create_node, decode_blob, encode_blob
 from recell.formats.entry import Entry, EntryKind, make_key
 from recell.formats.errors import ClusterUnavailableError, InvalidInputError
-from tests.support.simulation.cluster import SimulatedCluster
+from tests.support.simulation.cluster import SimulatedCluster, SimulatedNode
 from tests.support.simulation.faults import FaultInjector
 from tests.support.simulation.linearizability import Operation, find_violation
 from tests.support.simulation.loop import get_time, run_simulation
@@ -38,6 +38,36 @@ def check_replicas_equal(cluster: SimulatedCluster) -> None:
             for e in engines
         ]
         assert states.count(states[0]) == placement.replica_count, f"the replicas of partition {index} differ"
+
+
+class EpochMonitor:
+    """Checks that a node stores only the records that the primary of its current epoch has stored.
+
+    A write of an ended epoch rarely changes an answer, so the clients' histories seldom reveal one.
+    """
+
+    def __init__(self) -> None:
+        self.violations: list[str] = []
+        self._proposals: set[tuple[int, bytes, bytes]] = set()
+
+    def monitor_node(self, node: SimulatedNode) -> tuple[()]:
+        """Observe the current boot of `node`. This is an `add_services` function that adds no service."""
+        store, engine = node.store, node.storage.engine
+        put_records = engine.put_records
+
+        def check_and_put_records(records) -> None:
+            for key, record in (records := list(records)):
+                partition = store.placement.partitions[store.placement.get_indexes([key])[0]]
+                if store.is_primary(key):
+                    self._proposals.add((partition.epoch, key, record))
+                elif (partition.epoch, key, record) not in self._proposals:
+                    self.violations.append(
+                        f"{node.id} stored {key.hex()} from before epoch {partition.epoch}"
+                    )
+            put_records(records)
+
+        engine.put_records = check_and_put_records
+        return ()
 
 
 class StoreWorkload:
@@ -157,7 +187,10 @@ class StoreWorkload:
 async def simulate_faults(seed: int, *, has_slow_nodes: bool = False) -> StoreWorkload:
     """Run one seed. Raises AssertionError on a violation, or TimeoutError if the cluster does not recover."""
     store_count, replica_count = [(3, 2), (4, 2), (3, 2), (5, 3), (2, 2), (6, 2)][seed % 6]
-    async with SimulatedCluster(seed, store_count, replica_count) as cluster:
+    monitor = EpochMonitor()
+    async with SimulatedCluster(
+        seed, store_count, replica_count, add_services=monitor.monitor_node
+    ) as cluster:
         workload, injector = StoreWorkload(cluster), FaultInjector(cluster)
         # Two clients share the partitions of a store node's host, and one never updates its routing table.
         admin, *clients = [await cluster.connect_client(host) for host in ("", "", "store-0", "store-1")]
@@ -174,6 +207,7 @@ async def simulate_faults(seed: int, *, has_slow_nodes: bool = False) -> StoreWo
             await asyncio.sleep(3)
             await cluster.recover()
             await workload.check_final_state(admin)
+            assert not monitor.violations, monitor.violations[0]
         except Exception as error:
             error.add_note("\n".join([f"seed {seed}; faults:", *injector.log]))
             raise

@@ -18,6 +18,7 @@ from recell.cluster.placement import Member, ObjectName, Placement, RoutingTable
 from recell.cluster.replication.backfill import Backfill
 from recell.cluster.replication.backup import Backup
 from recell.cluster.replication.disk_generation import DiskGeneration
+from recell.cluster.replication.disk_marks import DiskMarks
 from recell.cluster.replication.election import Election
 from recell.cluster.replication.heartbeats import log_until_joined, send_heartbeats
 from recell.cluster.replication.holdings import claim_disk
@@ -73,14 +74,15 @@ class StoreService:
         initial = create_placement(config.partition_count, config.replicas)
         self._tracker = tracker = PlacementTracker(node.id, member, initial, coordinator, engine)
         self._peers = peers = Peers(tracker, create_pool(), create_pool())
-        self._replicator = replicator = Replicator(tracker, storage, peers)
+        self._marks = marks = DiskMarks(tracker, engine)
+        self._replicator = replicator = Replicator(tracker, storage, peers, marks)
         self._reconciler = Reconciler(tracker, storage, peers, replicator)
         self._primary = Primary(tracker, storage, replicator, self._reconciler)
         self._backfill = Backfill(
             tracker, engine, peers, replicator, self._reconciler, lambda: self._primary.request_count
         )
         self._election = Election(tracker, coordinator, peers, [seed.id for seed in config.store_nodes])
-        self._generation = DiskGeneration(tracker, storage, peers)
+        self._generation = DiskGeneration(tracker, storage, peers, marks)
         self._generation.is_disk_salvaged |= accepts_any_disk
         self._join_wait_reason = ""
         self._loop_monitor = LoopMonitor(get_cpu_time)
@@ -125,7 +127,7 @@ class StoreService:
         server.register(messages.CHANGE_MEMBER, self._change_member, ("admin", "store"))
         server.register(REPAIR_BLOBS, lambda digests, _: primary.repair_blobs(digests), PEER_ROLES)
         server.register(OPEN_RELAY, self._open_relay)
-        Backup(self._tracker, self.storage).register(server)
+        Backup(self._tracker, self.storage, self._marks).register(server)
         self._election.register(server)
         self._generation.register(server)
 

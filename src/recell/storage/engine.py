@@ -37,6 +37,8 @@ PACK_SIZE = 64 * 1024 * 1024
 RESERVED_BYTES = 4 * PACK_SIZE
 SCAN_LIMIT = 1024
 
+_COMMIT_COUNT_KEY = METADATA_PREFIX + b"commit_count"
+
 _logger = logging.getLogger(__name__)
 
 
@@ -47,6 +49,7 @@ class PendingGroup:
     start: LogPosition
     size: int = GROUP_HEADER_SIZE
     write_position: int = 0
+    commit_count: int = 0
     buffers: list[Buffer] = dataclasses.field(default_factory=list)
     blobs: dict[Digest, Blob] = dataclasses.field(default_factory=dict)
 
@@ -82,7 +85,10 @@ class StorageEngine:
         self._sealed_group: PendingGroup | None = None
         self._is_pack_ending = False
         self._damaged_packs: set[int] = set()
-        (disk_id,) = self.table.get([DISK_ID_KEY])
+        disk_id, commit_count = self.table.get([DISK_ID_KEY, _COMMIT_COUNT_KEY])
+        # The number of groups that were sealed while `is_counting_commits`. An older copy has a lower one.
+        self.durable_commit_count = int(commit_count or 0)
+        self.is_counting_commits = False
         self.disk_id = disk_id.decode() if disk_id else create_disk_id()
         if not disk_id:
             self._write_disk_id()
@@ -279,6 +285,7 @@ class StorageEngine:
         assert group is not None
         self.table.mark_durable(LogPosition(group.start.pack, group.start.offset + group.size))
         self.durable_position = group.write_position
+        self.durable_commit_count = group.commit_count
 
     def commit(self) -> None:
         """Block until every write is durable."""
@@ -288,6 +295,9 @@ class StorageEngine:
 
     def _seal_group(self) -> PendingGroup:
         group = self._open_group
+        group.commit_count = self.durable_commit_count + self.is_counting_commits
+        if self.is_counting_commits:
+            self.table.apply({_COMMIT_COUNT_KEY: b"%d" % group.commit_count})
         link = {LOG_POSITION_KEY: LOG_POSITION.pack(*self.table.durable_position)}
         group.buffers = encode_group(group.start, group.buffers, self.table.seal_changes() | link)
         group.size = sum(map(len, group.buffers))

@@ -129,9 +129,6 @@ async def test_old_disk_does_not_serve_while_its_partner_waits_for_a_dead_node(d
             assert await client.lookup([key]) == [[FIRST_ENTRY]]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the old disk has joined, and counts as current"
-)
 @simulated
 async def test_old_disk_does_not_serve_if_its_partner_fails_before_the_recovery_ends(stalled_backfill):
     async with SimulatedCluster(partition_count=16) as cluster:
@@ -144,7 +141,6 @@ async def test_old_disk_does_not_serve_if_its_partner_fails_before_the_recovery_
             assert await client.lookup([key]) == [[FIRST_ENTRY]]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the old disk replaces the evicted partner")
 @simulated
 async def test_old_disk_does_not_replace_a_slow_partner(stalled_backfill, monkeypatch):
     async with SimulatedCluster(partition_count=16) as cluster:
@@ -159,6 +155,100 @@ async def test_old_disk_does_not_replace_a_slow_partner(stalled_backfill, monkey
         await wait_until(lambda: cluster.placement.is_clean, timeout=120)
         await cluster.recover()
         assert await client.lookup([key]) == [[FIRST_ENTRY]]
+
+
+async def publish_after_replica_copy(cluster, replica_index):
+    """Return a client, the replicas of KEY with the copied one first, and its disk from before the entry."""
+    client = await cluster.connect_client()
+    await asyncio.sleep(5)
+    replicas = cluster.get_replicas(KEY)
+    replicas.insert(0, replicas.pop(replica_index))
+    old_disk = replicas[0].copy_disk()
+    await client.publish([(KEY, FIRST_ENTRY)])
+    return client, replicas, old_disk
+
+
+async def check_entry_survives(cluster, client, monkeypatch):
+    with contextlib.suppress(ClusterUnavailableError):
+        assert await client.lookup([KEY]) == [[FIRST_ENTRY]]
+    monkeypatch.undo()  # Resumes the backfill.
+    await cluster.recover()
+    assert await client.lookup([KEY]) == [[FIRST_ENTRY]]
+
+
+@pytest.mark.parametrize(("replica_count", "replica_index"), [(2, 0), (2, 1), (3, 0), (3, 1), (3, 2)])
+@simulated
+async def test_each_replica_recognizes_a_copy_that_lacks_the_last_write(
+    stalled_backfill, monkeypatch, replica_count, replica_index
+):
+    async with SimulatedCluster(store_count=2 * replica_count, replica_count=replica_count) as cluster:
+        client, (outdated, *others, partner), old_disk = await publish_after_replica_copy(
+            cluster, replica_index
+        )
+        for node in others:
+            node.crash()
+        restart_with_disk(outdated, old_disk)
+        await wait_until(lambda: outdated.store.get_metrics()["ready"])
+        partner.crash()
+        await check_entry_survives(cluster, client, monkeypatch)
+
+
+@pytest.mark.parametrize("replica_index", [0, 1])
+@pytest.mark.parametrize("does_partner_return", [False, True])
+@simulated
+async def test_partner_that_outlived_a_node_leaves_its_mark_behind(
+    stalled_backfill, monkeypatch, replica_index, does_partner_return
+):
+    """The other nodes keep the mark in memory, and the partner on its disk."""
+    async with SimulatedCluster() as cluster:
+        client, (outdated, partner), old_disk = await publish_after_replica_copy(cluster, replica_index)
+        outdated.crash()
+        await asyncio.sleep(10)
+        for node in cluster.nodes.values() if does_partner_return else [partner]:
+            node.crash()
+        for _ in range(3):  # The writes of a node that has not joined must not raise its mark.
+            restart_with_disk(outdated, old_disk)
+            await asyncio.sleep(0.1)
+        if does_partner_return:
+            for node in cluster.nodes.values():
+                node.start()
+            await wait_until(lambda: outdated.store.get_metrics()["ready"])
+            partner.crash()
+        await check_entry_survives(cluster, client, monkeypatch)
+
+
+@pytest.mark.parametrize("seed", range(4))
+@simulated
+async def test_crash_during_writes_is_no_old_copy(caplog, seed):
+    async with SimulatedCluster(seed) as cluster:
+        client = await cluster.connect_client()
+
+        async def publish_entries():
+            for _ in range(100):
+                await client.publish([(create_key(cluster.random), FIRST_ENTRY)])
+
+        for node in cluster.nodes.values():
+            writers = asyncio.gather(*(publish_entries() for _ in range(3)))
+            await asyncio.sleep(0.1)
+            restart_with_disk(node, node.disk)
+            await writers
+        await cluster.wait_until_stable()
+        assert "outdated disk" not in caplog.text
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the disks equal those of an unconfirmed write")
+@simulated
+async def test_copy_from_just_before_a_power_loss_waits_for_its_partner(stalled_backfill, monkeypatch):
+    async with SimulatedCluster() as cluster:
+        client, (outdated, partner), old_disk = await publish_after_replica_copy(cluster, 0)
+        for node in cluster.nodes.values():
+            node.crash()
+        outdated.disk = old_disk
+        for node in cluster.nodes.values():
+            node.start()
+        await wait_until(lambda: outdated.store.get_metrics()["ready"])
+        partner.crash()
+        await check_entry_survives(cluster, client, monkeypatch)
 
 
 @pytest.mark.parametrize("store_count", [3, 8])

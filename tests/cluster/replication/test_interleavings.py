@@ -76,8 +76,6 @@ async def test_promoted_backup_replicates_an_entry_of_unknown_status_before_reve
         primary.disk, primary.disk_delay = unwritten_disk, 0.001
         primary.start()
         assert read_local_entries(primary) == []
-        await wait_until(lambda: not cluster.placement.members[backup.id].is_up)
-        await client.change_member(backup.id, "remove")  # The primary's disk may be an old copy.
         assert await client.publish([(KEY, SECOND_ENTRY)]) == [[FIRST_ENTRY]]
 
 
@@ -298,7 +296,5 @@ async def test_incomplete_holders_together_rebuild_a_partition(stalled_backfill)
         await client.put_blobs(blobs[1:])
         backup.crash()  # The only complete replica never returns.
         primary.start()
-        await wait_until(lambda: not cluster.placement.members[backup.id].is_up)
-        await client.change_member(backup.id, "remove")
         assert await client.lookup([KEY, later_key]) == [[FIRST_ENTRY], [SECOND_ENTRY]]
         assert await client.get_blobs([blob.digest for blob in blobs]) == blobs

@@ -17,18 +17,18 @@ def list_witnesses(placement: Placement, node_id: NodeId) -> list[NodeId]:
 
 
 def can_trust_disk(
-    placement: Placement, node_id: NodeId, generation: int, running_ids: Collection[NodeId]
+    placement: Placement, node_id: NodeId, generation: int, verifier_ids: Collection[NodeId]
 ) -> bool:
     """Return whether no answer would depend on this node's disk alone, which may be an old copy.
 
-    Each of its replica sets needs another member in `running_ids`, unless the disk's `generation` shows a
-    write after the set ended.
+    Each of its replica sets needs another member in `verifier_ids`, the nodes whose marks of this disk are
+    known, unless the disk's `generation` shows a write after the set ended.
     """
     disk_version = generation >> GENERATION_COUNTER_BITS
     ended_ids = {other for other, version in placement.down_versions.items() if version <= disk_version}
     # With fewer than three members, no entry is served until all are up.
     return len(placement.members) < 3 or all(
-        partners & {*running_ids, *ended_ids} for partners in _list_partners(placement, node_id) if partners
+        partners & {*verifier_ids, *ended_ids} for partners in _list_partners(placement, node_id) if partners
     )
 
 

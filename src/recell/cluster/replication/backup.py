@@ -9,6 +9,7 @@ from typing import TypeVar
 
 from recell.cluster.placement import NodeId, ObjectName
 from recell.cluster.replication import messages
+from recell.cluster.replication.disk_marks import DiskMarks
 from recell.cluster.replication.messages import ReadRequest, ScanRequest, StreamKind, WriteBatch, WriteReceipt
 from recell.cluster.replication.records import Record, get_version
 from recell.cluster.replication.replica_io import apply_blobs, apply_records, verify_blobs
@@ -47,7 +48,8 @@ def scan_versions(engine: StorageEngine, prefixes: range, request: ScanRequest) 
 
 
 class Backup:
-    def __init__(self, tracker: PlacementTracker, storage: AsyncStorage) -> None:
+    def __init__(self, tracker: PlacementTracker, storage: AsyncStorage, marks: DiskMarks) -> None:
+        self._marks = marks
         self._tracker = tracker
         self._storage = storage
         self._engine = storage.engine
@@ -66,10 +68,13 @@ class Backup:
             await self._apply_batch(batch)
             await self._storage.sync()
         await self._require_membership(batch.version)
+        self._marks.record_marks(batch.sender, batch.disk_marks)
         space_error = self._get_space_error(may_use_reserve=False)
         has_reserve = not (space_error and self._get_space_error(may_use_reserve=True))
         found_keys = list(itertools.compress(batch.missed_keys, self._engine.get_records(batch.missed_keys)))
-        return WriteReceipt(self._tracker.placement.version, space_error, has_reserve, found_keys)
+        return WriteReceipt(
+            self._tracker.placement.version, space_error, has_reserve, found_keys, self._marks.own_mark
+        )
 
     def _get_space_error(self, *, may_use_reserve: bool) -> str:
         try:

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from recell.cluster.placement import Member, NodeId, Placement
 from recell.cluster.replication.admission import can_replace_disk, can_trust_disk
-from recell.cluster.replication.messages import Heartbeat
+from recell.cluster.replication.messages import DiskMark, FinalMark, Heartbeat
 
 FAILURE_TIMEOUT = 2.0
 # The timeout for a node whose connection closed, or that stopped renewing the controller lease.
@@ -25,17 +25,21 @@ class FailureDetector:
         self.generations = dict(generations)
         """The highest disk generation that each node has reported."""
         self.heartbeats: dict[NodeId, Heartbeat] = {}
+        self._marks: dict[NodeId, DiskMark] = {}
+        self._final_marks: dict[NodeId, dict[NodeId, FinalMark]] = collections.defaultdict(dict)
         self._controller_id = controller_id
         self._initial_deadline = FAILURE_TIMEOUT + HANDSHAKE_TIME_PER_MEMBER * member_count
         self._deadlines: dict[NodeId, float] = {}
-        # The positions, in the order of arrival, of the first and the last heartbeat of each node's boot.
+        # The positions, in the order of arrival, of the first and the last two heartbeats of each boot.
         self._arrival_numbers = itertools.count()
         self._first_arrivals: dict[NodeId, int] = {}
+        self._previous_arrivals: dict[NodeId, int] = {}
         self._last_arrivals: dict[NodeId, int] = {}
 
     def record_heartbeat(self, heartbeat: Heartbeat, members: Mapping[NodeId, Member]) -> None:
         node_id = heartbeat.node_id
         if _is_from_current_boot(heartbeat, members):
+            self._previous_arrivals[node_id] = self._last_arrivals.get(node_id, -1)
             self._last_arrivals[node_id] = next(self._arrival_numbers)
             previous = self.heartbeats.get(node_id)
             if previous is None or previous.member.boot_id != heartbeat.member.boot_id:
@@ -47,6 +51,7 @@ class FailureDetector:
                 node_id: heartbeat.generation,
             }.items():
                 self.generations[node] = max(self.generations.get(node, 0), generation)
+            self._record_marks(heartbeat)
 
     def suspect_node(self, node_id: NodeId) -> None:
         self._deadlines[node_id] = min(self._get_deadline(node_id), self.time + SUSPECT_TIMEOUT)
@@ -76,6 +81,16 @@ class FailureDetector:
         usable = set(live.values()) - self._select_disconnected(live, members)
         return {node: replace(member, is_up=node in usable) for node, member in assessed.items()}, lost_disks
 
+    def _record_marks(self, heartbeat: Heartbeat) -> None:
+        marks = list(heartbeat.partner_marks.items())
+        for item in heartbeat.final_marks:
+            marks.append((item.node_id, item.mark))
+            known = self._final_marks[item.node_id].get(item.partner_id, item)
+            if item.down_version >= known.down_version:
+                self._final_marks[item.node_id][item.partner_id] = item
+        for node_id, mark in marks:
+            self._marks[node_id] = max(mark, self._marks.get(node_id, mark))
+
     def _assess_disks(
         self, placement: Placement, heartbeats: Mapping[NodeId, Heartbeat]
     ) -> tuple[list[NodeId], set[NodeId]]:
@@ -84,6 +99,7 @@ class FailureDetector:
         is_disk_changed = {
             node_id: item.member.disk_id != members[node_id].disk_id
             or item.generation < self.generations[node_id]
+            or (item.generation, item.commit_count) < self._marks.get(node_id, (0, 0))
             for node_id, item in heartbeats.items()
             if node_id in members and item.member.boot_id != members[node_id].boot_id
         }
@@ -97,9 +113,18 @@ class FailureDetector:
             if is_disk_changed[node_id]:
                 intact_ids = [other for other in running_ids if not is_disk_changed.get(other)]
                 return can_replace_disk(placement, node_id, heartbeats, intact_ids)
-            # A partner that waits with an intact disk corrects nothing.
+            # A partner that waits with an intact disk corrects nothing. A partner's first heartbeat after
+            # this node's may have been delayed, and have marks from before the node's last write.
             partner_ids = [
-                other for other in running_ids if other not in waiting_ids or is_disk_changed[other]
+                other
+                for other in running_ids
+                if self._previous_arrivals[other] > first_arrival
+                and (other not in waiting_ids or is_disk_changed[other])
+            ]
+            partner_ids += [
+                item.partner_id
+                for item in self._final_marks[node_id].values()
+                if item.down_version == placement.down_versions.get(node_id)
             ]
             return can_trust_disk(placement, node_id, heartbeats[node_id].generation, partner_ids)
 

@@ -64,6 +64,9 @@ async def send_heartbeats(
             measure_latencies(),
             engine.files.get_used_bytes(),
             engine.files.get_free_bytes() - RESERVED_BYTES,
+            engine.durable_commit_count,
+            dict(generation.marks.partner_marks),
+            generation.marks.list_final_marks(),
         )
         try:
             reply = await election.send_heartbeat(heartbeat)

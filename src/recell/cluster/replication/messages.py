@@ -1,6 +1,7 @@
 """The RPC methods that store nodes call on each other."""
 
 import enum
+from typing import TypeAlias
 
 import msgspec
 
@@ -13,6 +14,19 @@ from recell.formats.pack import SealedBlob
 from recell.rpc.method import Method
 
 PEER_ROLES = ("store",)
+
+# A disk's durable generation and commit count. A copy from before any later fsync has a lower mark.
+DiskMark: TypeAlias = tuple[int, int]
+
+
+class FinalMark(msgspec.Struct, array_like=True, frozen=True):
+    """A disk of `node_id` that has reached `mark` has all that it committed with `partner_id`."""
+
+    node_id: NodeId
+    partner_id: NodeId
+    down_version: int
+    """The statement holds while `Placement.down_versions` has this value for `node_id`."""
+    mark: DiskMark
 
 
 class StreamKind(enum.IntEnum):
@@ -38,6 +52,8 @@ class WriteBatch(msgspec.Struct, array_like=True):
     """Keys that the primary is about to report as absent."""
     used_digests: list[Digest] = []
     """Blobs whose last-use time the backup sets."""
+    disk_marks: dict[NodeId, DiskMark] = {}
+    """The marks of the other replicas when the batch was sent."""
 
 
 class WriteReceipt(msgspec.Struct, array_like=True):
@@ -49,6 +65,7 @@ class WriteReceipt(msgspec.Struct, array_like=True):
     """Whether a nearly full disk still has room for repairs."""
     found_keys: list[Key] = []
     """Those `missed_keys` that the backup holds."""
+    disk_mark: DiskMark = (0, 0)
 
 
 class ReadRequest(msgspec.Struct, array_like=True):
@@ -109,6 +126,11 @@ class Heartbeat(msgspec.Struct):
     """The size of the sender's packs."""
     available_bytes: int = 0
     """The free space of the sender's disk beyond its reserve. Negative if the disk is nearly full."""
+    commit_count: int = 0
+    """With `generation`, the sender's DiskMark."""
+    partner_marks: dict[NodeId, DiskMark] = {}
+    """The highest mark that the sender has received from each of its partners."""
+    final_marks: list[FinalMark] = []
 
 
 class HeartbeatReply(msgspec.Struct, array_like=True):
@@ -129,8 +151,8 @@ READ_BLOBS = Method("replica.read_blobs", ReadRequest, list[Blob | None])
 SCAN = Method("replica.scan", ScanRequest, dict[ObjectName, bytes])
 # Asks a primary to copy blobs to the replicas that lack them.
 REPAIR_BLOBS = Method("replica.repair_blobs", list[Digest], None)
-# Has the receiver keep the DiskGeneration of a node on its own disk.
-ANNOUNCE_GENERATION = Method("replica.announce_generation", tuple[NodeId, int], None)
+# Has the receiver keep the DiskGeneration of a node on its own disk, and its final marks in memory.
+ANNOUNCE_GENERATION = Method("replica.announce_generation", tuple[NodeId, int, list[FinalMark]], None)
 # Returns whether the receiver is in contact with a controller.
 PROBE = Method("replica.probe", None, bool)
 # Returns early if the controller's placement version exceeds the sender's.

@@ -6,6 +6,7 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import TypeVar, cast
 
 from recell.cluster.placement import NodeId, ObjectName
+from recell.cluster.replication.disk_marks import DiskMarks
 from recell.cluster.replication.messages import WRITE, StreamKind, WriteBatch, WriteReceipt
 from recell.cluster.replication.peers import Peers
 from recell.cluster.replication.records import VERSION, Record, replace_version
@@ -26,7 +27,10 @@ T = TypeVar("T")
 class Replicator:
     """Callers check that this node is the primary, in the same synchronous step as each write."""
 
-    def __init__(self, tracker: PlacementTracker, storage: AsyncStorage, peers: Peers) -> None:
+    def __init__(
+        self, tracker: PlacementTracker, storage: AsyncStorage, peers: Peers, marks: DiskMarks
+    ) -> None:
+        self._marks = marks
         self._tracker = tracker
         self._storage = storage
         self._peers = peers
@@ -117,6 +121,10 @@ class Replicator:
         version, write_number = self._tracker.placement.version, self._write_number
         batches = self._open_batches(kind, indexes)
         await self._storage.sync()
+        if self._tracker.placement.replica_count > 2:
+            await self._verify_receipts(batches, indexes, version)
+        # These carry the disk marks. With one backup, they travel while its fsync is still running.
+        batches += self._open_batches(StreamKind.EPOCH_CHECKS, indexes)
         await self._verify_receipts(batches, indexes, version)
         uncommitted = self._uncommitted
         for name in names:
@@ -186,7 +194,9 @@ class Replicator:
         return stream.open_batch(version)
 
     async def _send_batch(self, node_id: NodeId, batch: WriteBatch) -> WriteReceipt:
+        batch.disk_marks = self._marks.list_outgoing_marks()
         receipt = await self._peers.call(node_id, WRITE, batch, is_bulk=batch.kind == StreamKind.BLOBS)
+        self._marks.record_marks(node_id, {node_id: receipt.disk_mark})
         if receipt.space_error:
             self._full_backups[node_id] = receipt
         else:

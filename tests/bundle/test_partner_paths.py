@@ -5,6 +5,7 @@ import os
 
 import pytest
 
+from recell.tracing.hooks.writers import MIN_PARALLEL_REMOVAL_COUNT
 from tests.bundle.test_assumed_inputs import ABSENT_INPUT, share_notebook
 from tests.bundle.test_secrets import read_bundle
 
@@ -327,6 +328,20 @@ def test_failed_cell_restores_a_large_file_that_it_replaced(author, partner, wri
     assert path.read_bytes() == content and updated_path.read_bytes() == content + b"a"
     partner.run([setup, f"_ = {writer}(7)"])
     assert path.read_text() == "7" and not list(home.glob("backups/*/previous-*"))
+
+
+def test_failed_cell_restores_a_large_tree_that_it_removed(author, partner):
+    setup, source = "import glob, os, shutil", "count = len(glob.glob('data/*.bin'))"
+    author.run([setup, source])
+    share_notebook(author, partner)
+    contents = {f"tree/{index % 3}/{index}": str(index) for index in range(MIN_PARALLEL_REMOVAL_COUNT)}
+    for name, content in contents.items():
+        partner.write_file(name, content)
+    (link := partner.directory / "tree/link").symlink_to("0/0")
+    rewrite = "shutil.rmtree('tree')\nos.makedirs('tree/0')\n_ = open('tree/0/0', 'w').write('new')"
+    assert ABSENT_INPUT in partner.run([setup, f"{source}\n{rewrite}"], exit_code=1).process.stderr
+    assert {name: (partner.directory / name).read_text() for name in contents} == contents
+    assert os.readlink(link) == "0/0"
 
 
 UPDATE_FUNCTIONS = """

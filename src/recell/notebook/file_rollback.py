@@ -34,16 +34,15 @@ class FileRollback:
         links = {
             path
             for path, item in changes.items()
-            if stat.S_ISDIR(item.previous.mode) and not item.previous.is_incomplete
+            if stat.S_ISDIR(item.previous.mode)
             if os.path.islink(path) and read_entry_version(path) == item.version
         }
         hidden_paths = {path for path in changes if links and is_covered(os.path.dirname(path), links)}
         replaced_trees = _find_replaced_trees(changes) - links | _find_attributed_directories(changes)
-        lost_trees = replaced_trees | {path for path, item in changes.items() if item.previous.is_incomplete}
         self._changes = {
             path: item
             for path, item in changes.items()
-            if not is_covered(path, lost_trees)
+            if not is_covered(path, replaced_trees)
             and (path in hidden_paths or read_entry_version(path) == item.version)
         }
         self._backup_directory = backup_directory

@@ -23,6 +23,7 @@ from recell.tracing.outputs.permissions import (
     infer_creation_mode,
 )
 from recell.tracing.outputs.previous_entries import PreviousEntries
+from recell.tracing.outputs.trees import list_removals, map_requests
 from recell.tracing.recording.access_log import PreviousEntry, Write
 
 
@@ -62,6 +63,7 @@ class OutputSet:
         self._outputs: dict[str, _Output] = {}
         self._names: dict[str, set[str]] = {}
         self._cleared_trees: set[str] = set()
+        self._untraced_removals: set[str] = set()
         self._physical_directories: dict[str, str] = {}
         # The paths that were removed, or were the destination of a rename or link, with the types they had.
         self._replaced_types: dict[str, set[int]] = {}
@@ -93,16 +95,17 @@ class OutputSet:
         return self._overlay.locate(self.resolve_parents(path)) if self._outputs else path
 
     def add_untraced_removal(self, path: str) -> None:
-        """Record that the entries below `path` are about to be removed without being captured."""
+        """Capture the entries below `path`, which are about to be removed by calls that are not observed."""
         if self._previous_entries:
-            entry = PreviousEntry(stat.S_IFDIR, is_incomplete=True)
-            known = self._previous_entries.entries.setdefault(self.resolve_parents(path), entry)
-            known.is_incomplete = stat.S_ISDIR(known.mode)
+            paths = list(list_removals([self.resolve_parents(path)], ()))
+            self._untraced_removals.update(paths)
+            map_requests(self._previous_entries.capture_entry, paths)
 
     def get_previous_entries(self) -> dict[str, PreviousEntry]:
         """Return what the outputs replaced."""
         entries = self._previous_entries.entries if self._previous_entries else {}
-        return {path: entry for path, entry in entries.items() if path in self._outputs and is_utf8(path)}
+        paths = entries.keys() & self._outputs.keys() | entries.keys() & self._untraced_removals
+        return {path: entries[path] for path in filter(is_utf8, paths)}
 
     def add_entry(self, path: str, is_new: bool | None = None) -> None:
         """Record that `path` is about to be replaced by another entry, or opened if `is_new` is given."""

@@ -77,8 +77,7 @@ class Write(msgspec.Struct, array_like=True, frozen=True):
 class PreviousEntry(msgspec.Struct, array_like=True):
     """A directory entry before a change. `mode` is 0 if there was none.
 
-    `content` is None if it is in the file `copy_path`, or was not captured. A directory `is_incomplete` if
-    untraced calls then emptied it.
+    `content` is None if it is in the file `copy_path`, or was not captured.
     """
 
     mode: int = 0
@@ -86,7 +85,6 @@ class PreviousEntry(msgspec.Struct, array_like=True):
     size: int = 0
     modification_time: int = 0
     content: bytes | None = None
-    is_incomplete: bool = False
     copy_path: str = ""
     capture_time: float = msgspec.field(default_factory=time.monotonic)
 

@@ -43,6 +43,7 @@ class Claims:
         self._store = store
         self._connections = connections
         self._on_revocation = on_revocation
+        self._resubmission_deadline = 0.0  # That of the last failover of any queue.
 
     def execute_instructions(self, instructions: Iterable[Instruction]) -> None:
         for instruction in instructions:
@@ -135,13 +136,25 @@ class Claims:
             with contextlib.suppress(ClusterUnavailableError):
                 call_ids = {record.call.ancestors[0].call_id}
                 return bool(await connection.call(protocol.SELECT_RUNNING_CALLS, call_ids))
+            self.record_failover()
             return False
 
         return not any(await asyncio.gather(*map(has_root_call, self._connections.values())))
 
+    def record_failover(self) -> None:
+        """Record that a queue has failed, returned or taken over keys, so that clients must resubmit."""
+        self._resubmission_deadline = asyncio.get_running_loop().time() + RESUBMISSION_TIMEOUT
+
     def is_failing_over(self, record: AttemptRecord) -> bool:
-        """Return whether the queue of `record` is lost, or so new that a living client may be absent."""
+        """Return whether the queue of `record` is lost, or so new that a living client may be absent.
+
+        For a nested task, this holds of every queue, since any may have the call of its outermost ancestor.
+        """
         now = asyncio.get_running_loop().time()
+        if record.call.ancestors and (
+            now < self._resubmission_deadline or set(self._store.routes.primaries) - self._connections.keys()
+        ):
+            return True
         return _get_connection(record).is_closed or now < record.resubmission_deadline
 
     async def wait_for_call(self, task_id: TaskId, *, is_running: bool = False) -> bool:

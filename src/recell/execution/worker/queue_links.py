@@ -70,6 +70,7 @@ class QueueLinks:
         self._background = BackgroundTasks()
         self._maintainers: dict[str, asyncio.Task[None]] = {}
         self._connections: dict[str | None, Connection] = {}
+        self._lost_addresses: set[str] = set()
         # In the order of the rotation, each with its last grant unless new work has arrived since.
         self._with_work: dict[Connection, protocol.Grant | None] = {}
         self._urgent: dict[Connection, None] = {}  # Those of `_with_work` that precede the rotation.
@@ -258,6 +259,8 @@ class QueueLinks:
         for address in self._store.routes.list_restarted_nodes(self._routes):
             if connection := self._connections.get(address):
                 connection.notify(protocol.HEARTBEAT, None)
+        if self._routes.primaries and self._routes.primaries != self._store.routes.primaries:
+            self.claims.record_failover()
         self._routes = self._store.routes
         addresses = list(self._store.routes.addresses.values())
         for address in [address for address in self._maintainers if address not in addresses]:
@@ -290,12 +293,15 @@ class QueueLinks:
         self.announcer.add_queue(connection, self._listener.list_cached_contents())
         self._connections[address] = connection
         try:
+            if address in self._lost_addresses:
+                self.claims.record_failover()
             self.claims.move_claims()
             self._with_work[connection] = None
             self._listener.on_change()
             await closed.wait()
         finally:
             del self._connections[address]
+            self._lost_addresses.add(address)
             self._with_work.pop(connection, None)
             self._urgent.pop(connection, None)
             self._with_short_work.pop(connection, None)

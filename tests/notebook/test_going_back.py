@@ -2,8 +2,10 @@
 
 import contextlib
 import os
+import re
 import sqlite3
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import nbformat
 import pytest
@@ -131,8 +133,39 @@ CHANGES = {
 def test_run_stops_instead_of_repeating_a_change(project, name, is_same_cell):
     source, description, changed, removed = CHANGES[name]
     sources = [f"{source}\n{CONSUMER}"] if is_same_cell else [source, CONSUMER]
-    assert description in run_after_unrepeatable_cell(project, sources, exit_code=1).process.stderr
+    stderr = run_after_unrepeatable_cell(project, sources, exit_code=1).process.stderr
+    assert description in stderr
     check_tree(project, changed, removed)
+    if name in ("rewrite", "program", "task rewrite", "unstaged task"):
+        assert read_kept_inputs(project, stderr) == {"a": "1"}
+
+
+def read_kept_inputs(project, stderr):
+    root = Path(re.search(r"replaced or removed is in (\S+),", stderr)[1] + f"{project.directory}/data")
+    return {str(path.relative_to(root)): path.read_text() for path in root.rglob("*") if path.is_file()}
+
+
+def test_stopped_run_keeps_the_inputs_that_other_work_read(project):
+    """Each of the inputs has another pair of a reader and a writer."""
+    project.environment["RECELL_HOME"] = str(home := project.root / "own-home")
+    inputs = ["restored", "cell", "task", "unstaged", "target", "removed"]
+    inputs += [f"large/{index}" for index in range(MIN_PARALLEL_REMOVAL_COUNT)]
+    for name in inputs:
+        project.write_file(f"data/{name}", name)
+    (project.directory / "alias").symlink_to("data/target")
+    project.run(cells := [IMPORTS, SETUP, UNREPEATABLE, "text = Path('data/restored').read_text()"])
+    readers = """for path in ['alias', 'data/unstaged', 'data/removed', *Path('data/large').iterdir()]:
+    Path(path).read_text()"""
+    writers = """Path('data/cell').read_text(), run_task(lambda: Path('data/cell').write_text('new'))
+run_task(lambda: Path('data/task').read_text()), Path('data/task').write_text('new')
+run_task(lambda: os.symlink('a', 'link') or Path('data/unstaged').write_text('new'))
+run_task(lambda: os.remove('data/removed')), shutil.rmtree('data/large')
+for name in ['restored', 'target', 'b']:
+    Path('data', name).write_text('new')"""
+    stderr = project.run([*cells, readers, writers, CONSUMER], exit_code=1).process.stderr
+    assert read_kept_inputs(project, stderr) == {name: name for name in inputs}
+    project.run([IMPORTS, SETUP, "prepend_digit()"])
+    assert len(list(home.glob("backups/rewritten-*"))) == 1 and not list(home.glob("unfinished-runs/*/*"))
 
 
 def test_stopped_run_leaves_a_database_with_its_backup(project):

@@ -20,6 +20,7 @@ from recell.formats.trace import EffectKind, FileEffect, Observation, Observatio
 from recell.formats.volatility import VolatileKind, VolatileReason
 from recell.tracing.files.states import ABSENT, ABSENT_OR_FILE
 from recell.tracing.locations.paths import PathMapper, iterate_ancestors
+from recell.tracing.outputs.input_backups import InputBackups
 from recell.tracing.recording.access_log import AccessLog
 
 MAX_DESCRIBED_PATHS = 3
@@ -58,6 +59,8 @@ class WrittenFiles:
     def add_task_reads(self, observations: Collection[Observation], view: View) -> None:
         if observations:
             self._task_reads.append((time.monotonic(), observations, view))
+            if InputBackups.current:
+                InputBackups.current.add_inputs(observations)
         self._mismatches.update((path, when) for _, path, when in self._find_mismatches(observations, view))
 
     def describe_task_conflicts(self) -> list[VolatileReason]:

@@ -10,6 +10,7 @@ import errno
 import fcntl
 import os
 import posix
+import shutil
 import struct
 from collections.abc import Iterator
 from typing import BinaryIO
@@ -61,6 +62,14 @@ def open_preserving_locks(path: str) -> Iterator[BinaryIO]:
     """As `open(path, "rb")`, for a regular file."""
     with open_descriptor(path) as reader, open(reader.descriptor, "rb", closefd=False) as file:
         yield file
+
+
+def copy_file(source: str, destination: str) -> str:
+    """As `shutil.copy2`, but this process keeps its POSIX locks on `source`."""
+    with open_preserving_locks(source) as source_file, open(destination, "wb") as destination_file:
+        shutil.copyfileobj(source_file, destination_file)
+    shutil.copystat(source, destination)
+    return destination
 
 
 def _take_retained_descriptor(path: str, dir_fd: int | None) -> int | None:

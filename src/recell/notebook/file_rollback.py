@@ -13,9 +13,9 @@ from io import BytesIO
 import msgspec
 
 from recell.formats.cached_property import cached_property
+from recell.formats.file_locks import copy_file
 from recell.tracing.files.signatures import read_entry_version
 from recell.tracing.locations.paths import is_covered, iterate_ancestors
-from recell.tracing.outputs.backups import copy_file
 from recell.tracing.recording.access_log import PreviousEntry
 
 

@@ -36,6 +36,7 @@ from recell.notebook.replay.errors import ReplayError
 from recell.notebook.replay.restart import RunProgress
 from recell.notebook.report import CellReport
 from recell.notebook.reporting.reruns import UneditedReruns
+from recell.notebook.rewritten_inputs import RewrittenInputs
 from recell.notebook.saving.checkpoint_writer import CheckpointWriter
 from recell.notebook.saving.commit_pacing import is_commit_due
 from recell.notebook.spools import Spool
@@ -94,6 +95,7 @@ class NotebookRunner:
         self._sequence.required_executions = self.progress.required_executions
         self._sequence.completed_work = self.progress.completed_work
         self._writer = CheckpointWriter(session, name)
+        self._rewritten_inputs = RewrittenInputs(self._sequence)
         self._first_index, self._continuation = request.first_index, self._continue_checkpoint(request)
         self._reruns = UneditedReruns(self._sequence, self._sources, request.path, request.max_rerun)
         self._running_cells: list[tuple[str, float, TaskLog]] = []
@@ -122,6 +124,7 @@ class NotebookRunner:
             raise
         finally:
             self._writer.stop_delaying()
+            self._rewritten_inputs.discard_copies()
         if subjects := sorted(
             {
                 format_subject(re.sub("(?<!:)//", "/", get_assumed_subject(item)))
@@ -179,6 +182,8 @@ class NotebookRunner:
             return True
         else:
             step = self._pipeline.resolve_cell(index, source, use_idle_work(self._import_for_new_cells))
+        if not isinstance(step, Miss):
+            self._rewritten_inputs.add_restored_step(step)
         if isinstance(step, Miss):
             step.reason = LOST_RESULTS if index in self._lost_indexes else step.reason
             report.reason = self._pipeline.explain_miss(source, step)
@@ -215,6 +220,7 @@ class NotebookRunner:
     def _execute_cell(self, source: CellSource, report: CellReport) -> None:
         recorder = self._recorder
         self._sequence.completed_work.prepare_execution(report.index)
+        self._rewritten_inputs.prepare_execution()
         cell, error = self._run_source(report.index)
         messages = self._shell.output_recorder.get_messages()
         self._emit(events.OutputsRecorded(report.index, messages))
@@ -303,6 +309,7 @@ class NotebookRunner:
                 self._restart_from_cell(index)
                 return
             self._preserve_temporary_files()
+            self._rewritten_inputs.keep_copies()
         self._error_name = type(error).__name__
         report.error = f"{self._error_name}: {error}"
         for message in self._shell.output_recorder.get_messages():
@@ -343,6 +350,7 @@ class NotebookRunner:
                 sequence.session.store.put_trees(step.cell.unsaved_trees)
                 sequence.completed_work.add_cell(step.origin.index, step.cell)
             self._writer.finish_commits()
+            self._rewritten_inputs.discard_copies()
             close_session()
             self._restart_process(self.progress.encode())
         sequence.files.reinstall_effects([step.cell for step in sequence.steps])

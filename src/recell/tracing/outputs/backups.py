@@ -2,10 +2,9 @@
 
 import contextlib
 import os
-import shutil
 
 from recell.formats.content import MAX_INLINE_SIZE, ContentStore, make_stored_content
-from recell.formats.file_locks import open_preserving_locks
+from recell.formats.file_locks import copy_file
 from recell.formats.trace import View
 from recell.tracing.files.signatures import get_file_size
 from recell.tracing.files.snapshot import FileSnapshot
@@ -51,11 +50,3 @@ class Backups:
                 os.makedirs(directory, 0o700, exist_ok=True)
                 with contextlib.suppress(FileNotFoundError):
                     self.paths.append(copy_file(path, os.path.join(directory, os.path.basename(path))))
-
-
-def copy_file(source: str, destination: str) -> str:
-    """As `shutil.copy2`, but this process keeps its POSIX locks on `source`."""
-    with open_preserving_locks(source) as source_file, open(destination, "wb") as destination_file:
-        shutil.copyfileobj(source_file, destination_file)
-    shutil.copystat(source, destination)
-    return destination

@@ -23,7 +23,6 @@ from recell.tracing.outputs.permissions import (
     infer_creation_mode,
 )
 from recell.tracing.outputs.previous_entries import PreviousEntries
-from recell.tracing.outputs.trees import list_removals, map_requests
 from recell.tracing.recording.access_log import PreviousEntry, Write
 
 
@@ -97,6 +96,8 @@ class OutputSet:
     def add_untraced_removal(self, path: str) -> None:
         """Capture the entries below `path`, which are about to be removed by calls that are not observed."""
         if self._previous_entries:
+            from recell.tracing.outputs.trees import list_removals, map_requests
+
             paths = list(list_removals([self.resolve_parents(path)], ()))
             self._untraced_removals.update(paths)
             map_requests(self._previous_entries.capture_entry, paths)

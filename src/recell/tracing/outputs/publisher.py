@@ -39,6 +39,7 @@ from recell.tracing.outputs.handoff import (
     is_revoked,
     remove_entries,
 )
+from recell.tracing.outputs.input_backups import InputBackups
 from recell.tracing.outputs.permissions import (
     EXACT_MODE,
     ORIGINAL_MODE_SHIFT,
@@ -91,8 +92,7 @@ class Publisher:
             # These cannot wait until the files are written, so even fresh work keeps backups.
             types = {path: removals.pop(path) for path in list(removals) if is_covered(path, obstacles)}
             self._backups.save_files(_list_regular_files(types), includes_stored=self._is_fresh)
-            self._announce_changes(types)
-            remove_paths(types)
+            self._remove_paths(types)
         files, directories, links = (
             {path: effect for path, effect in entries.items() if effect.kind == kind}
             for kind in (EffectKind.WRITE, EffectKind.MAKE_DIRECTORY, EffectKind.SYMLINK)
@@ -121,13 +121,18 @@ class Publisher:
         if removals:
             types = {path: removals[path] for path in removals.keys() - list_kept_paths(entries)}
             self._backups.save_deleted_files(_list_regular_files(types))
-            self._announce_changes(types)
-            remove_paths(types)
+            self._remove_paths(types)
         for path, effect in sorted(directories.items(), reverse=True):  # A directory may become read-only.
             if effect.mode & EXACT_MODE:
                 adjust_mode(path, effect.mode, os.stat(path))
         for callback in self._callbacks:
             callback()
+
+    def _remove_paths(self, types: dict[str, int]) -> None:
+        if InputBackups.current:
+            InputBackups.current.save_paths(_list_regular_files(types))
+        self._announce_changes(types)
+        remove_paths(types)
 
     def _create_directories(self, paths: Iterable[str], modes: dict[str, int]) -> None:
         self._new_directories |= create_directories(paths, modes)
@@ -149,6 +154,9 @@ class Publisher:
         with Handoffs(effects, self._new_directories) as handoffs:
             replaced = self._examine_destinations(effects)
             self._announce_changes(replaced)
+            if input_backups := InputBackups.current:
+                for path, status in replaced.items():
+                    input_backups.save_file(path, status, bool(effects[path].mode & REPLACES_INPUT))
             directories = {path.rpartition("/")[0] or "/" for path in replaced}
             map_requests(_sweep_directory, list(directories - self._new_directories - _swept_directories))
             _swept_directories.update(directories)

@@ -3,7 +3,7 @@
 import os
 import stat
 import time
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 
 from recell.formats.trace import EffectKind, Observation, ObservationKind
 from recell.formats.volatility import VolatileKind
@@ -59,6 +59,7 @@ class InputSet:
 
     def __init__(self, policy: PathPolicy, overlay: Overlay, outputs: OutputSet, log: AccessLog) -> None:
         self.ignore_depth = 0
+        self.on_read: Callable[[Observation], None] = lambda observation: None
         self.caller = STRICT_CALLER
         self.exclusive_directories: set[str] = set()
         self.creation_modes: set[int] = set()
@@ -123,6 +124,7 @@ class InputSet:
         elif stat.S_ISREG(status.st_mode):
             digest = b"" if self.ignore_depth else self._guard_read(path, status)
             self.add_input(ObservationKind.FILE, path, digest, get_signature(status))
+            self.on_read(Observation(ObservationKind.FILE, path, b"", get_signature(status)))
             if not find_device_mount(status.st_dev).is_local:
                 self._report_event(FileOpened(path, get_signature(status)))
         else:

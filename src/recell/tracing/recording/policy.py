@@ -11,6 +11,7 @@ import msgspec
 
 from recell.formats.trace import Account, View
 from recell.tracing.outputs.accounts import UNREACHABLE_ROOT_NAME
+from recell.tracing.outputs.input_backups import InputBackups
 from recell.tracing.scope import state
 
 _SYSTEM_PATHS = (
@@ -106,6 +107,8 @@ class PathPolicy(msgspec.Struct, frozen=True):
     user_ignored_prefixes: tuple[str, ...] = ()
     cache_prefixes: tuple[str, ...] = ()
     previous_entry_directory: str = ""
+    home_directory: str = ""
+    input_backup_directory: str = ""
     concurrent_work: ConcurrentWork | None = None
 
     def is_tracked(self, path: str) -> bool:
@@ -198,6 +201,8 @@ def create_policy(view: View, internal_directories: Sequence[str]) -> PathPolicy
     return PathPolicy(
         change_feed_path=state.change_feed_path,
         previous_entry_directory=state.previous_entry_directory,
+        home_directory=os.path.expanduser(view.environ.get("RECELL_HOME") or "~/.recell"),
+        input_backup_directory=InputBackups.current.directory if InputBackups.current else "",
         notebook_prefix=os.path.join(view.directory, ""),
         working_directory=view.working_directory,
         temporary_prefix=temporary_prefix,

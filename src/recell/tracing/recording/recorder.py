@@ -11,7 +11,7 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from recell.formats.cached_property import cached_property
-from recell.formats.trace import EffectKind, ObservationKind
+from recell.formats.trace import EffectKind, Observation, ObservationKind
 from recell.formats.volatility import VolatileKind
 from recell.tracing.environment.programs import find_program
 from recell.tracing.files.states import (
@@ -29,6 +29,7 @@ from recell.tracing.outputs.accounts import UNREACHABLE_ROOT_NAME, AccountError,
 from recell.tracing.outputs.close_watch import CloseWatch
 from recell.tracing.outputs.destination_space import DestinationSpace
 from recell.tracing.outputs.hidden_entries import remove_hidden_entries
+from recell.tracing.outputs.input_backups import InputBackups, get_runs_directory, open_input_backups
 from recell.tracing.outputs.output_set import OutputSet
 from recell.tracing.outputs.overlay import Overlay
 from recell.tracing.outputs.permissions import REPLACES_ENTRY, WRITTEN_THROUGH
@@ -102,6 +103,8 @@ class Recorder:
         self.paths = PathNormalizer(policy, self.outputs, self.log, self.record_link_read)
         self.inputs = InputSet(policy, self.overlay, self.outputs, self.log)
         self.paths.on_library_file = self.inputs.add_library_file
+        if policy.input_backup_directory and not staging_directory:
+            self.inputs.on_read = self._log_input
         self.gate = gate
         self.update_listener: UpdateListener | None = None
         self._last_request: UpdateRequest | None = None
@@ -155,6 +158,8 @@ class Recorder:
                 self.record_listing(path, "*" if note.detail in MODULE_SEARCH_PATTERNS else note.detail)
             elif note.kind == NoteKind.TREE_REMOVAL and self._close_watch:
                 self.outputs.change_times[path + "/"] = time.monotonic()
+                for backups in self._input_backups:
+                    backups.save_tree(path)
                 self.outputs.add_untraced_removal(path)
                 self._close_watch.add_tree_removal(self.outputs.resolve_parents(path))
             elif note.kind == NoteKind.OPTIONAL_FILE:
@@ -250,6 +255,7 @@ class Recorder:
                 self.signatures_before_update.pop(path, None)
                 if not (is_exclusive or self.outputs.is_determined(path)):
                     self._written_through_paths.add(path)
+                self._prepare_replacement(path, status)
                 self.outputs.add_entry(path, is_new=status is None)
                 return path
             if not flags & os.O_APPEND or flags & os.O_ACCMODE != os.O_WRONLY:
@@ -299,6 +305,7 @@ class Recorder:
         elif status and not self._check_writable(os.path.dirname(path)):
             return
         elif not is_directory:
+            self._prepare_replacement(path, status)
             # Unlike `shutil.rmtree`, `rm -rf` removes an entry of any type.
             if is_recursive and self.inputs.caller not in LIBRARY_CALLERS.values():
                 self.inputs.weaken_probe(path, Tolerance.TREE, None)
@@ -358,6 +365,7 @@ class Recorder:
             if not self._check_rename_destination(destination, is_directory=tree[""]):
                 return
             if not tree[""]:
+                self._prepare_replacement(destination, self.inputs.get_status(destination))
                 self.inputs.weaken_probe(destination, Tolerance.FILE, ABSENT_OR_FILE)
             for suffix in tree:
                 self.outputs.add_entry(destination + suffix)
@@ -402,6 +410,11 @@ class Recorder:
         if not self.log.modified_in_place:
             self.request_permission(UpdateRequest.IRREVERSIBLE_CHANGE)
             self.log.modified_in_place.append(path)
+
+    def back_up_input(self, path: str, status: os.stat_result | None) -> None:
+        """The real file `path` is about to be replaced or removed."""
+        for backups in self._input_backups if status else ():
+            backups.save_file(path, status, self.inputs.has_read(path))
 
     def record_transient_removal(self, path: str) -> None:
         """Record the unlink of a file that `is_created_in_place`. It is no output."""
@@ -466,6 +479,8 @@ class Recorder:
         """Return the log. Call it once, after the last operation has taken effect."""
         self.overlay.is_writing = False
         self._classify_updates()
+        for backups in vars(self).pop("_input_backups", ()):
+            backups.log.close()
         log = self.log
         log.writes = [
             replace(write, mode=write.mode | WRITTEN_THROUGH)
@@ -511,6 +526,24 @@ class Recorder:
     def _close_watch(self) -> CloseWatch | None:
         """No other process can write to a staged file."""
         return None if self.overlay.directory else CloseWatch()
+
+    @cached_property
+    def _input_backups(self) -> list[InputBackups]:
+        """A task does not know its run, so it serves all that are unfinished in its notebook's directory."""
+        if not self.gate:
+            return open_input_backups(filter(None, [self.policy.input_backup_directory]))
+        parent = get_runs_directory(self.policy.home_directory, self.policy.notebook_prefix)
+        with contextlib.suppress(OSError):
+            return open_input_backups(f"{parent}/{name}" for name in os.listdir(parent))
+        return []
+
+    def _log_input(self, observation: Observation) -> None:
+        for backups in self._input_backups:
+            backups.add_inputs([observation])
+
+    def _prepare_replacement(self, path: str, status: os.stat_result | None) -> None:
+        if self.log.is_unstaged or not self.overlay.directory:
+            self.back_up_input(path, status)
 
     def _is_covered_by_search(self, path: str) -> bool:
         """Return whether the PROGRAM input of its name checks `path`, though the work may have set PATH."""

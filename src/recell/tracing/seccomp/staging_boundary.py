@@ -328,6 +328,8 @@ class StagingBoundary:
             recorder.record_irreversible_change(path)
         else:
             recorder.request_permission(UpdateRequest.CHANGE)
+        for path in recorder.outputs.change_times:
+            recorder.back_up_input(path, get_status(path, follow_symlinks=False))
         self._overlay.materialize_all(
             recorder.list_consumed_paths(), recorder.outputs.list_created_paths(), kept_paths
         )

@@ -17,6 +17,7 @@ from recell.execution.child.batch_inputs import BatchInputs
 from recell.execution.child.channel import TaskRecord
 from recell.execution.child.content_files import read_frames
 from recell.execution.worker import service
+from recell.fingerprint.private_frames import join_function_frames
 from recell.fingerprint.snapshot import load_function
 from recell.fingerprint.values import serialize
 from recell.formats.blob import encode_blob
@@ -64,7 +65,9 @@ class InlineProcess:
         self.idle.cancel()
 
     async def _run_tasks(self, inputs):
-        self._function = self._function or load_function(inputs.get_frames(self.group.function))
+        self._function = self._function or load_function(
+            join_function_frames(self.group.private_function_part, inputs.get_frames(self.group.function))
+        )
         delay = self.setup_duration
         while self._unstarted:
             values, keywords = inputs.load_arguments(self._unstarted.pop(0))

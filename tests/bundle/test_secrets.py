@@ -373,16 +373,13 @@ def test_colleague_with_equal_inputs_checks_a_sealed_url(cluster, author, source
     assert secret.encode() not in read_stores(cluster)
 
 
-SAVED_GLOBAL = pytest.mark.xfail(strict=True, reason="a task's code is saved with the globals that it uses")
-
-
 @pytest.mark.parametrize(
     ("token_source", "call"),
     [
         ("os.environ['API_TOKEN']", "read()"),
-        pytest.param("os.environ['API_TOKEN']", "recell.task(read).submit().result()", marks=SAVED_GLOBAL),
+        ("os.environ['API_TOKEN']", "recell.task(read).submit().result()"),
         ("open('token.txt').read()", "read()"),
-        pytest.param("open('token.txt').read()", "recell.task(read).submit().result()", marks=SAVED_GLOBAL),
+        ("open('token.txt').read()", "recell.task(read).submit().result()"),
     ],
     ids=["cell", "task", "file", "file_and_task"],
 )
@@ -399,6 +396,26 @@ def test_token_that_a_module_read_at_import_is_not_saved(cluster, author, token_
         assert colleague.run([*cells, "threshold = 2"]).executed == [4]
         bodies[f"/{secret}"] = b"2"
         assert colleague.run().texts[2] == "b'2'\n"
+    assert read_stores(cluster).count(secret.encode()) == 0
+
+
+@pytest.mark.parametrize("padding_length", [0, 100_000])
+def test_key_among_the_globals_of_a_task_is_not_saved(cluster, author, padding_length):
+    secret = author.environment["API_KEY"] = f"s{os.urandom(16).hex()}"
+    author.write_file(
+        "settings.py",
+        f"import os\nKEY, PADDING = os.environ['API_KEY'], 'x' * {padding_length}\n"
+        "def measure_key(): return len(KEY + PADDING)",
+    )
+    cells = [
+        "import dask, recell, settings",
+        "print(recell.task(settings.measure_key).submit().result())",
+        "print(dask.delayed(settings.measure_key)().compute())",
+    ]
+    assert author.run([*cells, "threshold = 1"]).texts[1:3] == [f"{33 + padding_length}\n"] * 2
+    assert author.copy_for_colleague().run([*cells, "threshold = 2"]).executed == [4]
+    script = "import recell\nfrom settings import KEY\nprint(recell.task(lambda: len(KEY)).submit().result())"
+    assert author.run_python("-c", f"import sys; sys.path.append('.')\n{script}").stdout == "33\n"
     assert read_stores(cluster).count(secret.encode()) == 0
 
 

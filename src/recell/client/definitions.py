@@ -12,6 +12,7 @@ from recell.cluster.catalog_client import CatalogClient
 from recell.execution.messages import TaskGroup
 from recell.fingerprint.edited_packages import hash_environment_edits
 from recell.fingerprint.environment import get_environment, get_worker_environment, join_distribution_names
+from recell.fingerprint.private_frames import split_function_payload
 from recell.fingerprint.snapshot import FunctionSnapshot, snapshot_function
 from recell.formats.digest import hash_parts
 from recell.formats.errors import SerializationError
@@ -84,9 +85,10 @@ class DefinitionCache:
         if previous and previous.snapshot is snapshot and previous.settings == settings:
             return previous
         capture = Capture(self._file_view.store)
+        private_part, payload = split_function_payload(snapshot.payload)
         group = TaskGroup(
             task.name,
-            capture.capture_payloads([snapshot.payload])[0],
+            capture.capture_payloads([payload])[0],
             view,
             snapshot.environment,
             snapshot.modules,
@@ -95,6 +97,7 @@ class DefinitionCache:
             cache=task.cache and not view.sandbox,
             library_edits=hash_environment_edits(tuple(requirements)),
             installed_distributions=join_distribution_names(),
+            private_function_part=private_part,
             library_settings=snapshot.settings,
             needs_fresh_imports=not all(map(is_session_variable, snapshot.assigned_variables)),
         )

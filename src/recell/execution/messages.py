@@ -24,6 +24,7 @@ class TaskGroup(msgspec.Struct, frozen=True, omit_defaults=True):
     If it `needs_fresh_imports`, a task may set a variable for one, so each gets a process with no library.
     `library_settings` are those of the FunctionSnapshot. `library_edits` has a digest per edited package.
     `installed_distributions` are the client's, separated by spaces. A worker hides its others from the tasks.
+    `private_function_part` completes or decrypts `function` (fingerprint/private_frames.py).
     `force_id` identifies the execution of a `%%recell force` cell, whose nested tasks must not be reused.
     """
 
@@ -41,6 +42,7 @@ class TaskGroup(msgspec.Struct, frozen=True, omit_defaults=True):
     is_unstaged: bool = False
     needs_fresh_imports: bool = False
     library_settings: bytes = b""
+    private_function_part: bytes = b""
     library_edits: dict[str, bytes] = {}
     installed_distributions: str = ""
     force_id: bytes = b""

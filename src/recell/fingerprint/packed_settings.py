@@ -125,12 +125,12 @@ def _list_names(findings: Findings) -> set[str]:
     )
 
 
-def split_settings(data: bytes) -> tuple[bytes, bytes]:
+def split_settings(data: bytes, max_size: int | None = None) -> tuple[bytes, bytes]:
     """Return the parts of the packed `data` for the task group and for the payload, which is stored.
 
     Large data may hold a secret too, so the payload gets its ciphertext and the group the key.
     """
-    if len(data) <= MAX_DATA_SIZE:
+    if len(data) <= (max_size or MAX_DATA_SIZE):
         return data, b""
     key = hashlib.sha256(data).digest()
     return key, _apply_cipher(key, data)

@@ -1,5 +1,6 @@
 """Workers that die, pause, drain or change their packages, on real clusters."""
 
+import asyncio
 import contextlib
 import os
 import signal
@@ -8,10 +9,15 @@ import subprocess
 import sys
 import textwrap
 import time
+from functools import partial
+from unittest import mock
 
 import nbformat
 import pytest
 
+from recell.cluster.placement import RoutingTable
+from recell.execution.messages import Ancestor
+from recell.execution.worker.claims import Claims
 from recell.execution.worker.writers import MARK_INTERVAL
 from recell.tracing.outputs.orphaned_files import ORPHAN_ATTRIBUTE
 from tests.support.cluster import RECELL_COMMAND, wait_until
@@ -190,52 +196,127 @@ def test_task_of_a_killed_client_keeps_the_output_of_a_later_run(create_client, 
     assert "write_result (process " in notice
 
 
-@pytest.mark.parametrize(
-    ("mode", "is_notebook", "has_hard_link"),
-    [
-        ("w", False, False),
-        ("w+", True, False),
-        ("a", True, False),
-        pytest.param(
-            "w",
-            True,
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the inode cannot be replaced"
-            ),
-        ),
-    ],
-)
-def test_task_of_a_killed_client_keeps_the_output_of_a_run_in_another_directory(
-    create_client, mode, is_notebook, has_hard_link
-):
+def kill_client_of_writer(create_client, mode, lock=""):
+    """Return the cluster, the client, and the source of the task that has result.txt open."""
     cluster, client = create_client(stores=1, workers=2)
-    path, directory = client.directory / "result.txt", client.directory / "later"
-    directory.mkdir()
-    try:
-        os.setxattr(directory, "user.test", b"")
-    except OSError:
-        pytest.skip("the file system has no extended attributes")
-    task = textwrap.dedent(UNSTAGED_TASK).replace('"result.txt"', repr(str(path)))
-    script = client.start_script(task + DIRECT_CALL % mode)
+    (client.directory / "later").mkdir()
+    task = textwrap.dedent(UNSTAGED_TASK).replace('"result.txt"', repr(str(client.directory / "result.txt")))
+    first_task = task.replace("wait_for_gate(0)", f"{lock}wait_for_gate(0)")
+    script = client.start_script(first_task + DIRECT_CALL % mode)
     wait_until(lambda: client.count_starts() == 1)
     script.kill()
     script.wait()
-    wait_until(lambda: ORPHAN_ATTRIBUTE in os.listxattr(path))
-    if has_hard_link:
-        os.link(path, client.directory / "link.txt")
-    if is_notebook:
-        cell = nbformat.v4.new_code_cell(f"with open({str(path)!r}, 'w') as file: file.write('new')")
-        nbformat.write(nbformat.v4.new_notebook(cells=[cell]), directory / "later.ipynb")
-        read_output(client.start_process(*RECELL_COMMAND, "run", directory / "later.ipynb"))
-    else:
-        read_output(client.start_script(f"os.chdir('later'){task}write_result.submit('new', 'w').result()"))
+    return cluster, client, task
+
+
+def start_later_notebook(client, source):
+    path = client.directory / "later/later.ipynb"
+    nbformat.write(nbformat.v4.new_notebook(cells=[nbformat.v4.new_code_cell(source)]), path)
+    return client.start_process(*RECELL_COMMAND, "run", path)
+
+
+def finish_writer(cluster, client):
     client.open_gate()
     wait_until(
         lambda: not any(node["metrics"].get("worker_busy_slots") for node in cluster.get_statuses().values())
     )
+
+
+@pytest.mark.parametrize(
+    ("mode", "is_notebook", "has_mark"), [("w", False, True), ("w+", True, False), ("a", True, True)]
+)
+def test_task_of_a_killed_client_keeps_the_output_of_a_run_in_another_directory(
+    create_client, mode, is_notebook, has_mark
+):
+    """A file lacks the mark at first, and on a file system without extended attributes."""
+    cluster, client, task = kill_client_of_writer(create_client, mode)
+    path = client.directory / "result.txt"
+    try:
+        os.setxattr(client.directory / "later", "user.test", b"")
+    except OSError:
+        pytest.skip("the file system has no extended attributes")
+    wait_until(lambda: ORPHAN_ATTRIBUTE in os.listxattr(path))
+    if not has_mark:
+        os.removexattr(path, ORPHAN_ATTRIBUTE)
+    if is_notebook:
+        read_output(start_later_notebook(client, f"with open({str(path)!r}, 'w') as file: file.write('new')"))
+    else:
+        read_output(client.start_script(f"os.chdir('later'){task}write_result.submit('new', 'w').result()"))
+    finish_writer(cluster, client)
     wait_until(lambda: ORPHAN_ATTRIBUTE not in os.listxattr(path))
     assert path.read_text() == "new"
+
+
+@pytest.mark.parametrize("has_hard_link", [True, False], ids=["hard link", "lock"])
+def test_run_cannot_change_a_file_that_it_cannot_take_from_a_killed_run(create_client, has_hard_link):
+    lock = "" if has_hard_link else "import fcntl; fcntl.lockf(file, fcntl.LOCK_EX); "
+    cluster, client, task = kill_client_of_writer(create_client, "w", lock)
+    path = client.directory / "result.txt"
+    write = f"with open({str(path)!r}, %r) as file: file.write('new')"
+    script = f"os.chdir('later'){task}def write():\n    %s\nrecell.task(write).submit().result()"
+    runs = [partial(client.start_script, f"os.chdir('later'){task}write_result.submit('new', 'w').result()")]
+    runs.append(partial(start_later_notebook, client, write % ("w" if has_hard_link else "r+")))
+    runs.append(partial(client.start_script, script % (write % "a")))
+    if has_hard_link:
+        os.link(path, client.directory / "link.txt")
+    for start_run in runs:
+        stderr = (run := start_run()).communicate(timeout=60)[1]
+        assert run.returncode == 1 and "because the task write_result (process " in stderr, stderr
+    finish_writer(cluster, client)
+    assert path.read_text() == "old"
+    read_output(start_later_notebook(client, write % "w"))
+    assert path.read_text() == "new"
+
+
+@pytest.mark.parametrize("first_name", ["result.txt", "other.txt"])
+def test_task_of_a_killed_client_does_not_reopen_a_later_output_for_appending(create_client, first_name):
+    cluster, client = create_client(stores=1, workers=1)
+    (client.directory / "later").mkdir()
+    (client.directory / first_name).write_text("header")
+    script = client.start_script(f"""
+        @recell.task
+        def append_rows():
+            with open({first_name!r}, "a") as file:
+                file.write("old")
+            wait_for_gate(0)
+            with open("result.txt", "a") as file:
+                file.write("old")
+
+        append_rows.submit().result()
+    """)
+    wait_until(lambda: client.count_starts() == 1)
+    script.kill()
+    script.wait()
+    read_output(start_later_notebook(client, "with open('../result.txt', 'w') as file: file.write('new')"))
+    finish_writer(cluster, client)
+    assert (client.directory / "result.txt").read_text() == "new"
+
+
+def test_run_shares_a_log_and_a_database_with_a_killed_run_in_another_directory(create_client):
+    connect = "import sqlite3; database = sqlite3.connect('%sa.db'); database.execute('create table %s(x)'); "
+    cluster, client, _ = kill_client_of_writer(create_client, "a", connect % ("", "old"))
+    read_output(
+        start_later_notebook(client, connect % ("../", "new") + "open('../result.txt', 'a').write('new')")
+    )
+    finish_writer(cluster, client)
+    assert (client.directory / "result.txt").read_text() == "newold"
+
+
+@pytest.mark.parametrize("state", ["lost", "unassigned", "new", "settled"])
+def test_nested_task_is_failing_over_with_any_queue(state):
+    """The task's own queue is healthy. The other one may hold the call of its outermost ancestor."""
+
+    async def is_failing_over(ancestors):
+        queue = mock.Mock(is_closed=False)
+        store = mock.Mock(routes=RoutingTable(primaries=["own", None if state == "unassigned" else "other"]))
+        claims = Claims(store, {"own": queue} | ({} if state == "lost" else {"other": queue}), mock.Mock())
+        if state == "new":
+            claims.record_failover()
+        record = mock.Mock(queue=queue, resubmission_deadline=0.0, call=mock.Mock(ancestors=ancestors))
+        return claims.is_failing_over(record)
+
+    assert asyncio.run(is_failing_over([Ancestor(1, b"")])) == (state != "settled")
+    assert not asyncio.run(is_failing_over([]))
 
 
 def test_store_outage_does_not_detach_the_open_file_of_a_living_run(create_client):

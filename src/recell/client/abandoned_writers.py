@@ -9,6 +9,7 @@ from collections.abc import Callable
 
 from recell.cluster.blocking_store import EventLoopStore
 from recell.execution.files.messages import LIST_ABANDONED_WRITERS
+from recell.tracing.scope import state
 
 # An answer without writers holds for this many seconds, so that short cells do not each pay a round trip.
 RECHECK_INTERVAL = 1.0
@@ -39,4 +40,7 @@ class AbandonedWriters:
         return bool(writers)
 
     def _list_writers(self) -> list[str]:
-        return self._store.run(self._store.client.call_any(LIST_ABANDONED_WRITERS, self._directory))
+        """Also update the files of other directories' writers, which the next view takes from `state`."""
+        writers = self._store.run(self._store.client.call_any(LIST_ABANDONED_WRITERS, self._directory))
+        state.abandoned_files = [file for writer in writers for file in writer.files or ()]
+        return [writer.description for writer in writers if writer.files is None]

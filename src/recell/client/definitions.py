@@ -49,7 +49,10 @@ class CapturedDefinition(msgspec.Struct, frozen=True):
 class DefinitionCache:
     """The last definition of each task name."""
 
-    def __init__(self, file_view: FileView, catalog: CatalogClient) -> None:
+    def __init__(
+        self, file_view: FileView, catalog: CatalogClient, before_capture: Callable[[], None]
+    ) -> None:
+        self._before_capture = before_capture
         self._file_view, self._catalog = file_view, catalog
         self._definitions: dict[str, CapturedDefinition] = {}
 
@@ -62,6 +65,7 @@ class DefinitionCache:
         A loop of submits then shares one group, and copies and uploads the function's globals once. They are
         still hashed on every call.
         """
+        self._before_capture()
         view = self._file_view.get_task_view()
         previous = self._definitions.get(task.name)
         try:

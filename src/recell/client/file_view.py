@@ -57,6 +57,7 @@ class FileView:
                 dict(vars(os.environ)["_data"]),
                 context,
                 self.namespace,
+                state.abandoned_files,
                 options,
                 modes,
                 dict(latest_configuration),

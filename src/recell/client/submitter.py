@@ -44,7 +44,7 @@ class Submitter:
         # It imports the serializer, which a run that restores every cell does not need.
         from recell.client.definitions import DefinitionCache
 
-        return DefinitionCache(self._file_view, self._catalog)
+        return DefinitionCache(self._file_view, self._catalog, self._prepare_submission)
 
     @cached_property
     def evaluator(self) -> "Evaluator":
@@ -55,7 +55,7 @@ class Submitter:
     @contextlib.contextmanager
     def record_tasks(self) -> Iterator[TaskLog]:
         """Collect the tasks that any thread submits in this context."""
-        self._wait_for_abandoned_writers()
+        self.wait_for_abandoned_writers()
         outer_log, self._log = self._log, self._create_log()
         self.random_notices.begin_cell()
         self.library_notices.begin_cell()
@@ -76,8 +76,8 @@ class Submitter:
             if self._log is None:
                 self._record_nested_tasks(context)
             report_batch(batch, context)
-        elif self._log is None:
-            self._wait_for_abandoned_writers()
+        else:
+            self._prepare_submission()
         if self._log:
             if may_execute:
                 share_staged_writes()
@@ -147,7 +147,12 @@ class Submitter:
     def _create_log(self) -> TaskLog:
         return TaskLog(self._file_view, lambda: self.evaluator)
 
-    def _wait_for_abandoned_writers(self) -> None:
+    def _prepare_submission(self) -> None:
+        if self._log is None:
+            self.wait_for_abandoned_writers()
+
+    def wait_for_abandoned_writers(self) -> None:
+        """Call this before capturing a view, which has the files of those that are not waited for."""
         if get_task_context() is None and self._abandoned_writers.wait_until_finished():
             self._file_view.files.invalidate_all()
 

@@ -13,7 +13,7 @@ from recell.formats.content import Content
 from recell.formats.digest import Digest
 from recell.formats.entry import KEY_SIZE, Entry, Key
 from recell.formats.errors import ClusterError
-from recell.formats.trace import Observation, UpdatedFile
+from recell.formats.trace import AbandonedWriter, Observation, UpdatedFile
 from recell.formats.volatility import VolatileReason
 from recell.rpc.method import Method
 
@@ -388,7 +388,7 @@ END_RACE = Method("queue.end_race", EndRaceRequest, bool)
 """Returns whether the sender has the task's claim. If so, the queue has revoked any other attempt."""
 FIND_SOURCES = Method("queue.find_sources", FindSourcesRequest, list[str])
 GET_PEER_BLOBS = Method("worker.get_blobs", list[Digest], list[Blob])
-LIST_OWN_ABANDONED_WRITERS = Method("worker.list_abandoned_writers", str, list[str])
+LIST_OWN_ABANDONED_WRITERS = Method("worker.list_abandoned_writers", str, list[AbandonedWriter])
 WAKE = Method("worker.wake", bool, None)
 """True asks the worker to pull from the sender next, because no other queue has tasks of that map."""
 PREEMPT = Method("worker.preempt", None, None)

@@ -17,6 +17,7 @@ from recell.execution.files.messages import (
 from recell.execution.queue.records import WorkerRecord
 from recell.execution.queue.task_queue import TaskQueue
 from recell.formats.errors import RecellError
+from recell.formats.trace import AbandonedWriter
 from recell.rpc.connection import Connection
 from recell.rpc.handlers import HandlerTable
 from recell.rpc.method import Method, Request, Response
@@ -37,12 +38,12 @@ class WorkerQueries:
         server.register(LIST_ABANDONED_WRITERS, self._list_abandoned_writers, is_forwarded=True)
         server.register(COMPARE_WORKER_PATHS, self._compare_paths, is_forwarded=True)
 
-    async def _list_abandoned_writers(self, directory: str, peer: Connection) -> list[str]:
-        workers = [item for item in self._queue.workers if directory in item.condition.written_directories]
+    async def _list_abandoned_writers(self, directory: str, peer: Connection) -> list[AbandonedWriter]:
+        workers = [item for item in self._queue.workers if item.condition.written_directories]
         responses = await asyncio.gather(*(self._list_own_writers(item, directory) for item in workers))
-        return [description for response in responses for description in response]
+        return [writer for response in responses for writer in response]
 
-    async def _list_own_writers(self, worker: WorkerRecord, directory: str) -> list[str]:
+    async def _list_own_writers(self, worker: WorkerRecord, directory: str) -> list[AbandonedWriter]:
         """A worker without claims sends no heartbeats. If it stayed, each request would wait for it."""
         method = protocol.LIST_OWN_ABANDONED_WRITERS
         response = await _call_worker(worker, method, directory, protocol.CLAIM_TIMEOUT)

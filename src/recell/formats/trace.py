@@ -59,6 +59,22 @@ class UrlContext(msgspec.Struct, array_like=True, frozen=True):
     public_variables: list[str] = []
 
 
+class AbandonedFile(msgspec.Struct, array_like=True, frozen=True):
+    """A file that `writer`, a task of an ended run, has open. Other users get only its path's digest."""
+
+    inode: int
+    path_digest: bytes
+    is_appending: bool
+    writer: str
+
+
+class AbandonedWriter(msgspec.Struct, array_like=True, frozen=True):
+    """A running task of an ended run. `files` are listed only for a run in another directory."""
+
+    description: str
+    files: list[AbandonedFile] | None = None
+
+
 class View(msgspec.Struct, frozen=True):
     """How one client sees files and the environment. It is sent to workers and never stored.
 
@@ -69,6 +85,7 @@ class View(msgspec.Struct, frozen=True):
     `assumed_entries` are the absent entries that listings show under an import, by directory and name, each
     with whether it is a directory.
     `configuration` has, by package, the JSON form of its configuration files. `options` are relative to it.
+    `abandoned_files` are those that the tasks of ended runs in other directories may still write to.
     """
 
     directory: str
@@ -86,6 +103,7 @@ class View(msgspec.Struct, frozen=True):
     namespace: str = ""
     assumed_entries: dict[str, dict[str, bool]] = {}
     configuration: dict[str, str] = {}
+    abandoned_files: list[AbandonedFile] = []
     url_context: UrlContext = msgspec.field(default_factory=UrlContext)
 
 

@@ -198,6 +198,7 @@ class CellRecorder:
         history_names = provide_output_history(self.interpreter, self._sequence.steps, source)
         earlier_jobs = self.interpreter.background_work.list_writers()
         execution = CellExecution(self.interpreter, self._sequence.state, source)
+        self._session.submitter.wait_for_abandoned_writers()
         view = capture_view(self._session.directory)
         with contextlib.ExitStack() as scopes, contextlib.ExitStack() as file_scope:
             changes = (
@@ -240,6 +241,8 @@ class CellRecorder:
         """Stop observing, and return whether the cell's tasks finished within `timeout`."""
         with cell.file_changes or contextlib.nullcontext():
             is_finished = self._stop_and_wait(cell, timeout)
+        if self._tracer.log and self._tracer.log.refusal:
+            self._session.notify(self._tracer.log.refusal)
         self._check_assumed_inputs(cell)
         self._check_dataset_versions(cell)
         return is_finished

@@ -9,7 +9,7 @@ import weakref
 from collections.abc import Callable, Iterator
 from typing import Protocol
 
-from recell.formats.trace import Sandbox, UrlContext, View
+from recell.formats.trace import AbandonedFile, Sandbox, UrlContext, View
 from recell.formats.volatility import VolatileKind
 from recell.tracing.recording.access_log import Note, NoteKind
 
@@ -55,6 +55,7 @@ class TracingState:
         self.previous_entry_directory = ""  # If set, PreviousEntries captures what a cell replaces.
         self.sandbox: Sandbox | None = None
         self.url_context = UrlContext()
+        self.abandoned_files: list[AbandonedFile] = []
         self.assumed_entries: dict[str, dict[str, bool]] = {}
         # See path_origins.py. The first are those of the latest observation, the others those of values.
         self.path_origins: dict[str, str] = {}

@@ -41,6 +41,7 @@ def capture_view(directory: str | os.PathLike[str]) -> View:
             account=capture_account(),
             sandbox=state.sandbox,
             url_context=state.url_context,
+            abandoned_files=state.abandoned_files,
             assumed_entries=state.assumed_entries,
             configuration=capture_configuration(),
         )

@@ -3,6 +3,7 @@
 import msgspec
 
 from recell.formats.digest import Digest, hash_parts
+from recell.formats.trace import AbandonedWriter
 from recell.rpc.method import Method
 
 
@@ -40,5 +41,5 @@ PING_FILE_SERVER = Method("files.ping", None, None)
 COMPARE_WORKER_PATHS = Method("files.compare_worker_paths", PathComparison, tuple[list[str], list[str]])
 """Returns for each task a path that the worker lacks and most others have, or "", and those most lack."""
 SELECT_PRESENT_PATHS = Method("files.select_present_paths", list[str], list[str])
-LIST_ABANDONED_WRITERS = Method("files.list_abandoned_writers", str, list[str])
+LIST_ABANDONED_WRITERS = Method("files.list_abandoned_writers", str, list[AbandonedWriter])
 """Takes a `View.directory`. Describes its attempts that change real files, and whose run has ended."""

@@ -20,6 +20,8 @@ def find_abandonment(
     """
     if log is None:
         return None
+    if log.refusal:
+        return Failure(f"Task {group.name}: {log.refusal}", has_modified_in_place=has_modified_in_place)
     view, denied_path = group.view, log.denied_path or ("" if is_saved else log.unverified_path)
     if not denied_path and not is_saved and is_foreign(view.account):
         denied_path = find_denied_input(log.inputs, view.account)

@@ -2,24 +2,35 @@
 
 import contextlib
 import os
+from collections.abc import Iterable
 
 import psutil
 
 from recell.execution.child.descendants import list_process_trees
-from recell.tracing.outputs.orphaned_files import ORPHAN_ATTRIBUTE
+from recell.formats.trace import AbandonedFile
+from recell.tracing.outputs.orphaned_files import ORPHAN_ATTRIBUTE, hash_path
 
 
-def list_written_files(process_ids: list[int]) -> list[str]:
-    """Return the /proc links of the files that the process trees of `process_ids` have open for writing."""
-    links = []
+def list_written_files(process_ids: list[int]) -> dict[str, int]:
+    """Return, by /proc link, the flags of the files that the trees of `process_ids` have open for writing."""
+    flags_by_link: dict[str, int] = {}
     for member_id in list_process_trees(process_ids):
         with contextlib.suppress(psutil.Error, OSError):
-            links += [
-                f"/proc/{member_id}/fd/{file.fd}"
+            flags_by_link |= {
+                f"/proc/{member_id}/fd/{file.fd}": file.flags
                 for file in psutil.Process(member_id).open_files()
                 if file.flags & os.O_ACCMODE != os.O_RDONLY
-            ]
-    return links
+            }
+    return flags_by_link
+
+
+def describe_written_files(process_id: int, writer: str) -> list[AbandonedFile]:
+    files = []
+    for link, flags in list_written_files([process_id]).items():
+        with contextlib.suppress(OSError):
+            if (status := os.stat(link)).st_nlink:
+                files.append(AbandonedFile(status.st_ino, hash_path(link), bool(flags & os.O_APPEND), writer))
+    return files
 
 
 class OrphanMarks:
@@ -28,7 +39,7 @@ class OrphanMarks:
     def __init__(self) -> None:
         self._descriptors: dict[tuple[int, int], int] = {}
 
-    def set_marks(self, paths: list[str]) -> None:
+    def set_marks(self, paths: Iterable[str]) -> None:
         """Mark the files `paths`, and remove the marks of all others."""
         previous, self._descriptors = self._descriptors, {}
         for path in paths:

@@ -1,6 +1,6 @@
 """Tracks the attempts that change real files, to protect later runs from those of a killed run.
 
-A run in the same directory waits for them. For all other runs, their open files are marked.
+A run in the same directory waits for them. For all other runs, their open files are listed and marked.
 """
 
 import asyncio
@@ -11,7 +11,8 @@ from recell.cluster.concurrency import run_concurrently
 from recell.execution.protocol import TaskId
 from recell.execution.worker.attempts import AttemptRecord, AttemptState
 from recell.execution.worker.claims import Claims
-from recell.execution.worker.orphan_marks import OrphanMarks, list_written_files
+from recell.execution.worker.orphan_marks import OrphanMarks, describe_written_files, list_written_files
+from recell.formats.trace import AbandonedWriter
 
 MARK_INTERVAL = 0.5
 
@@ -25,6 +26,7 @@ class Writers:
         self._node_id = node_id
         self._on_addition = on_addition
         self._writers: dict[AttemptRecord, tuple[TaskId, str, int]] = {}
+        self._marked: dict[AttemptRecord, int] = {}  # With their process ids.
         self._has_writers = asyncio.Event()
 
     def add_writer(self, task_id: TaskId, directory: str, process_id: int) -> None:
@@ -39,15 +41,17 @@ class Writers:
         self._writers = {record: item for record, item in self._writers.items() if self._is_running(record)}
         self.directories = frozenset(directory for _, directory, _ in self._writers.values())
 
-    async def list_abandoned(self, directory: str) -> list[str]:
-        """Describe the running writers of `directory` whose run has ended."""
-        writers = {
-            task_id: f"{record.group_name} (process {process_id} on {self._node_id})"
-            for record, (task_id, writer_directory, process_id) in self._writers.items()
-            if writer_directory == directory and self._is_running(record)
-        }
-        are_abandoned = await run_concurrently(map(self._claims.has_run_ended, writers))
-        return list(itertools.compress(writers.values(), are_abandoned))
+    async def list_abandoned(self, directory: str) -> list[AbandonedWriter]:
+        """Describe the running writers whose run has ended, to a run in `directory`."""
+        writers = []
+        for record, (_, writer_directory, process_id) in await self._select_abandoned():
+            description = f"{record.group_name} (process {process_id} on {self._node_id})"
+            if writer_directory == directory:
+                writers.append(AbandonedWriter(description))
+            elif record in self._marked or not self._claims.is_failing_over(record):
+                files = await asyncio.to_thread(describe_written_files, process_id, description)
+                writers.append(AbandonedWriter(description, files))
+        return writers
 
     async def mark_abandoned_files(self) -> None:
         """Until cancelled, mark the files that running writers whose run has ended have open for writing.
@@ -55,7 +59,6 @@ class Writers:
         During a failover, a living run looks ended, so only the writers that were marked before it are.
         """
         marks = OrphanMarks()
-        abandoned: dict[AttemptRecord, int] = {}
         try:
             while True:
                 if not self._writers:
@@ -63,21 +66,22 @@ class Writers:
                     self._has_writers.clear()
                     await self._has_writers.wait()
                 await asyncio.sleep(MARK_INTERVAL)
-                running = [(key, item) for key, item in self._writers.items() if self._is_running(key)]
-                are_abandoned = await run_concurrently(
-                    self._claims.has_run_ended(item[0]) for _, item in running
-                )
-                abandoned = {
+                self._marked = {
                     record: process_id
-                    for record, (*_, process_id) in itertools.compress(running, are_abandoned)
-                    if record in abandoned or not self._claims.is_failing_over(record)
+                    for record, (*_, process_id) in await self._select_abandoned()
+                    if record in self._marked or not self._claims.is_failing_over(record)
                 }
-                process_ids = list(abandoned.values())
+                process_ids = list(self._marked.values())
                 marks.set_marks(
                     await asyncio.to_thread(list_written_files, process_ids) if process_ids else []
                 )
         finally:
             marks.set_marks([])
+
+    async def _select_abandoned(self) -> list[tuple[AttemptRecord, tuple[TaskId, str, int]]]:
+        running = [(key, item) for key, item in self._writers.items() if self._is_running(key)]
+        are_abandoned = await run_concurrently(self._claims.has_run_ended(item[0]) for _, item in running)
+        return list(itertools.compress(running, are_abandoned))
 
     def _is_running(self, record: AttemptRecord) -> bool:
         is_held = self._claims.table.records.get(self._writers[record][0]) is record

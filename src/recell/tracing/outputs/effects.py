@@ -96,7 +96,7 @@ def install_effects(
     with suspend_tracing():
         files = snapshot or FileSnapshot(digests)
         backups, mapper = Backups(view, store, files, submission_time), PathMapper(view)
-        publisher = Publisher(store, files, backups, is_fresh=bool(submission_time))
+        publisher = Publisher(store, files, backups, bool(submission_time), view.abandoned_files)
         publisher.publish_entries(*collapse_effects(check_deletions(list(effects), mapper), mapper))
     return backups.paths
 

@@ -1,23 +1,63 @@
 """Keeps a task whose run has ended from writing into another directory's run through an open descriptor.
 
-Its worker marks those files with an extended attribute. Work that truncates a marked file first gives the
-path a new inode. Without such work, the task's writes take effect (journal/abandoned-writers.md).
+Its worker lists those files when a run asks, and marks them with an extended attribute for cells that are
+already running. Work that truncates such a file first gives the path a new inode. Any other change of a
+listed file fails. Without such work, the task's writes take effect (journal/abandoned-writers.md).
 """
 
 import contextlib
+import errno
 import fcntl
 import os
 import shutil
 import stat
 import tempfile
+from collections.abc import Sequence
+
+from recell.formats.digest import hash_parts
+from recell.formats.trace import AbandonedFile
+from recell.tracing.files.states import get_status
 
 ORPHAN_ATTRIBUTE = "user.recell.orphaned"
 
 
-def detach_orphaned_writer(path: str) -> None:
-    """`path` is about to be truncated. If it is marked, replace it, unless it is locked or hard-linked."""
+class AbandonedFileError(OSError):
+    def __init__(self, path: str, file: AbandonedFile) -> None:
+        super().__init__(
+            errno.EBUSY,
+            f"Cannot change {path}, because the task {file.writer} of an interrupted run in another "
+            "directory has it open for writing. Wait for that process or kill it, and run again",
+        )
+
+
+def hash_path(path: str) -> bytes:
+    return hash_parts(os.fsencode(os.path.realpath(path)))
+
+
+def check_abandoned_files(path: str, flags: int, files: Sequence[AbandonedFile]) -> None:
+    """Raise AbandonedFileError if a writer of `files` could damage what an open with `flags` writes.
+
+    Two appends do not overwrite each other. SQLite opens with O_RDWR and O_CREAT alone, and takes locks.
+    """
+    is_database = flags & (os.O_ACCMODE | os.O_CREAT | os.O_TRUNC | os.O_APPEND) == os.O_RDWR | os.O_CREAT
+    if files and not is_database and (status := get_status(path)):
+        for file in files:
+            if (
+                file.inode == status.st_ino
+                and (status.st_nlink > 1 or file.path_digest == hash_path(path))
+                and not (file.is_appending and flags & (os.O_APPEND | os.O_TRUNC) == os.O_APPEND)
+            ):
+                raise AbandonedFileError(path, file)
+
+
+def detach_orphaned_writer(path: str, files: Sequence[AbandonedFile]) -> None:
+    """Before a truncation, replace `path` if it is marked or in `files`, and not locked or hard-linked."""
     with contextlib.suppress(OSError):
-        os.getxattr(path, ORPHAN_ATTRIBUTE)
+        try:
+            check_abandoned_files(path, os.O_TRUNC, files)
+            os.getxattr(path, ORPHAN_ATTRIBUTE)
+        except AbandonedFileError:
+            pass
         path = os.path.realpath(path)
         with open(path, "ab") as file:
             status = os.fstat(file.fileno())
@@ -34,5 +74,6 @@ def _replace_inode(path: str, status: os.stat_result) -> None:
         os.mknod(replacement)
         os.chown(replacement, status.st_uid, status.st_gid)
         shutil.copystat(path, replacement)
-        os.removexattr(replacement, ORPHAN_ATTRIBUTE)
+        with contextlib.suppress(OSError):
+            os.removexattr(replacement, ORPHAN_ATTRIBUTE)
         os.rename(replacement, path)

@@ -16,12 +16,12 @@ import contextlib
 import os
 import posix
 import stat
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Sequence
 
 from recell.formats.batches import split_by_size
 from recell.formats.content import ContentStore, get_digest, get_size
 from recell.formats.digest import Buffer, Digest
-from recell.formats.trace import EffectKind, FileEffect
+from recell.formats.trace import AbandonedFile, EffectKind, FileEffect
 from recell.tracing.files.checks import is_signature
 from recell.tracing.files.mounts import find_device_mount, get_mount_table
 from recell.tracing.files.signatures import get_file_size
@@ -40,6 +40,7 @@ from recell.tracing.outputs.handoff import (
     remove_entries,
 )
 from recell.tracing.outputs.input_backups import InputBackups
+from recell.tracing.outputs.orphaned_files import check_abandoned_files
 from recell.tracing.outputs.permissions import (
     EXACT_MODE,
     ORIGINAL_MODE_SHIFT,
@@ -71,7 +72,15 @@ change_listeners: list[Callable[[Iterable[str], Collection[str]], Callable[[], N
 class Publisher:
     """Work that `is_fresh` has just executed, so its files are usually new."""
 
-    def __init__(self, store: ContentStore, files: FileSnapshot, backups: Backups, is_fresh: bool) -> None:
+    def __init__(
+        self,
+        store: ContentStore,
+        files: FileSnapshot,
+        backups: Backups,
+        is_fresh: bool,
+        abandoned_files: Sequence[AbandonedFile] = (),
+    ) -> None:
+        self._abandoned_files = abandoned_files
         self._is_fresh = is_fresh
         self._store = store
         self._files = files
@@ -264,6 +273,7 @@ class Publisher:
         data: Buffer | None,
     ) -> None:
         if replaced and must_overwrite_in_place(path, replaced):
+            check_abandoned_files(path, os.O_TRUNC, self._abandoned_files)
             self._write_content(os.open(path, os.O_WRONLY | os.O_TRUNC), path, effect, data)
             adjust_mode(path, effect.mode, replaced)
             return

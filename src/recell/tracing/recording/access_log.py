@@ -134,6 +134,7 @@ class AccessLog(msgspec.Struct, omit_defaults=True):
     where a key that ends in "/" stands for the entries of a tree. `creation_times` are those of `new_paths`.
     `rehashed_paths` are inputs whose times may lag their content, so only hashing reveals a write. If there
     are too many, the signatures of the inputs must not be checked before the monotonic `recheck_time`.
+    `refusal` says why a call on a file of an abandoned task failed (outputs/orphaned_files.py).
     `has_denied_effect` says that a speculative task attempted one.
     `killed_programs` has the process id, process group id and signal number of each that a signal ended.
     `failure` is the error that prevented completing the log.
@@ -162,6 +163,7 @@ class AccessLog(msgspec.Struct, omit_defaults=True):
     temporary_trees: list[str] = []
     staging_directory: str = ""
     staged_paths: list[str] = []
+    refusal: str = ""
     is_unstaged: bool = False
     staging_failure: str = ""
     denied_path: str = ""

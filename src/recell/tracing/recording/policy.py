@@ -9,7 +9,7 @@ from collections.abc import Sequence
 
 import msgspec
 
-from recell.formats.trace import Account, View
+from recell.formats.trace import AbandonedFile, Account, View
 from recell.tracing.outputs.accounts import UNREACHABLE_ROOT_NAME
 from recell.tracing.outputs.input_backups import InputBackups
 from recell.tracing.scope import state
@@ -107,6 +107,7 @@ class PathPolicy(msgspec.Struct, frozen=True):
     user_ignored_prefixes: tuple[str, ...] = ()
     cache_prefixes: tuple[str, ...] = ()
     previous_entry_directory: str = ""
+    abandoned_files: tuple[AbandonedFile, ...] = ()
     home_directory: str = ""
     input_backup_directory: str = ""
     concurrent_work: ConcurrentWork | None = None
@@ -201,6 +202,7 @@ def create_policy(view: View, internal_directories: Sequence[str]) -> PathPolicy
     return PathPolicy(
         change_feed_path=state.change_feed_path,
         previous_entry_directory=state.previous_entry_directory,
+        abandoned_files=tuple(view.abandoned_files),
         home_directory=os.path.expanduser(view.environ.get("RECELL_HOME") or "~/.recell"),
         input_backup_directory=InputBackups.current.directory if InputBackups.current else "",
         notebook_prefix=os.path.join(view.directory, ""),

@@ -13,6 +13,7 @@ from recell.tracing.environment.programs import POOL_PROCESS
 from recell.tracing.files.states import get_status
 from recell.tracing.locations.paths import is_utf8
 from recell.tracing.outputs.accounts import AccountError
+from recell.tracing.outputs.orphaned_files import AbandonedFileError
 from recell.tracing.outputs.update_gate import RevokedAttemptError
 from recell.tracing.recording.access_checks import has_exhausted_descriptors
 from recell.tracing.recording.access_log import Note, NoteKind
@@ -99,6 +100,10 @@ class SyscallHandler:
             result: int | None = getattr(self, "_handle_" + call.syscall.operation)(call)
         except (AccountError, RevokedAttemptError):
             return -errno.EACCES
+        except AbandonedFileError as error:
+            self.recorder.log.refusal = ascii(error.strerror)[1:-1]
+            self.recorder.log.mark_volatile("could not change a file that an interrupted run has open")
+            return -errno.EBUSY
         except Exception as error:
             if isinstance(error, ProcessLookupError | FileNotFoundError) and not _is_running(call.thread_id):
                 return -errno.ESRCH  # The kernel does not run the call of a thread that was killed.
@@ -521,6 +526,8 @@ class SyscallHandler:
             return None
         try:
             return operation() or 0
+        except AbandonedFileError:
+            raise
         except OSError as error:
             if error.errno in (errno.ENOSPC, errno.EDQUOT, errno.EIO, errno.EMFILE, None):
                 self.recorder.log.mark_volatile(f"could not stage a file ({error!a})")

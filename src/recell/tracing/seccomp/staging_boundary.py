@@ -16,11 +16,14 @@ from recell.formats.volatility import VolatileKind, VolatileReason
 from recell.tracing.files.states import ABSENT, get_signature, get_status
 from recell.tracing.outputs.accounts import AccountError, is_foreign
 from recell.tracing.outputs.hidden_entries import remove_directory
-from recell.tracing.outputs.orphaned_files import detach_orphaned_writer
+from recell.tracing.outputs.orphaned_files import check_abandoned_files, detach_orphaned_writer
+from recell.tracing.outputs.permissions import must_overwrite_in_place
 from recell.tracing.outputs.update_gate import UpdateRequest, is_write_only_update
 from recell.tracing.recording.recorder import Recorder
 from recell.tracing.seccomp.kernel import read_process_fields
 from recell.tracing.seccomp.open_files import OpenFiles
+
+TAIL_SIZE = 256
 
 
 class StagingBoundary:
@@ -52,6 +55,8 @@ class StagingBoundary:
         self._recreated_paths: set[str] = set()  # The attempt had removed the real entry.
         self._lock_locations: set[str] = set()
         self._ignored_creations: set[str] = set()
+        # By path, the offset and the bytes of the file's end at the last open for appending.
+        self._tails: dict[str, tuple[int, bytes]] = {}
 
     def stop_staging(
         self,
@@ -144,14 +149,20 @@ class StagingBoundary:
         """`path` is about to be opened with `flags`, which allow a change."""
         if self._linked_paths and self._recorder.outputs.resolve_parents(path) in self._linked_paths:
             self.stop_staging(f"changed {path} after it linked that file")
+        files = self._recorder.policy.abandoned_files
         if flags & os.O_TRUNC:
             if self.is_staging and path in self._updates and self._is_unused(path):
                 del self._updates[path]
             self.prepare_change(path)
             if not (self.is_staging or flags & os.O_EXCL or self._recorder.outputs.is_determined(path)):
-                detach_orphaned_writer(path)
+                detach_orphaned_writer(path, () if path in self._updates else files)
         elif flags & os.O_EXCL or self._recorder.outputs.is_determined(path) or is_write_only_update(flags):
             self.prepare_change()
+        if self._recorder.gate and flags & os.O_APPEND and not flags & os.O_TRUNC and self._is_enabled():
+            self._prepare_append(path)
+        if files and flags & os.O_ACCMODE and not (self.is_tentative_open or flags & os.O_EXCL):
+            is_staged = self.is_staging and (flags & os.O_TRUNC or self._recorder.outputs.is_determined(path))
+            check_abandoned_files(path, flags, () if is_staged else files)
 
     def prepare_change(self, *paths: str) -> None:
         """A call is about to change the file system, and to remove or replace the trees at `paths`."""
@@ -329,7 +340,13 @@ class StagingBoundary:
         else:
             recorder.request_permission(UpdateRequest.CHANGE)
         for path in recorder.outputs.change_times:
-            recorder.back_up_input(path, get_status(path, follow_symlinks=False))
+            recorder.back_up_input(path, status := get_status(path, follow_symlinks=False))
+            if (
+                (files := recorder.policy.abandoned_files)
+                and status
+                and must_overwrite_in_place(path, status)
+            ):
+                check_abandoned_files(path, os.O_TRUNC, files)
         self._overlay.materialize_all(
             recorder.list_consumed_paths(), recorder.outputs.list_created_paths(), kept_paths
         )
@@ -363,6 +380,19 @@ class StagingBoundary:
             and status.st_ctime_ns > self._start_time_ns
             and path not in self._updates
         )
+
+    def _prepare_append(self, path: str) -> None:
+        """Confirm the claim again, as at the first append, if other work may have written `path` anew."""
+        if self.is_staging and self._recorder.outputs.is_determined(path):
+            return
+        if path in self._tails:
+            offset, tail = self._tails[path]
+            is_rewritten = not tail or not _read_tail(path, offset)[1].startswith(tail)
+        else:
+            is_rewritten = bool(self._tails) and self._may_be_later_output(path)
+        if is_rewritten and (status := get_status(path)) and status.st_size:
+            self._recorder.request_permission(UpdateRequest.CHANGE)
+        self._tails[path] = _read_tail(path)
 
     def _is_unused(self, path: str) -> bool:
         """Return whether the earlier opens of `path` for update are closed, and have changed nothing."""
@@ -424,6 +454,15 @@ class StagingBoundary:
 def _read_signature(path: str) -> bytes:
     status = get_status(path)
     return get_signature(status) if status else ABSENT
+
+
+def _read_tail(path: str, offset: int | None = None) -> tuple[int, bytes]:
+    """Return `offset`, which defaults to that of the last TAIL_SIZE bytes, and that many bytes there."""
+    if (status := get_status(path)) and stat.S_ISREG(status.st_mode):
+        offset = max(status.st_size - TAIL_SIZE, 0) if offset is None else offset
+        with contextlib.suppress(OSError), open(path, "rb", buffering=0) as file:
+            return offset, os.pread(file.fileno(), TAIL_SIZE, offset)
+    return 0, b""
 
 
 def _create_exclusively(path: str, mode: int) -> bool:

@@ -74,7 +74,7 @@ def test_wal_database_keeps_the_commits_of_other_processes(cluster, tmp_path, ex
         pytest.param(
             True,
             "content",
-            id="lock on another file after the query",
+            id="unannounced lock on another file after the query",
             marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the close follows the query"),
         ),
     ],
@@ -98,3 +98,41 @@ def test_hashing_keeps_a_lock_that_no_query_reports(tmp_path, monkeypatch, has_q
             hash_file(str(path))
         process = subprocess.run([sys.executable, "-c", TRY_LOCK, path], capture_output=True, text=True)
         assert "BlockingIOError" in process.stderr
+
+
+LOCK_DURING_HASHING = """import fcntl, os, subprocess, sys, threading
+from recell.formats import file_locks
+from recell.formats.file_content import hash_file
+from recell.tracing.tracer import install_hooks
+
+def take_lock():
+    global file
+    file = open('locked', 'r+')
+    %s
+
+def lock_after_query(descriptor, query=file_locks._may_be_locked):
+    result = query(descriptor)
+    thread.start()
+    thread.join(0.2)  # It is expected to wait for the close.
+    return result
+
+install_hooks()
+thread, file_locks._may_be_locked = threading.Thread(target=take_lock), lock_after_query
+hash_file('locked')
+thread.join()
+subprocess.run([sys.executable, '-c', sys.argv[1], 'locked'])
+"""
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "fcntl.lockf(file, fcntl.LOCK_EX)",
+        "os.lockf(file.fileno(), os.F_LOCK, 0)",
+        "fcntl.fcntl(file, fcntl.F_SETLK, file_locks.LOCK_STRUCT.pack(fcntl.F_RDLCK, 0, 0, 0, 0))",
+    ],
+)
+def test_hashing_keeps_a_lock_that_another_thread_takes_before_the_close(tmp_path, statement):
+    (tmp_path / "locked").write_text("content")
+    command = [sys.executable, "-c", LOCK_DURING_HASHING % statement, TRY_LOCK]
+    assert "BlockingIOError" in subprocess.run(command, cwd=tmp_path, capture_output=True, text=True).stderr

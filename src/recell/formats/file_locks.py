@@ -3,6 +3,7 @@
 Closing any descriptor of a file releases all POSIX record locks of the process on that file, such as those of
 a SQLite connection. So a descriptor of a locked file is retained, and reused, until the file has no lock.
 A connection on another thread can take a lock at any moment, so an open database always counts as locked.
+So does a file for which Python code has called `announce_lock`.
 """
 
 import contextlib
@@ -12,6 +13,8 @@ import os
 import posix
 import shutil
 import struct
+import threading
+import time
 from collections.abc import Iterator
 from typing import BinaryIO
 
@@ -23,6 +26,11 @@ _SQLITE_HEADER = b"SQLite format 3\0"
 # The status of each retained descriptor. A thread owns a descriptor once it has popped it.
 _retained_statuses: dict[int, os.stat_result] = {}
 os.register_at_fork(after_in_child=_retained_statuses.clear)  # A child would share their offsets.
+# The device and inode numbers of the announced files.
+_lockable_files: set[tuple[int, int]] = set()
+# A token and the thread id of each release in progress, which may have missed an announcement.
+_releases: set[tuple[object, int]] = set()
+os.register_at_fork(after_in_child=_releases.clear)
 
 
 class DescriptorReader:
@@ -72,6 +80,16 @@ def copy_file(source: str, destination: str) -> str:
     return destination
 
 
+def announce_lock(descriptor: int) -> None:
+    """Return once no reader can release a lock that this thread then takes through `descriptor`."""
+    with contextlib.suppress(OSError):
+        status = os.fstat(descriptor)
+        _lockable_files.add((status.st_dev, status.st_ino))
+    releases = {item for item in _releases.copy() if item[1] != threading.get_ident()}
+    while not releases.isdisjoint(_releases):
+        time.sleep(1e-4)
+
+
 def _take_retained_descriptor(path: str, dir_fd: int | None) -> int | None:
     """Return a retained descriptor of `path`, if any, and close those whose files have no lock."""
     if not _retained_statuses:
@@ -89,19 +107,30 @@ def _take_retained_descriptor(path: str, dir_fd: int | None) -> int | None:
 
 
 def _release_descriptor(descriptor: int, header: bytes | None = None) -> None:
-    if _may_hold_lock(descriptor, header):
-        _retained_statuses[descriptor] = os.fstat(descriptor)
-    else:
-        os.close(descriptor)
+    release = object(), threading.get_ident()
+    try:
+        _releases.add(release)
+        if _may_hold_lock(descriptor, header):
+            _retained_statuses[descriptor] = os.fstat(descriptor)
+        else:
+            os.close(descriptor)
+    finally:
+        _releases.discard(release)
 
 
 def _may_hold_lock(descriptor: int, header: bytes | None) -> bool:
     with contextlib.suppress(OSError):
-        if _may_be_locked(descriptor) or _is_sqlite_database(descriptor, header):
+        if _is_announced(descriptor) or _may_be_locked(descriptor) or _is_sqlite_database(descriptor, header):
             status = os.fstat(descriptor)
             others = set(map(int, os.listdir("/dev/fd"))) - {descriptor, *_retained_statuses.copy()}
             return any(_refers_to_file(item, status) for item in others)
     return False
+
+
+def _is_announced(descriptor: int) -> bool:
+    return (
+        bool(_lockable_files) and ((status := os.fstat(descriptor)).st_dev, status.st_ino) in _lockable_files
+    )
 
 
 def _is_sqlite_database(descriptor: int, header: bytes | None) -> bool:

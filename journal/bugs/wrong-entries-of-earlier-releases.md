@@ -33,3 +33,4 @@ whether the file says `today` or `2000-01-01`. An entry has no time of its own e
 
 Checkpoints open as before, and the saved Dask blocks of their arrays are found through the checkpoint, not by fingerprint. Saved digests of input files stay valid. A replay under `--from-cell`
 executes its tasks again and compares their results, as for 0.2.0. A partner who lacks the inputs of a 0.3.0 bundle needs `--from-cell`, or a new export.
+With real bundles of 0.3.0 and no inputs, `--from-cell` worked for a lazy array and a persisted dataframe. It failed for a lazy `read_csv` dataframe, naming the file, where 0.3.0 had reused the tasks.

@@ -47,7 +47,7 @@ def replace_function(
         owner = getattr(module, class_name, None) if class_name else module
         if (original := getattr(owner, name, None)) is None:
             if not is_optional:
-                exclude_from_core(get_package(module_name))
+                exclude_from_core(module_name, qualified_name)
             return
         replacement = functools.wraps(original)(create_replacement(original))
         if not class_name and not inspect.isfunction(original):

@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING
 
 from recell.client.session import Session
 from recell.formats.cached_property import cached_property
+from recell.libraries.core import exclusion_notices
 from recell.notebook.cell_index import Miss
 from recell.notebook.cell_sequence import CellSequence, Step, explain_execution
 from recell.notebook.cell_source import CellSource
@@ -85,6 +86,8 @@ class CellPipeline:
 
     def save_cell(self, index: int, source: str, capture: "CellCapture", cell: "RunningCell | None") -> Step:
         """Wait for the tasks of `cell`, store `capture`, and append the execution that was saved first."""
+        for notice in list(exclusion_notices.values()):
+            self.sequence.emit_notice(notice)
         saved_cell = self.sequence.store_cell(self.recorder.build_cell(capture, cell))
         return self.recorder.append_cell(index, source, capture, saved_cell)
 

@@ -17,10 +17,11 @@ from recell.fingerprint.environment import (
     normalize_name,
     scan_conda_packages,
 )
-from recell.libraries.core import TESTED_VERSIONS, is_core
+from recell.libraries.core import TESTED_VERSIONS, exclusion_notices, is_core, set_self_test
 from recell.server.status import NodeStatus
 from recell.tracing.files.diagnosis import describe_file_system
 from recell.tracing.outputs.accounts import describe_user
+from recell.tracing.self_test_cache import get_self_test_failure
 from recell.tracing.tracer import start_tracer
 from recell.tracing.view import capture_view
 
@@ -49,12 +50,10 @@ def check_libraries() -> list[Finding]:
             findings.setdefault(
                 name, Finding("libraries", "warning" if requirement.marker else "error", message)
             )
+    set_self_test(get_self_test_failure)
     for name in TESTED_VERSIONS:
-        if name not in findings and (version := _get_release(name)) and not is_core(name):
-            message = (
-                f"{name} {version} is untested, so cells that use it are checked and replayed more often"
-            )
-            findings.setdefault(name, Finding("libraries", "warning", message))
+        if normalize_name(name) not in findings and _get_release(name) and not is_core(name):
+            findings[name] = Finding("libraries", "warning", exclusion_notices[name])
     return list(findings.values()) or [Finding("libraries", "ok", "every installed version is supported")]
 
 

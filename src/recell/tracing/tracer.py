@@ -14,6 +14,7 @@ from recell.fingerprint.write_guard import set_native_guard
 from recell.formats.errors import InvalidInputError
 from recell.formats.trace import View
 from recell.formats.volatility import VolatileReason
+from recell.libraries.core import set_self_test
 from recell.tracing.hooks.callers import get_library_prefixes
 from recell.tracing.hooks.dates import install_date_hooks
 from recell.tracing.hooks.environ import install_environ_hooks
@@ -43,6 +44,7 @@ from recell.tracing.seccomp.kernel import check_support
 from recell.tracing.seccomp.launcher import Supervisor
 from recell.tracing.seccomp.transport import TransportKind
 from recell.tracing.seccomp.write_denial import deny_native_writes
+from recell.tracing.self_test_cache import get_self_test_failure
 
 _EMPTY_LOG = AccessLog()
 # The supervisor tells observations apart by number, including those of nested tracers.
@@ -182,6 +184,7 @@ def start_tracer(supervisor: Supervisor | None = None, gate: UpdateGate | None =
 def install_hooks() -> None:
     """Install the in-process hooks, which are inert between observations. A fork parent may call it."""
     get_library_prefixes()
+    set_self_test(get_self_test_failure)
     tempfile.gettempdir()
     install_environ_hooks()
     install_program_input_hooks()

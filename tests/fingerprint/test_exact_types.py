@@ -1,6 +1,7 @@
 """Exact values are restored with their layout and sharing, and are saved without the structural check."""
 
 import pickle
+import sys
 
 import numpy as np
 import pandas as pd
@@ -147,6 +148,8 @@ def test_every_listed_type_has_a_sample():
 @pytest.mark.optional_libraries
 @pytest.mark.parametrize("entry", SAMPLES)
 def test_listed_type_behaves_the_same_after_restoration(netcdf_path, entry):
+    if entry == "itertools" and sys.version_info >= (3, 14):
+        pytest.skip("Python 3.14 cannot pickle them, so their cells are replayed")
     module_name, expression, probe = SAMPLES[entry]
     scope = {
         "m": pytest.importorskip(module_name),

@@ -49,7 +49,7 @@ def test_variant_has_the_sources_of_the_clean_file(tmp_path, variant):
         (b"", "invalid JSON"),
         (b"\x89PNG\xff", "decode"),
         (b"[]", "nbformat"),
-        (b"[" * 100_000, "recursion"),
+        (b"[" * 100_000, "recursion|Stack overflow"),
         (b'{"nbformat": 5}', "newer"),
         (b'{"nbformat": 4}', "cells"),
         (b'{"nbformat": 3}', "conversion"),

@@ -2,6 +2,7 @@
 
 import ctypes
 import functools
+import itertools
 import operator
 import struct
 import sys
@@ -13,6 +14,7 @@ _LIST_ITEMS_OFFSET = list.__basicsize__ - 2 * _POINTER_SIZE
 _MIN_BULK_COUNT = 32
 MIN_VECTORIZED_COUNT = 128
 # `ma_version_tag` of PEP 509 follows the object header and the length of a dict. Python 3.14 removed it.
+HAS_VERSION_TAGS = sys.version_info < (3, 14)
 _VERSION_OFFSET = object.__basicsize__ + 8
 # numpy rejects a buffer at address 0, so this starts at the second word.
 _MEMORY_WORDS = memoryview((ctypes.c_char * (sys.maxsize & ~7)).from_address(8)).cast("B").cast("Q")
@@ -33,13 +35,19 @@ def _locate_version(address: int) -> int:
 
 
 def create_version_getter(dictionary: dict[Any, Any]) -> Callable[[], int]:
-    """Return a native function that gives the version tag of `dictionary`, which must outlive it."""
+    """Return a native function that gives the version tag of `dictionary`, which must outlive it.
+
+    Without tags, each call gives a new number, as if `dictionary` had changed.
+    """
+    if not HAS_VERSION_TAGS:
+        return itertools.count().__next__
     return functools.partial(_MEMORY_WORDS.__getitem__, _locate_version(id(dictionary)))
 
 
 def create_version_reader(dictionaries: list[dict[Any, Any]]) -> Callable[[], bytes]:
     """Return a function that gives eight bytes for each of `dictionaries`, which change whenever it does.
 
+    It needs HAS_VERSION_TAGS.
     numpy's loop is three times as fast after a task, because its cache misses overlap.
     """
     if not dictionaries:

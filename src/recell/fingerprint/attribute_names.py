@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from types import CodeType
 
 from recell.fingerprint.code_analysis import analyze_code, iterate_code
+from recell.formats.instructions import iterate_instructions
 
 # With these, code can access an attribute whose name it computes.
 _REFLECTIVE_NAMES = frozenset(
@@ -45,7 +46,7 @@ def find_attribute_names(code: CodeType) -> AttributeNames:
         previous_argument: object = None
         # By the position at which an expression starts, the last name that it has loaded.
         last_names: dict[object, str] = {}
-        for instruction in dis.get_instructions(nested):
+        for instruction in iterate_instructions(nested):
             operation, argument = instruction.opname, instruction.argval
             start = instruction.positions and (instruction.positions.lineno, instruction.positions.col_offset)
             is_load = operation.startswith("LOAD_") and instruction.opcode in dis.hasname

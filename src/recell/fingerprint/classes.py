@@ -9,6 +9,7 @@ import weakref
 from collections.abc import Iterator
 from typing import Any
 
+from recell.fingerprint.annotations import DEFERRED_ATTRIBUTES, get_annotations
 from recell.fingerprint.code import encode_code
 from recell.fingerprint.context import get_decoding_context
 from recell.fingerprint.definitions import assign_token, find_live_definition, resolve_token
@@ -165,9 +166,11 @@ def _get_attributes(cls: type) -> dict[str, Any]:
         if name not in _DERIVED_ATTRIBUTES
         and name not in _IGNORED_ATTRIBUTES
         and not (isinstance(value, types.MemberDescriptorType) and value.__objclass__ is cls)
-        # Reading `__annotations__` creates it.
-        and not (name == "__annotations__" and not value)
+        and name not in DEFERRED_ATTRIBUTES
+        and not (name == "__annotations__" and not value)  # Reading it creates it.
     }
+    if not DEFERRED_ATTRIBUTES.isdisjoint(vars(cls)) and (annotations := get_annotations(cls)):
+        attributes["__annotations__"] = annotations
     if issubclass(cls, enum.Flag):
         # Combinations of flags are cached as they are used.
         attributes["_value2member_map_"] = {member._value_: member for member in cls._member_map_.values()}

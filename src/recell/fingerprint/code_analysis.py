@@ -11,6 +11,8 @@ from typing import NamedTuple, TypeAlias
 
 import msgspec
 
+from recell.formats.instructions import iterate_instructions
+
 AttributePath: TypeAlias = tuple[str, ...]
 
 # Among global names, it marks code that can reach any class.
@@ -99,7 +101,7 @@ def list_global_names(function: types.FunctionType) -> set[str]:
 
 
 def _analyze_instructions(code: types.CodeType, references: CodeReferences) -> None:
-    instructions = [item for item in dis.get_instructions(code) if item.opname not in ("EXTENDED_ARG", "NOP")]
+    instructions = [item for item in iterate_instructions(code) if item.opname not in ("EXTENDED_ARG", "NOP")]
     for index, instruction in enumerate(instructions):
         operation, name = instruction.opname, instruction.argval
         if name == "environ" and operation.startswith("LOAD_") and operation != "LOAD_CONST":

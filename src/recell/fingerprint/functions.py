@@ -5,6 +5,7 @@ import types
 from collections.abc import Callable
 from typing import Any
 
+from recell.fingerprint.annotations import get_annotations
 from recell.fingerprint.code import BareCode
 from recell.fingerprint.code_analysis import analyze_code
 from recell.fingerprint.context import get_decoding_context
@@ -19,7 +20,6 @@ from recell.fingerprint.used_parts import CalledFunction
 from recell.formats.digest import Digest
 
 _ATTRIBUTES = ("__name__", "__qualname__", "__module__", "__doc__", "__defaults__")
-_MAPPING_ATTRIBUTES = ("__kwdefaults__", "__annotations__", "__dict__")
 
 
 def reduce_importable(value: Any, encoder: Encoder) -> Reduction | Reference | None:
@@ -62,9 +62,10 @@ def _reduce_function(function: Any, encoder: Encoder) -> Reduction | Reference:
     token = None
     if function.__globals__ is encoder.context.namespace and code.co_qualname.isidentifier():
         token = assign_token(function, encoder)
+    mappings = (function.__kwdefaults__ or {}, get_annotations(function), vars(function))
     state = (
         *(getattr(function, name) for name in _ATTRIBUTES),
-        *(tuple((getattr(function, name) or {}).items()) for name in _MAPPING_ATTRIBUTES),
+        *(tuple(item.items()) for item in mappings),
     )
     is_anonymous = encoder.context.namespace is not None and "<" in function.__qualname__
     has_data = any(not name.startswith("__") for name in vars(function))

@@ -12,6 +12,7 @@ from types import CodeType
 
 from recell.fingerprint.code_analysis import Import, analyze_code, iterate_code
 from recell.fingerprint.modules import is_local_module
+from recell.formats.instructions import iterate_instructions
 from recell.formats.module_names import get_package
 
 _ENVIRONMENT_NAMES = frozenset({"environ", "environb", "expandvars", "getenv", "getenvb"})
@@ -81,7 +82,7 @@ def _iterate_variable_prefixes(code: CodeType) -> Iterator[str]:
     instructions = [
         item
         for nested_code in iterate_code(code)
-        for item in dis.get_instructions(nested_code)
+        for item in iterate_instructions(nested_code)
         if item.opname not in ("EXTENDED_ARG", "PUSH_NULL")
         and not (item.opcode in dis.hasname and item.argval in ("get", "pop", "setdefault"))
     ]

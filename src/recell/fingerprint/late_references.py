@@ -9,6 +9,7 @@ from types import CodeType, ModuleType
 
 from recell.fingerprint.code_analysis import iterate_code
 from recell.fingerprint.modules import is_local_module
+from recell.formats.instructions import iterate_instructions
 
 # With these, code can obtain a module or its globals without naming them.
 _REFLECTIVE_NAMES = frozenset(
@@ -85,7 +86,7 @@ def _list_module_aliases(module_names: Iterable[str], used_names: Set[str]) -> s
 
 
 def _list_instructions(code: CodeType) -> list[dis.Instruction]:
-    return [item for item in dis.get_instructions(code) if item.opname not in _IGNORED_OPERATIONS]
+    return [item for item in iterate_instructions(code) if item.opname not in _IGNORED_OPERATIONS]
 
 
 def _list_variables(instruction: dis.Instruction) -> tuple[str, ...]:

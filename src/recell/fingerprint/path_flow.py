@@ -5,7 +5,6 @@ locals, joins and calls of user functions, and fails at any instruction that it 
 """
 
 import builtins
-import dis
 import enum
 import functools
 import inspect
@@ -14,6 +13,7 @@ from typing import Any, NamedTuple
 
 from recell.fingerprint.code_analysis import iterate_code
 from recell.fingerprint.modules import is_user_module
+from recell.formats.instructions import iterate_instructions
 from recell.formats.module_names import get_package
 
 MAX_CALL_DEPTH = 5
@@ -113,7 +113,7 @@ def is_locator_global(function: types.FunctionType, name: str, kind: PathKind) -
 def is_locator_call(frame: types.FrameType) -> bool:
     """Return whether `frame` only locates files with the path that its call in progress returns."""
     code = frame.f_code
-    calls = [item.offset for item in dis.get_instructions(code) if item.offset <= frame.f_lasti][-1:]
+    calls = [item.offset for item in iterate_instructions(code) if item.offset <= frame.f_lasti][-1:]
     # The namespace of a notebook observes other lookups.
     scope = {name: value for name in code.co_names if (value := dict.get(frame.f_globals, name)) is not None}
     if not any(item[0] in _CALL_OPERATIONS and item[3] in calls for item in _list_operations(code)):
@@ -283,7 +283,7 @@ def _list_operations(code: types.CodeType) -> list[tuple[str, Any, bool, int]]:
     JOIN and COMPUTE replace as many values as their argument by one. A JOIN starts with its first operand.
     """
     operations = []
-    for item in dis.get_instructions(code):
+    for item in iterate_instructions(code):
         name, argument = item.opname, item.argval
         steps = [(name, argument)]
         if name in _IGNORED_OPERATIONS:

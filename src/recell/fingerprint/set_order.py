@@ -17,6 +17,7 @@ from recell.fingerprint.context import Findings
 from recell.fingerprint.modules import is_user_module
 from recell.fingerprint.registry import Reduction, Sharing
 from recell.fingerprint.set_tables import SetTable, build_with_table, read_table
+from recell.formats.instructions import iterate_instructions
 from recell.formats.module_names import get_package
 
 if TYPE_CHECKING:
@@ -145,7 +146,7 @@ def uses_order(findings: Findings, names: Collection[object]) -> bool:
 @functools.lru_cache(maxsize=1024)
 def _list_used_names(code: CodeType) -> set[str]:
     """Return the globals and attributes that `code` uses other than as the right operand of `in`."""
-    instructions = (item for nested in iterate_code(code) for item in dis.get_instructions(nested))
+    instructions = (item for nested in iterate_code(code) for item in iterate_instructions(nested))
     pairs = itertools.pairwise(instructions)
     return {
         item.argval

@@ -6,6 +6,7 @@ import types
 from typing import Any
 
 from recell.client.dask.graph.costs import Kind, estimate_profile, get_defining_package, is_opaque_function
+from recell.formats.instructions import iterate_instructions
 
 _PURE_BUILTINS = {
     item.__name__
@@ -67,7 +68,7 @@ def _has_known_names(code: types.CodeType, namespace: dict[str, object]) -> bool
             return _is_numeric_value(namespace[name]) if name in namespace else name in _PURE_BUILTINS
         return instruction.opname in ("LOAD_ATTR", "LOAD_METHOD") and _is_array_attribute(name)
 
-    return all(is_known(item) for item in dis.get_instructions(code) if item.opcode in dis.hasname) and all(
+    return all(is_known(item) for item in iterate_instructions(code) if item.opcode in dis.hasname) and all(
         _has_known_names(item, namespace) for item in code.co_consts if isinstance(item, types.CodeType)
     )
 

@@ -5,13 +5,13 @@ other one have to be replayed before that.
 """
 
 import contextlib
-import dis
 import importlib.util
 import sys
 from collections.abc import Iterable
 from typing import Any
 
 from recell.fingerprint.modules import is_local_module
+from recell.formats.instructions import iterate_instructions
 from recell.formats.module_names import get_package
 from recell.libraries.packages import is_audited
 from recell.tracing.scope import suspend_tracing
@@ -23,7 +23,7 @@ def expand_library_imports(module_names: Iterable[str]) -> set[str]:
     for package in set(map(get_package, names)) - sys.modules.keys():
         with suspend_tracing(), contextlib.suppress(Exception):  # The import itself reports any error.
             spec: Any = None if is_audited(package) else importlib.util.find_spec(package)
-            instructions = dis.get_instructions(_read_code(spec.loader, package)) if spec else ()
+            instructions = iterate_instructions(_read_code(spec.loader, package)) if spec else ()
             imported = (get_package(item.argval) for item in instructions if item.opname == "IMPORT_NAME")
             names.update(name for name in imported if name in sys.modules and not is_audited(name))
     return names

@@ -1,13 +1,13 @@
 """The globals of running threads, which a replay leaves in the namespace that it shares with them."""
 
 import ast
-import dis
 import threading
 import warnings
 from dataclasses import dataclass, field
 from types import CodeType, FunctionType, ModuleType, NoneType
 from typing import Any
 
+from recell.formats.instructions import iterate_instructions
 from recell.notebook.cell_source import CellSource, has_magic
 from recell.notebook.process.background_work import BackgroundJob
 from recell.notebook.records import ReadKind, Variable
@@ -105,7 +105,7 @@ def _find_top_level_results(origin: Origin) -> set[str]:
 
 
 def _find_assigned_globals(code: CodeType) -> set[str]:
-    instructions = dis.get_instructions(code)
+    instructions = iterate_instructions(code)
     names = {item.argval for item in instructions if item.opname in ("STORE_GLOBAL", "DELETE_GLOBAL")}
     return names.union(*(_find_assigned_globals(item) for item in code.co_consts if type(item) is CodeType))
 

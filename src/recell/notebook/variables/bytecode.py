@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from types import CodeType
 
 from recell.fingerprint.code_analysis import iterate_code
+from recell.formats.instructions import iterate_instructions
 
 _NAME_OPERATIONS = frozenset(
     f"{action}_{scope}" for action in ("LOAD", "STORE", "DELETE") for scope in ("NAME", "GLOBAL")
@@ -39,7 +40,7 @@ def find_code_names(code: CodeType) -> CodeNames:
     names = CodeNames(set(), set(), set(), set(), [], [], {})
     for nested in iterate_code(code):
         module = ""
-        instructions = list(dis.get_instructions(nested))
+        instructions = list(iterate_instructions(nested))
         for position, instruction in enumerate(instructions, 1):
             operation, name = instruction.opname, instruction.argval
             if operation in GLOBAL_LOADS:

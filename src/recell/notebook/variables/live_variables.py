@@ -210,8 +210,9 @@ class LiveVariables:
         """Give each lent array memory of its own, which `resize` needs, unless it has another holder."""
         for name, key in list(self._lent_ids.items()):
             array = self._uncopied_arrays.get(key)
-            # The namespace, `array` and the argument reference it.
-            if array is not None and self.namespace.get(name) is array and sys.getrefcount(array) == 3:
+            # The namespace, `array` and the argument reference it. Python 3.14 may not count a local one.
+            is_bound = array is not None and self.namespace.get(name) is array
+            if array is not None and is_bound and sys.getrefcount(self.namespace.get(name)) == 3:
                 copy = array.copy("A")
                 copy.flags.writeable = array.flags.writeable
                 self.namespace.update({name: copy})

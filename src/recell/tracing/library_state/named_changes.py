@@ -11,6 +11,7 @@ import types
 from collections.abc import Iterator
 
 from recell.fingerprint.attribute_names import AttributeNames
+from recell.formats.instructions import iterate_instructions
 from recell.tracing.library_state.containers import ATTRIBUTES_KEY, FIELDS, NAMESPACE, get_attribute_dict
 from recell.tracing.library_state.nodes import Node
 from recell.tracing.library_state.owners import get_class_bases
@@ -73,7 +74,7 @@ def _iterate_called_code(path: list[Node]) -> Iterator[types.CodeType]:
 def _is_procedure(code: types.CodeType) -> bool:
     returned = (
         previous if item.opname == "RETURN_VALUE" else item
-        for previous, item in itertools.pairwise(dis.get_instructions(code))
+        for previous, item in itertools.pairwise(iterate_instructions(code))
         if item.opname in ("RETURN_VALUE", "RETURN_CONST")
     )
     return not code.co_flags & _SUSPENDING_FLAGS and all(

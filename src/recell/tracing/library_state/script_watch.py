@@ -4,7 +4,6 @@ Before its `import recell`, only the statements that assign an attribute leave e
 """
 
 import contextlib
-import dis
 import importlib
 import inspect
 import itertools
@@ -21,6 +20,7 @@ from recell.fingerprint.late_modules import compile_module
 from recell.fingerprint.library_objects import has_object_directory, script_setting_sources
 from recell.fingerprint.modules import is_user_module
 from recell.fingerprint.task_patches import Setting
+from recell.formats.instructions import iterate_instructions
 from recell.formats.module_names import get_package
 from recell.libraries.packages import ENGINE_PACKAGES
 from recell.tracing.environment.import_contexts import observe_imports
@@ -112,7 +112,7 @@ def _list_imports(code: CodeType) -> list[str]:
 def _iterate_stored_paths(code: CodeType) -> Iterator[tuple[int, list[str]]]:
     """Yield the offset of each statement of `code` like `a.b.c = value`, with the names in its target."""
     names: list[str] = []
-    for item in dis.get_instructions(code):
+    for item in iterate_instructions(code):
         if item.opname == "STORE_ATTR" and names:
             yield item.offset, [*names, item.argval]
         if item.opname in ("LOAD_NAME", "LOAD_GLOBAL"):

@@ -12,7 +12,14 @@ import sys
 from collections.abc import Iterable
 from typing import Any, NamedTuple
 
-from recell.fingerprint.addresses import MIN_VECTORIZED_COUNT, create_version_reader, pack_ids
+from recell.fingerprint.addresses import (
+    HAS_VERSION_TAGS,
+    MIN_VECTORIZED_COUNT,
+    create_version_reader,
+    pack_ids,
+)
+from recell.fingerprint.dictionary_images import DictionaryImage, has_own_table
+from recell.formats.batches import split_by_length
 from recell.tracing.library_state.containers import (
     ATTRIBUTES_KEY,
     LOGGER,
@@ -24,7 +31,7 @@ from recell.tracing.library_state.containers import (
 )
 from recell.tracing.library_state.nodes import Difference, Node, compute_difference, has_identical_items
 
-_MAX_REFERRER_COUNT = 256
+_MAX_SECTION_LENGTH = 256
 _SIZED_TYPES = (list, set, collections.deque)
 # Python 3.13 does not update the version tag for the attributes of an instance.
 _HAS_INSTANCE_VERSIONS = sys.version_info < (3, 13)
@@ -65,6 +72,22 @@ class _VersionedSection(Section):
         return changes
 
 
+class _ImageSection(Section):
+    """Compares the memory of the nodes' dictionaries. Their items keep the keys and values alive."""
+
+    def __init__(self, nodes: list[Node]) -> None:
+        super().__init__(nodes)
+        self._dictionaries = _list_dictionaries(nodes)
+        self._image: DictionaryImage | None = DictionaryImage(self._dictionaries)
+
+    def find_changes(self) -> list[Change]:
+        if self._image and self._image.is_unchanged():
+            return []
+        image, changes = DictionaryImage(self._dictionaries), super().find_changes()
+        self._image = None if changes else image
+        return changes
+
+
 class _ReferentSection(Section):
     """Compares the addresses of all that the nodes reference. Their items keep those objects alive."""
 
@@ -93,17 +116,16 @@ class _ReferentSection(Section):
 def create_sections(nodes: list[Node]) -> list[Section]:
     versioned, computed, referrers = list[Node](), list[Node](), list[Node]()
     for node in nodes:
-        if _has_dictionary(node) and (_HAS_INSTANCE_VERSIONS or not _has_instance_dictionary(node)):
+        if _has_version(node):
             versioned.append(node)
         elif type(node.value) is not tuple:
             (computed if node.accessor.is_computed else referrers).append(node)
-    sections: list[Section] = [
-        _ReferentSection(referrers[start : start + _MAX_REFERRER_COUNT])
-        for start in range(0, len(referrers), _MAX_REFERRER_COUNT)
-    ]
-    return sections + [
-        create(group) for create, group in ((_VersionedSection, versioned), (Section, computed)) if group
-    ]
+    sections: list[Section] = [*map(_ReferentSection, split_by_length(referrers, _MAX_SECTION_LENGTH))]
+    if not HAS_VERSION_TAGS:
+        sections += map(_ImageSection, split_by_length(versioned, _MAX_SECTION_LENGTH))
+    elif versioned:
+        sections.append(_VersionedSection(versioned))
+    return [*sections, Section(computed)] if computed else sections
 
 
 def merge_small_sections(sections: list[Section]) -> list[Section]:
@@ -114,6 +136,15 @@ def merge_small_sections(sections: list[Section]) -> list[Section]:
 
 def _has_dictionary(node: Node) -> bool:
     return node.accessor is NAMESPACE or node.accessor is MAPPING or node.accessor is LOGGER
+
+
+def _has_version(node: Node) -> bool:
+    """Return whether a version tag, or else an image, shows every change of `node`."""
+    if not _has_dictionary(node):
+        return False
+    if not HAS_VERSION_TAGS:
+        return has_own_table(*_list_dictionaries([node]))
+    return _HAS_INSTANCE_VERSIONS or not _has_instance_dictionary(node)
 
 
 def _has_instance_dictionary(node: Node) -> bool:

@@ -4,7 +4,6 @@ A formula has no branch, loop, subscript or side effect, and names only numbers 
 what the same expression over Dask arrays would.
 """
 
-import dis
 import functools
 import inspect
 import numbers
@@ -12,6 +11,8 @@ import re
 import sys
 import types
 from typing import Any
+
+from recell.formats.instructions import iterate_instructions
 
 _PLAIN_OPCODES = re.compile(
     "RESUME|COPY_FREE_VARS|(LOAD|STORE)_FAST.*|LOAD_(CONST|DEREF)|PUSH_NULL|PRECALL|KW_NAMES|CALL(_KW)?|RETURN_VALUE"
@@ -43,7 +44,7 @@ def list_formula_steps(function: types.FunctionType) -> list[str] | None:
 def _analyze_code(code: types.CodeType) -> tuple[list[str], list[str]] | None:
     """Return the global names and the steps of `code`. An operator counts as one of similar cost."""
     global_names, steps = [], []
-    for instruction in dis.get_instructions(code):
+    for instruction in iterate_instructions(code):
         name, argument = instruction.opname, instruction.argrepr
         if name == "LOAD_GLOBAL":
             global_names.append(instruction.argval)
@@ -62,7 +63,7 @@ def _may_pass_output(code: types.CodeType) -> bool:
     # For each value on the stack: "" if it is a global, (name, is_method) for an attribute, or None.
     stack: list[Any] = []
     keyword_count, constant = 0, ()
-    for instruction in dis.get_instructions(code):
+    for instruction in iterate_instructions(code):
         name, count = instruction.opname, instruction.arg or 0
         if name in ("LOAD_GLOBAL", "LOAD_DEREF"):
             stack.append("")

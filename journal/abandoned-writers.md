@@ -29,9 +29,29 @@ the same absolute path. A review counted that as a regression, and the marks are
 
 An independent test found that the marks lost data in a store outage. With no queue to ask, a living run looked ended. Its task then truncated
 a log that it had open for appending, and its next write went to the replaced inode. A writer is now first marked only while its queue is connected
-and its client has had time to resubmit. By reading, a nested task is still marked while only the queue of its outermost parent is down.
+and its client has had time to resubmit.
 
-So a hard-linked or locked file, a file system without attributes and the first 0.5 s are protected only within one directory. The hard link is an expected failure.
+A nested task was still marked while only the queue of its outermost parent was down. Three real clusters of three store nodes each lost every node
+in turn, and one marked the open log of a living run. The worker does not know which queue has that call, so it now marks no nested task while any
+partition lacks a connected primary, or within 5 s of such a change. The same three runs then marked nothing. A client that stays away for longer
+leaves the same trace as a killed one.
+
+**What the marks missed.** Hard links, locks, opens without truncation, file systems without attributes and the first 0.5 s.
+
+| Option | Result |
+| --- | --- |
+| Wait in the supervisor for a mark with an expiry time | Not built: a notified call cannot be interrupted, and it still needs attributes. |
+| Announce abandoned files in the worker's condition | Not built: a run that asks before the next poll misses them for its whole cell. |
+| The request before a cell also returns the open files of other directories' abandoned writers | Chosen. They travel in the view. A truncation gets a new inode if possible, and other changes fail with the cause. |
+
+Two appends and SQLite's open are allowed, because a shared log or database is ordinary. A lock file that is opened with `w` fails instead of blocking.
+The request now reaches every worker that has any writer, so a paused one delays unrelated runs once, by up to 4 s. That fan-out was not timed.
+The marks stay for a cell that began before the kill.
+
+A task that reopens a file for each row has no descriptor to list. Before an append it compares the 256 bytes that ended the file at its last open, and
+confirms its claim again if they differ. Confirming every append would stop living tasks in a store outage. A rewrite with equal bytes there passes for an append.
+The first test of this passed without the change: a task's second append ends staging, which already asks the worker. Only the third did not.
+
 A queue that has just restarted knows no writers until the workers have registered again, which takes up to 0.2 s.
 
 **Independent testing.** The request took 0.12 ms on loopback (median of 50). Two waits gave no reason:

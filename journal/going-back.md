@@ -91,9 +91,31 @@ It costs a needless replay if an edited cell below the update produces its old v
 - A cell that lists its own temporary directory stopped the run. Its next execution creates a new one, so those are exempt.
 - Replacing a file by a link was expected to stop the run. It is repeatable, and the rule saw that.
 
+## Keeping rewritten inputs
+
+The stop told the user to put a rewritten input back, and no copy of it existed.
+
+| Option | Result |
+| --- | --- |
+| Copy every replaced file, as a partner's cell does | Reasoned only. Every edit would copy its old outputs, of any size. |
+| Do so only while a restored cell has an unsaved variable | Reasoned only. A lost value also sends a run back, without warning. |
+| Copy a file that the same process has read | Reasoned only. It misses the usual case, where one cell or task reads and another writes. |
+| **Log the run's reads in a file, and copy a logged file before it is replaced or removed** | Chosen (`tracing/outputs/input_backups.py`) |
+
+The supervisor cannot ask the client, whose thread may be blocked in the call with the GIL, so the log is a file. The records of restored cells are
+appended still encoded, and are decoded only if a search finds a replaced file's name or signature in them, or after 16 searches. The signature
+finds a file that was read through a link. A file that is newer than the log is the run's own intermediate, and is not copied.
+A task finds the log by its notebook's directory, because an id in the view would give each run new task groups.
+
+The costs were not timed: one store request for the restored cells, one write per input of a cell or per task with inputs, a second listing of a large
+removed tree, and the copy itself. A worker that does not share `RECELL_HOME` makes no copy for a task without staging.
+
 ## The remaining undoing
 
 A partner's cell that fails for an absent input leaves invalid files, which a later run would use. `invalid_files.py` still puts back
 what that one cell replaced. Contents beyond the memory limits used to be lost, and are now copied to the backup directory first.
 Copying 512 MB took 0.24 to 0.28 s in three runs, from the page cache, on a shared machine. Only a cell under an import with assumed
 inputs pays that. A hard link would be free, but does not survive a truncation. If the copy fails, the file does not return.
+
+The parallel `shutil.rmtree` bypassed that capture, so a tree of 16 or more entries did not return. The supervisor now captures the tree when it is told of
+the removal. Observing each unlink would also work, but took 38 s for a large store ([publishing](publishing-outputs.md)). A partner who replaces a store thus copies it once.

@@ -25,5 +25,14 @@ and readers that use `open_preserving_locks`, still read it separately.
 duration, hashing a file of 1 kB took 68, 48 and 76 µs against 48, 45 and 54 µs (medians of three alternating runs, shared machine). It also only narrows the window:
 a thread can open the file and lock it between the scan and the close. A fresh scan for each file took 111–114 µs with 30 open files and 815–907 µs with 300 (three runs, shared machine).
 
-**Open.** Another kind of file that another thread locks at that instant. Locks belong to the descriptor table, so only reading in
-another process closes that window, and every reader of a user's file would have to move there. That case of `test_hashing_keeps_a_lock_that_no_query_reports` is expected to fail.
+**Locks of Python code.** In cells and tasks, the audit events of `fcntl.lockf`, `fcntl.fcntl` and `os.lockf` precede the call. The handler records the inode, and waits
+for the closes in progress. A later close finds the inode, and retains its descriptor. So either the close precedes the lock, or it does not happen.
+
+**Open.** A lock that native code other than SQLite, or a script's own thread, takes at that instant. The unannounced case of
+`test_hashing_keeps_a_lock_that_no_query_reports` is expected to fail.
+
+Locks belong to the descriptor table, so a thread with its own table closes that window. A prototype called `close_range(0, ~0, CLOSE_RANGE_UNSHARE)` on a thread, which
+then opened, read and closed a locked file, and the lock stayed (Linux 7.3). A file of 1 kB took 21 to 25 µs in one batch and 37 to 57 µs call by call, against 2 to 3 µs
+(three alternating runs, shared machine). That thread must run no bytecode, because the garbage collector would finalize the user's files in the wrong table. The prototype
+therefore chained C iterators: `deque(map(responses.put, map(operator.call, iter(requests.get, None))), 0)`. It is not integrated: the thread's opens need the caller's tracing mode
+and staged files, each hashing thread needs its own, and a kernel without `close_range` still needs the present mechanism.

@@ -216,10 +216,9 @@ def start_later_notebook(client, source):
 
 
 def finish_writer(cluster, client):
+    """A worker's own metrics may date from before the task."""
     client.open_gate()
-    wait_until(
-        lambda: not any(node["metrics"].get("worker_busy_slots") for node in cluster.get_statuses().values())
-    )
+    wait_until(lambda: not cluster.get_statuses()["store-0"]["metrics"]["queue_claimed_tasks"])
 
 
 @pytest.mark.parametrize(
@@ -276,8 +275,9 @@ def test_task_of_a_killed_client_does_not_reopen_a_later_output_for_appending(cr
     script = client.start_script(f"""
         @recell.task
         def append_rows():
-            with open({first_name!r}, "a") as file:
-                file.write("old")
+            for _ in range(2):  # The second append ends staging.
+                with open({first_name!r}, "a") as file:
+                    file.write("old")
             wait_for_gate(0)
             with open("result.txt", "a") as file:
                 file.write("old")

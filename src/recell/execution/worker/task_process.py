@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import os
 import signal
 import socket
@@ -20,6 +21,7 @@ from recell.formats.task_tree import TaskTable
 from recell.rpc.background import BackgroundTasks
 from recell.tracing.outputs.update_gate import GATE_MESSAGE, UpdatedFile, UpdateRequest
 
+_logger = logging.getLogger(__name__)
 _MESSAGE_DECODER = msgspec.msgpack.Decoder(channel.ProcessMessage)
 _RECORD_DECODER = msgspec.msgpack.Decoder(channel.TaskRecord)
 _MAX_RETAINED_SPOOL_SIZE = 8 * 1024 * 1024
@@ -68,6 +70,7 @@ class TaskProcess:
         self.fork_client = fork_client
         self._listener: BatchListener | None = None
         self._process_id = 0
+        self._internal_error = ""
         self.spool_offset = 0
         with contextlib.ExitStack() as cleanup:  # Any allocation can fail at the descriptor limit.
 
@@ -133,8 +136,8 @@ class TaskProcess:
         """Requires `has_died`. `kill_reason` is empty unless the worker killed the process."""
         exited = self._exit.result() if self._exit.done() else channel.Exited(0, -signal.SIGKILL, True)
         code = exited.exit_code
-        if kill_reason:
-            cause = kill_reason
+        if kill_reason or self._internal_error:
+            cause = kill_reason or self._internal_error
         elif code >= 0:
             cause = f"ended its process with exit code {code}"
         else:
@@ -172,7 +175,10 @@ class TaskProcess:
                 await self._handle_message(message)
                 if isinstance(message, channel.BatchFinished) and message.is_exiting:
                     return
-        except (asyncio.IncompleteReadError, ConnectionError, msgspec.DecodeError):
+        except Exception as error:
+            if not isinstance(error, asyncio.IncompleteReadError | ConnectionError | msgspec.DecodeError):
+                _logger.exception("failed to handle a message of task process %d", self._process_id)
+                self._internal_error = f"was killed because its worker raised {error!r}"
             self.kill()
             await asyncio.shield(self._exit)
             self._declare_death()

@@ -224,7 +224,7 @@ def test_tasks_get_the_variables_of_the_job_prologue(job_project):
         return job_project.run([setup, reader, "client.submit(lambda: COUNT('other')).result()"], **options)
 
     assert run_notebook("coarse", "GRID").texts[1] == "coarse None\n"
-    assert "variable JOB_DIRECTORY" in run_notebook("coarse", "JOB_DIRECTORY", exit_code=1).process.stderr
+    assert run_notebook("coarse", "JOB_DIRECTORY").texts[1].startswith("/scratch/")
     edited = run_notebook("fine", "GRID")
     assert (edited.texts[1], edited.counts["other"]) == ("fine None\n", 0)
     assert not {2, 3}.intersection(run_notebook("fine", "GRID").executed)
@@ -248,17 +248,34 @@ def job_project(slurm, create_cluster, tmp_path):
     return project
 
 
-def test_computed_export_fails_a_command_and_a_task_that_was_saved_without_it(job_project):
-    setup = build_cluster_cell([f"source {job_project.write_file('setup.sh', 'export GRID=fine')}"])
-    command = "client.submit(lambda: subprocess.getoutput('echo $GRID')).result()"
-    assert "variable GRID" in job_project.run([setup, command], exit_code=1).process.stderr
-    cells = [
-        "client.submit(lambda: COUNT('other')).result()",
-        "print(client.submit(lambda: os.getenv('GRID', 'default')).result())",
+def test_tasks_get_the_exports_of_a_sourced_file(job_project):
+    project = job_project
+    project.environment |= {"LEVEL": "kernel", "REMOVED": "kernel"}
+    project.write_file("model.sh", "echo $GRID")
+    expressions = [
+        "os.getenv('GRID', '')",
+        "subprocess.getoutput('sh model.sh')",
+        "os.environ.copy().get('GRID', '')",
+        "os.environ['LEVEL'], os.getenv('REMOVED')",
+        "COUNT('debug') and os.getenv('DEBUG')",
+        "COUNT('other') and None",
     ]
-    assert job_project.run([build_cluster_cell([]), *cells]).texts[2] == "default\n"
-    result = job_project.run([setup, *cells], exit_code=1)
-    assert "variable GRID" in result.process.stderr and not result.counts
+    cells = [f"print(client.submit(lambda: ({item})).result())" for item in expressions]
+    assert project.run([build_cluster_cell([]), *cells]).texts[1:5] == [*["\n"] * 3, "('kernel', 'kernel')\n"]
+    setup = build_cluster_cell([f"source {project.directory}/setup.sh"])
+    for grid_name, expected_counts in (("fine", {"debug": 1}), ("fine", {}), ("coarse", {"debug": 1})):
+        project.write_file("setup.sh", f"export GRID={grid_name} LEVEL=job; unset REMOVED")
+        result = project.run([setup, *cells])
+        assert result.texts[1:] == [*[f"{grid_name}\n"] * 3, "('job', None)\n", "None\n", "None\n"]
+        assert result.counts == expected_counts
+
+
+def test_library_of_a_task_gets_a_computed_export(job_project):
+    job_project.write_file("site-packages/grids.py", "import os\nNAME = os.getenv('GRID')")
+    reader = "import grids\nprint(client.submit(lambda: COUNT('task') and grids.NAME).result())"
+    for grid_name, expected_count in (("fine", 1), ("fine", 0), ("coarse", 1)):
+        result = job_project.run([build_cluster_cell([f"export GRID=$(echo {grid_name})"]), reader])
+        assert (result.texts[1], result.counts["task"]) == (f"{grid_name}\n", expected_count)
 
 
 @pytest.fixture
@@ -289,24 +306,22 @@ def test_prologue_that_extends_the_path_reruns_only_the_cells_whose_tasks_use_it
         assert set(result.executed) - {1} == expected, result.process.stderr
 
 
-def test_task_outside_the_jobs_fails_if_their_prologue_may_export_its_variable(pending_project):
+def test_only_a_prologue_of_plain_assignments_lets_other_workers_run_tasks(pending_project):
     project = pending_project
+    project.write_file("bin/sbatch", "#!/bin/sh\necho invalid account >&2; exit 1")
     reader = "print(client.submit(lambda: COUNT('task') and os.getenv('GRID', 'default')).result())"
     result = project.run([build_cluster_cell(["source setup.sh"]), reader], exit_code=1)
-    assert "`unset GRID`" in result.process.stderr
-    for prologue in (["source setup.sh", "unset GRID"], ["export OMP_NUM_THREADS=1", "export OTHER=1"]):
-        assert project.run([build_cluster_cell(prologue), reader]).texts[1] == "default\n"
+    assert "invalid account" in result.process.stderr and not result.counts
+    prologue = ["export OMP_NUM_THREADS=1", "export OTHER=1"]
+    assert project.run([build_cluster_cell(prologue), reader]).texts[1] == "default\n"
 
 
-@pytest.mark.xfail(strict=True, reason="Only a command's arguments are compared with the job's exports")
-def test_script_of_a_task_gets_a_computed_export_or_fails(job_project):
-    job_project.write_file("model.sh", "echo grid: $GRID")
-    reader = (
-        "try:\n    print(client.submit(lambda: subprocess.getoutput('sh model.sh')).result())\n"
-        "except Exception as error:\n    print(error)"
-    )
-    text = job_project.run([build_cluster_cell(["export GRID=$(echo fine)"]), reader]).texts[1]
-    assert text == "grid: fine\n" or "variable GRID" in text
+@pytest.mark.xfail(strict=True, reason="A lookup cannot know which variables another prologue would export")
+def test_library_result_is_not_reused_under_a_prologue_that_adds_its_variable(job_project):
+    job_project.write_file("site-packages/grids.py", "import os\nNAME = os.getenv('GRID')")
+    reader = "import grids\nprint(client.submit(lambda: grids.NAME).result())"
+    job_project.run([build_cluster_cell([]), reader])
+    assert job_project.run([build_cluster_cell(["export GRID=$(echo fine)"]), reader]).texts[1] == "fine\n"
 
 
 def test_pbs_cluster_of_a_notebook_keeps_its_resources(cluster, tmp_path):

@@ -30,7 +30,8 @@ from recell.execution.task_context import list_ancestors
 from recell.formats.cached_property import cached_property
 from recell.formats.digest import hash_parts
 from recell.formats.entry import DIGEST_ONLY, NONDETERMINISTIC, SELECTOR, Entry, EntryKind, Key, make_key
-from recell.formats.errors import ContentMissingError
+from recell.formats.errors import ContentMissingError, RecellError
+from recell.tracing.environment.job_variables import get_required_prologue
 from recell.tracing.environment.library_inputs import find_required_versions
 from recell.tracing.locations.paths import format_subject
 from recell.tracing.observations.assumptions import AbsentInputError
@@ -61,7 +62,7 @@ class Resolver:
         self.private_worker = PrivateWorker(file_view.store.client.config, file_view.notify)
         self._abandoned = AbandonedTasks(self.private_worker)
         self._sick_workers = SickWorkers(file_view.store.client)
-        self._batch_workers = BatchWorkers(file_view.notify)
+        self._batch_workers = BatchWorkers(file_view.notify, self._fail_job_tasks)
         self._file_view, self._definitions = file_view, definitions
         self._task_output, self._random_notices = task_output, random_notices
         self._store = file_view.store
@@ -93,6 +94,14 @@ class Resolver:
         for submission in self._submissions.pop(batch, ()):
             if submission.pending_count:
                 submission.cancel()
+
+    def _fail_job_tasks(self, prologue_id: str, reason: str) -> None:
+        """Fail the submitted tasks that only the jobs with `prologue_id` can run."""
+        for batch in list(self._submissions):
+            if get_required_prologue(batch.definition.group.view) == prologue_id:
+                self.cancel_submissions(batch)
+                error = RecellError(f"{batch.name} needs a job that runs job_script_prologue, but {reason}")
+                batch.set_error(range(len(batch.results)), error)
 
     async def wait_for_cancellations(self) -> None:
         if "_queue" in vars(self):

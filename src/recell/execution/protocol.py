@@ -69,6 +69,7 @@ class EncodedGroup(msgspec.Struct, array_like=True, frozen=True):
     worker_owner: str = ""
     timeout: float | None = None
     is_forced: bool = False
+    prologue_id: str = ""  # If set, only a worker with that `WorkerInfo.prologue_id` runs the group.
 
 
 class CallBatch(msgspec.Struct, array_like=True):
@@ -146,6 +147,7 @@ class WorkerInfo(msgspec.Struct, frozen=True):
     address: str = ""
     can_read_keys: bool = False
     host: str = ""
+    prologue_id: str = ""  # That of the `job_script_prologue` which its batch job has run.
 
 
 class WorkerCondition(msgspec.Struct, frozen=True):

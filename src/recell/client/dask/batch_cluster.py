@@ -20,6 +20,7 @@ from recell.client.dask.job_prologue import (
 )
 from recell.formats.digest import compute_short_id
 from recell.tracing.environment.job_variables import (
+    JOB_PROLOGUE_VARIABLE,
     PROLOGUE_VARIABLE,
     REQUEST_VARIABLE,
     encode_job_assignments,
@@ -35,7 +36,7 @@ MAX_DRAIN_TIME = 600
 class BatchCluster(AttachedCluster):
     """`arguments` of `recell workers` describe one job, which counts as `process_count` Dask workers.
 
-    Tasks get the environment variables that the commands of `prologue` assign while jobs are requested.
+    Tasks get the environment variables that the commands of `prologue` export while jobs are requested.
     """
 
     _prologue: tuple[str, ...] = ()
@@ -76,15 +77,19 @@ class BatchCluster(AttachedCluster):
         return max(counts, default=0)
 
     def _request_jobs(self, job_count: int) -> None:
-        request = json.dumps([*self._arguments, f"--max-jobs={job_count}"]) if job_count else ""
-        os.environ[REQUEST_VARIABLE] = request
         with suspend_tracing():  # With a prologue, the request is not public, so this cell runs every time.
             assignments = evaluate_assignments(self._prologue) if job_count else {}
+            has_other_exports = may_export_other_variables(self._prologue, assignments)
+            prologue_id = compute_prologue_id(self._prologue) if has_other_exports else ""
+        arguments = [*self._arguments, f"--max-jobs={job_count}"]
+        # The jobs of another prologue have another name, so that they do not count towards `job_count`.
+        arguments.append(f"--name-suffix=-{compute_short_id(repr([*self._arguments, prologue_id]))}")
+        if prologue_id:
+            arguments.append(f"--setup=export {JOB_PROLOGUE_VARIABLE}={prologue_id}")
+        request = os.environ[REQUEST_VARIABLE] = json.dumps(arguments) if job_count else ""
         # Later cells would depend on a value that may be a secret, through this cell's use of libraries.
         public_values.update(filter(None, [assignments.get("PATH")]))
-        has_other_exports = may_export_other_variables(self._prologue, assignments)
-        values = encode_job_assignments(assignments)
-        values[PROLOGUE_VARIABLE] = compute_prologue_id(self._prologue) if has_other_exports else ""
+        values = encode_job_assignments(assignments) | {PROLOGUE_VARIABLE: prologue_id}
         for name, value in values.items():
             if job_count and value:
                 os.environ[name] = value
@@ -126,9 +131,8 @@ def create_batch_cluster(scheduler_name: str, n_workers: int = 0, **options: Any
         "setup": wrap_prologue(prologue),
     }
     arguments = [f"--{name}={item}" for name, items in values.items() for item in items if item]
-    suffix = compute_short_id(repr(arguments))
     cluster = BatchCluster(
-        (scheduler_name, "--owner-only", f"--name-suffix=-{suffix}", *arguments),
+        (scheduler_name, "--owner-only", *arguments),
         core_count,
         get_option("processes") or nprocesses_nthreads(core_count)[0],
         memory_bytes,

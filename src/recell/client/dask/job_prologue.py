@@ -4,17 +4,21 @@ import os
 import re
 import shlex
 import subprocess
+import sys
 from collections.abc import Collection, Iterator, Sequence
+from pathlib import Path
 
 from recell.formats.digest import compute_short_id
 from recell.tracing.environment.job_variables import EXPORTS_VARIABLE
 from recell.tracing.environment.variables import is_host_variable
+from recell.tracing.files.states import hash_file_content
 
 # After one of these, a line may be conditional, repeated, or no command at all.
 _COMPOUND_COMMAND = re.compile(r"(^|[;&|])\s*(if|for|while|until|case|select|function)\s|<<|[{(\\&|]\s*$")
 _NAME = re.compile(r"[A-Za-z_]\w*(?==|$)")
 _REFERENCE = re.compile(r"\$\{?(\w+)")
 _EXECUTING_EXPANSION = re.compile(r"`|\$[(\[]|\$\{(?!\w+(\}|:?[-+]))")
+_SOURCED_FILE = re.compile(r"""(?:^|[\s;&|])(?:source|\.)[ \t]+("[^"]*"|'[^']*'|[^\s;&|]+)""")
 _OPERATOR_CHARACTERS = frozenset("();<>|&")
 
 
@@ -22,8 +26,10 @@ def wrap_prologue(commands: Sequence[str]) -> list[str]:
     """Return `commands` between two that record the names of the variables which they export."""
     if not commands:
         return []
-    list_changes = r"""export -p | grep -vxF "$earlier_exports" | sed -n 's/^declare -x \(\w*\)=.*/\1/p'"""
-    record = f'export {EXPORTS_VARIABLE}="{compute_prologue_id(commands)} $({list_changes})"'
+    # A line that occurs once is that of a variable which was set, changed or unset.
+    list_changes = r"""{ echo "$earlier_exports"; export -p; } | LC_ALL=C sort | LC_ALL=C uniq -u"""
+    select_names = r"""sed -n 's/^declare -x \(\w*\)=.*/\1/p'"""
+    record = f'export {EXPORTS_VARIABLE}="$({list_changes} | {select_names})"'
     return ["earlier_exports=$(export -p)", *commands, record]
 
 
@@ -52,7 +58,20 @@ def evaluate_assignments(commands: Sequence[str]) -> dict[str, str | None]:
 
 
 def compute_prologue_id(commands: Sequence[str]) -> str:
-    return compute_short_id(repr(list(commands)))
+    """Return an id of `commands` and of the files that they source, other than those of a login."""
+    paths = [
+        os.path.abspath(os.path.expanduser(os.path.expandvars(word.strip("'\""))))
+        for word in _SOURCED_FILE.findall("\n".join(commands))
+    ]
+    digests = [hash_file_content(path) for path in paths if os.path.isfile(path) and not _is_login_file(path)]
+    return compute_short_id(repr([*commands, *digests]))
+
+
+def _is_login_file(path: str) -> bool:
+    """Return whether `path` differs between colleagues, as ~/.bashrc and an activation script do."""
+    home, directory = Path.home(), Path.cwd()
+    is_in_project = directory != home and Path(path).is_relative_to(directory)
+    return Path(path).is_relative_to(sys.prefix) or (Path(path).is_relative_to(home) and not is_in_project)
 
 
 def may_export_other_variables(commands: Sequence[str], assignments: Collection[str]) -> bool:

@@ -39,7 +39,7 @@ from recell.formats.content import NO_CONTENT, Content, Payload
 from recell.formats.entry import NONDETERMINISTIC
 from recell.formats.errors import ContentMissingError, RecellError
 from recell.formats.merkle import build_tree
-from recell.tracing.environment.job_variables import observe_job_variables
+from recell.tracing.environment.job_exports import apply_job_exports
 from recell.tracing.environment.programs import POOL_PROCESS
 from recell.tracing.environment.script_arguments import observe_serialized_arguments
 from recell.tracing.files.digests import FileDigests
@@ -103,9 +103,10 @@ class TaskRunner:
         self.group, self._function = group, None
         self.enter_directory()
         if previous is None or previous.view != group.view:
-            self.outdated_variables = switch_library_view(group.view)
+            job_view = apply_job_exports(group.view)
+            self.outdated_variables = switch_library_view(job_view)
             self.is_reusable = not self.outdated_variables
-            apply_environment(group.view)
+            apply_environment(job_view)
             self._umask = group.view.account.umask if group.view.account else self._umask
             sys.path[:] = [group.view.directory, *self._library_path]
             self._files = TaskFileResolver(group.view, FileDigests(self._store))
@@ -182,7 +183,6 @@ class TaskRunner:
             if is_first_task:
                 self.setup_end_time = start_time
             if tracer.log:
-                details.observations += observe_job_variables(tracer.log, group.view)
                 details.observations += observe_hidden_searches(tracer.log, group.view)
             details.observations += self._state.libraries.observe_task()
             serialized = self._files.serialize_result(value, tracer.log, details)

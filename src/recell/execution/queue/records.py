@@ -307,4 +307,7 @@ class WorkerRecord(msgspec.Struct, eq=False):
         matches = lane.environment_matches.get(self.environment)
         if matches is None:
             matches = lane.environment_matches[self.environment] = not self.find_mismatches(lane)
-        return matches and self.accepts_submitter(lane)
+        return matches and self.accepts_submitter(lane) and self.has_run_prologue(lane)
+
+    def has_run_prologue(self, lane: Lane) -> bool:
+        return lane.group.prologue_id in ("", self.info.prologue_id)

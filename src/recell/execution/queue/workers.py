@@ -172,6 +172,8 @@ class WorkerRegistry:
         """Return whether all workers for the queued calls of `lane` can read keys that its clients cannot."""
         if lane.can_read_keys or lane.group.worker_owner or not lane.queued_count:
             return False
+        if lane.group.prologue_id:  # Its jobs run under the user's account.
+            return False
         return not any(worker.accepts_submitter(lane) for worker in self) and any(
             worker.info.owner in (None, lane.user) for worker in self
         )
@@ -183,6 +185,8 @@ class WorkerRegistry:
         candidates = [worker for worker in self if worker.accepts_submitter(lane)]
         if not candidates:
             return f"{lane.group.name} is waiting: no connected worker accepts tasks of {lane.user}", False
+        if not (candidates := [worker for worker in candidates if worker.has_run_prologue(lane)]):
+            return f"{lane.group.name} is waiting for a batch job that has run its job_script_prologue", False
         distinct_workers = {worker.environment: worker for worker in reversed(candidates)}.values()
         closest = min(distinct_workers, key=lambda worker: len(worker.find_mismatches(lane)))
         differences = "; ".join(

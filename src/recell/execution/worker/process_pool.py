@@ -14,6 +14,7 @@ from recell.execution.worker.task_process import TaskProcess
 from recell.fingerprint.environment import find_extra_distributions
 from recell.formats.module_names import get_package
 from recell.libraries.packages import SELF_CONTAINED_PACKAGES
+from recell.tracing.environment.job_exports import apply_job_exports
 
 MAX_FORK_SERVERS = 8
 # After evicting a fork server, a worker prefers the groups of the remaining ones for this many seconds. That
@@ -171,7 +172,7 @@ class ProcessPool:
         ]
 
     def _compute_key(self, group: TaskGroup) -> _ServerKey:
-        view = group.view
+        view = apply_job_exports(group.view)
         values = {
             name: view.replaced_variables.get(name, view.environ.get(name)) for name in self._variable_names
         }

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import time
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -39,6 +40,7 @@ from recell.formats.trace import (
     encode_effects,
 )
 from recell.formats.volatility import VolatileReason
+from recell.tracing.environment.job_exports import observe_job_exports
 from recell.tracing.locations.paths import PathMapper
 from recell.tracing.observations.assumptions import select_searches
 from recell.tracing.observations.failed_requests import list_failed_requests
@@ -148,8 +150,12 @@ class ResultWriter:
         trace = resolve_trace(
             None if details.failure else details.log, group.view, self._digests, _get_outputs(record), mapper
         )
+        prologue_inputs, prologue_reasons = observe_job_exports(
+            details.log, itertools.chain(trace.observations, details.observations), group.view
+        )
         reasons = [
             *trace.volatile_reasons,
+            *prologue_reasons,
             *details.volatile_reasons,
             *([] if group.cache else [UNCACHED_REASON]),
         ]
@@ -189,7 +195,7 @@ class ResultWriter:
             written = save_effects(trace.writes, files)
         except OSError as error:
             return TaskFailure(task_id, Failure(f"Cannot save a file that task {group.name} wrote: {error}"))
-        inputs = {*trace.observations, *details.observations}
+        inputs = {*trace.observations, *details.observations, *prologue_inputs}
         observations = sorted(seal_urls(inputs, inputs, group.view, bool(trace.changed_inputs)))
         effects = Effects([*details.effects, *written], details.stdout, details.stderr)
         if details.log and not reasons:

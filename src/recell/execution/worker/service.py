@@ -40,6 +40,7 @@ from recell.rpc.background import BackgroundTasks, wait_for_tick
 from recell.rpc.connection import Connection
 from recell.rpc.handlers import HandlerTable
 from recell.rpc.pool import ConnectionPool
+from recell.tracing.environment.job_exports import job_prologue_id
 
 # A worker stops pulling while this many reports per slot wait for the store.
 MAX_PENDING_REPORTS = 16
@@ -94,6 +95,7 @@ class Worker:
             options.address,
             self._can_read_keys,
             socket.gethostname(),
+            job_prologue_id,
         )
         default_capacity = choose_capacity(scratch_directory, options.slot_count)
         self._disk = DiskCache(

@@ -10,7 +10,7 @@ from recell.formats.module_names import get_package
 from recell.formats.trace import ObservationKind
 from recell.libraries.packages import is_audited
 from recell.libraries.patching import patch_function
-from recell.tracing.environment.job_variables import UNSET_DETAIL
+from recell.tracing.environment.job_variables import USER_READ_DETAIL
 from recell.tracing.environment.late_variables import (
     changed_variables,
     record_variable_change,
@@ -80,8 +80,8 @@ def _get_variable(original: Function, environ: Any, key: Any) -> Any:
             and (is_user_call(_MAPPING_MODULES) or (is_setting and not is_library_import()))
         ):
             add_note(NoteKind.VARIABLE, name)
-            if is_setting and os.fsencode(name) not in environ._data and is_user_call(_MAPPING_MODULES):
-                add_note(NoteKind.VARIABLE, name, UNSET_DETAIL)
+            if is_setting and is_user_call(_MAPPING_MODULES):
+                add_note(NoteKind.VARIABLE, name, USER_READ_DETAIL)
     return original(environ, key)
 
 
@@ -141,6 +141,7 @@ def _iterate_variables(original: Function, environ: Any) -> Iterator[Any]:
                 add_library_input(module_name, ObservationKind.BINARY_VARIABLES, SOURCE_PREFIX + package)
     if is_recording() and (is_user_call(_MAPPING_MODULES) or _is_library_search()):
         add_note(NoteKind.VARIABLE, "*")
+        add_note(NoteKind.VARIABLE, "*", USER_READ_DETAIL)
     return iter(keys)
 
 

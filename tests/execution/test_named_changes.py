@@ -128,7 +128,6 @@ def test_task_gets_the_data_directory_of_cartopy(project):
     assert (result.texts[-1], result.executed, result.counts) == ("['maps']\n", [3], {})
 
 
-@pytest.mark.xfail(strict=True, reason="The watch omits the names that the audit lists as caches")
 @pytest.mark.parametrize(
     ("module_name", "target", "value"),
     [
@@ -140,3 +139,6 @@ def test_task_gets_an_assignment_to_a_listed_cache(project, module_name, target,
     pytest.importorskip(module_name)
     cells = [f"import recell, {module_name}\n{target} = {value}", build_call([target])]
     assert project.run(cells).texts[-1] == f"[{value}]\n"
+    edited = project.run([cells[0], f"pass\n{cells[1]}"])
+    assert (edited.texts[-1], edited.counts) == (f"[{value}]\n", {})
+    assert project.run([f"import recell, {module_name}", cells[1]]).texts[-1] != f"[{value}]\n"

@@ -2,6 +2,7 @@
 
 import dis
 import functools
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from types import CodeType
 
@@ -21,18 +22,21 @@ class AttributeNames:
     """`accessed` includes `stored`, which are assigned or deleted on another object than `self`.
 
     `mutated` are the attributes and globals that hold a container in which the code stores items.
+    `stored_paths` are the targets of statements like `a.b.c = value`.
     """
 
     accessed: set[str] = field(default_factory=set)
     stored: set[str] = field(default_factory=set)
     mutated: set[str] = field(default_factory=set)
     global_names: set[str] = field(default_factory=set)
+    stored_paths: set[tuple[str, ...]] = field(default_factory=set)
 
     def add_names(self, other: "AttributeNames") -> None:
         self.accessed |= other.accessed
         self.stored |= other.stored
         self.mutated |= other.mutated
         self.global_names |= other.global_names
+        self.stored_paths |= other.stored_paths
 
     def is_reflective(self) -> bool:
         return not _REFLECTIVE_NAMES.isdisjoint(self.accessed)
@@ -43,6 +47,7 @@ def find_attribute_names(code: CodeType) -> AttributeNames:
     """Analyze `code` and the code nested in it. The result is cached and must not be modified."""
     names = AttributeNames(global_names=analyze_code(code).global_names)
     for nested in iterate_code(code):
+        names.stored_paths.update(tuple(path) for _, path in iterate_stored_paths(nested))
         previous_argument: object = None
         # By the position at which an expression starts, the last name that it has loaded.
         last_names: dict[object, str] = {}
@@ -65,3 +70,15 @@ def find_attribute_names(code: CodeType) -> AttributeNames:
             names.accessed |= reflective_names | {item for item in nested.co_consts if type(item) is str}
     names.accessed |= names.stored
     return names
+
+
+def iterate_stored_paths(code: CodeType) -> Iterator[tuple[int, list[str]]]:
+    """Yield the offset of each statement of `code` like `a.b.c = value`, with the names in its target."""
+    names: list[str] = []
+    for item in iterate_instructions(code):
+        if item.opname == "STORE_ATTR" and names:
+            yield item.offset, [*names, item.argval]
+        if item.opname in ("LOAD_NAME", "LOAD_GLOBAL"):
+            names = [item.argval]
+        elif item.opname != "EXTENDED_ARG":
+            names = [*names, item.argval] if names and item.opname == "LOAD_ATTR" else []

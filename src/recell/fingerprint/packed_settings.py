@@ -24,6 +24,7 @@ from recell.fingerprint.task_patches import (
     find_added_methods,
     get_original_value,
     required_settings,
+    unwatched_settings,
 )
 from recell.fingerprint.values import deserialize, hash_value
 from recell.fingerprint.verification import encode_verified
@@ -90,6 +91,8 @@ def _encode_used_settings(settings: Sequence[Setting], findings: Findings) -> di
             if index in methods and is_core(get_package(setting[0])) and setting[1][-1] not in names:
                 continue
             del remaining[index]
+            if setting[:2] in unwatched_settings and _is_assigned_by_task(setting, findings):
+                continue
             create = functools.partial(_SettingEncoder, originals)
             encode = functools.partial(encode_value, create=create, create_again=create)
             # A set that is filled in place cannot keep its order as a subclass.
@@ -107,12 +110,17 @@ def _encode_used_settings(settings: Sequence[Setting], findings: Findings) -> di
 def _check_unsent_setting(setting: Setting, findings: Findings, error: SerializationError) -> None:
     """Raise RecellError if user code assigned `setting`, unless the task of `findings` does so too."""
     name = required_settings.get(setting[:2])
-    task_names = map(find_attribute_names, findings.code_objects)
-    if name and not any(name in item.stored or name in item.mutated for item in task_names):
+    if name and not _is_assigned_by_task(setting, findings):
         raise RecellError(
             f"This process changed {name} in {setting[0]}, and the task would run without that change. "
             f"{error}. Assign {name} inside the task too"
         )
+
+
+def _is_assigned_by_task(setting: Setting, findings: Findings) -> bool:
+    name = required_settings[setting[:2]]
+    task_names = map(find_attribute_names, findings.code_objects)
+    return any(name in item.stored or name in item.mutated for item in task_names)
 
 
 def _list_names(findings: Findings) -> set[str]:

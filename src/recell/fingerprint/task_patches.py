@@ -24,6 +24,8 @@ ALL_ITEMS = ...
 adopted_settings: dict[object, Setting] = {}
 # In a client, the module and keys of each setting that user code assigned itself, and the name that it used.
 required_settings: dict[tuple[str, tuple[Any, ...]], object] = {}
+# Those of them that are not known to have changed: the statement may be the task's own.
+unwatched_settings: set[tuple[str, tuple[Any, ...]]] = set()
 _reverters: dict[tuple[object, str], Callable[[], object]] = {}
 
 
@@ -54,6 +56,8 @@ def adopt_setting(module_name: str, keys: tuple[Any, ...], value: Any) -> None:
     owner: Any = functools.reduce(_get_item, path, importlib.import_module(module_name))
     if key is ALL_ITEMS:
         old_value: object = list(owner)
+    elif type(key) is str and hasattr(type(vars(type(owner)).get(key)), "__set__"):
+        old_value = getattr(owner, key, Absent)
     else:
         old_value = dict.get(owner, key, Absent) if isinstance(owner, dict) else vars(owner).get(key, Absent)
     if value is not Withheld:

@@ -2,6 +2,7 @@
 
 SETTERS = {
     "abc": "ABCMeta.register",
+    "astropy.config.configuration": "ConfigItem.__set__",
     "codecs": "register register_error unregister",
     "csv": "register_dialect unregister_dialect",
     "esmpy.api.esmpymanager": "Manager.set_moab",

@@ -22,6 +22,7 @@ from recell.fingerprint.task_patches import (
 )
 from recell.formats.module_names import get_package
 from recell.libraries.packages import ENGINE_PACKAGES, is_audited
+from recell.tracing.library_state.assigned_caches import list_assigned_caches
 from recell.tracing.library_state.containers import (
     ARRAY,
     ATTRIBUTES_KEY,
@@ -76,6 +77,7 @@ class Assignments:
             if node.package in packages or node.package in dependencies
             for setting in _list_node_settings(list_path(node), old_values)
         ]
+        settings += list_assigned_caches((packages | dependencies) - _PROCESS_PACKAGES)
         list_owners = {
             name for name, keys, value, _ in settings if keys[-1] is ALL_ITEMS and type(value) is list
         }

@@ -13,14 +13,13 @@ from collections.abc import Iterable, Iterator, Set
 from importlib.machinery import ModuleSpec
 from types import CodeType, FrameType, ModuleType
 
-from recell.fingerprint.attribute_names import find_attribute_names
+from recell.fingerprint.attribute_names import find_attribute_names, iterate_stored_paths
 from recell.fingerprint.code_analysis import analyze_code
 from recell.fingerprint.environment import is_library_path
 from recell.fingerprint.late_modules import compile_module
 from recell.fingerprint.library_objects import has_object_directory, script_setting_sources
 from recell.fingerprint.modules import is_user_module
 from recell.fingerprint.task_patches import Setting
-from recell.formats.instructions import iterate_instructions
 from recell.formats.module_names import get_package
 from recell.libraries.packages import ENGINE_PACKAGES
 from recell.tracing.environment.import_contexts import observe_imports
@@ -59,7 +58,7 @@ class _ScriptWatch:
     def _add_running_code(self, frame: FrameType) -> None:
         """Watch the standard modules that `frame` patches, and record the attributes that it has assigned."""
         user_names.add_names(find_attribute_names(frame.f_code))
-        for offset, (root_name, *owner_names, name) in _iterate_stored_paths(frame.f_code):
+        for offset, (root_name, *owner_names, name) in iterate_stored_paths(frame.f_code):
             owner = dict.get(frame.f_globals, root_name)
             if owner is None and root_name in sys.stdlib_module_names.intersection(
                 _list_imports(frame.f_code)
@@ -107,15 +106,3 @@ class _ScriptWatch:
 
 def _list_imports(code: CodeType) -> list[str]:
     return [item.module_name for item in analyze_code(code).imports if not item.imported_names]
-
-
-def _iterate_stored_paths(code: CodeType) -> Iterator[tuple[int, list[str]]]:
-    """Yield the offset of each statement of `code` like `a.b.c = value`, with the names in its target."""
-    names: list[str] = []
-    for item in iterate_instructions(code):
-        if item.opname == "STORE_ATTR" and names:
-            yield item.offset, [*names, item.argval]
-        if item.opname in ("LOAD_NAME", "LOAD_GLOBAL"):
-            names = [item.argval]
-        elif item.opname != "EXTENDED_ARG":
-            names = [*names, item.argval] if names and item.opname == "LOAD_ATTR" else []

@@ -204,10 +204,21 @@ ENUM_CLASS = "@enum.unique\nclass Unit(enum.IntEnum):\n  KELVIN = 1\n"
             "class Base(enum.Enum):\n  def get_label(self): return 'K'\nclass Unit(Base):\n  KELVIN = 1",
             id="local base class",
         ),
+        pytest.param("class Unit(enum.Enum):\n  KELVIN = [1]", id="mutable value"),
         pytest.param(
-            "class Unit(enum.Enum):\n  KELVIN = [1]",
-            id="mutable value",
-            marks=pytest.mark.xfail(strict=True, reason="the module's own member may share that value"),
+            "UNITS = []\n" + ENUM_CLASS + "  def __init__(self, value): UNITS.append(self)\n"
+            "assert UNITS[0] is Unit.KELVIN",
+            id="constructor",
+        ),
+        pytest.param(
+            "import functools\n"
+            + ENUM_CLASS
+            + "  @functools.cached_property\n  def scale(self): return SCALE",
+            id="cached method",
+        ),
+        pytest.param(
+            "class Base(enum.Enum):\n  def get_scale(self): return SCALE\nclass Unit(Base):\n  KELVIN = 1",
+            id="local base class that reads a global",
         ),
     ],
 )

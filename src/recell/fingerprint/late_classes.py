@@ -4,6 +4,7 @@ import contextlib
 import enum
 import functools
 import gc
+import inspect
 import sys
 import weakref
 from collections.abc import Callable
@@ -21,6 +22,8 @@ from recell.libraries.import_hooks import call_after_import, execution_wrappers
 _METHOD_TYPES = (FunctionType, classmethod, staticmethod, property, DynamicClassAttribute)
 _FUNCTION_FIELDS = ("__func__", "fget")
 
+# The copies of enums whose members now belong to the enum of their module.
+_replaced_enums: "weakref.WeakSet[type]" = weakref.WeakSet()
 _pending_classes: "weakref.WeakSet[type]" = weakref.WeakSet()
 
 
@@ -54,8 +57,25 @@ def _execute_with_pending_enums(execute_module: Callable[[ModuleType], None], mo
     """Make `module` define the loaded copies of its enums, because their members cannot be replaced.
 
     A copy takes over the methods of the class statement, which read the variables of `module`.
+    If that would not make them equal, the new enum takes over the members of the copy instead.
     """
     original, descriptor = enum.EnumType.__new__, vars(enum.EnumType)["__new__"]
+
+    prototype_class = vars(enum)["_proto_member"]
+    create_member = prototype_class.__set_name__
+
+    def create_pending_member(prototype: Any, cls: Any, name: str) -> None:
+        if cls.__module__ != module.__name__ or (loaded := _find_loaded_member(cls, name)) is None:
+            create_member(prototype, cls, name)
+            return
+        allocate = cls._new_member_
+        type.__setattr__(
+            cls, "_new_member_", functools.partial(_reuse_member, loaded, allocate, prototype.value)
+        )
+        try:
+            create_member(prototype, cls, name)
+        finally:
+            type.__setattr__(cls, "_new_member_", allocate)
 
     def create_enum(*arguments: Any, **keywords: Any) -> Any:
         cells = [
@@ -65,7 +85,11 @@ def _execute_with_pending_enums(execute_module: Callable[[ModuleType], None], mo
         if cls.__module__ != module.__name__ or not _has_constant_members(cls):
             return cls
         for copy in list(_pending_classes):
-            if copy.__qualname__ == cls.__qualname__ and _can_adopt_methods(copy, cls):
+            if (
+                copy.__qualname__ == cls.__qualname__
+                and _is_adoptable(copy, cls)
+                and _has_equal_code(copy, cls)
+            ):
                 for name, value in _get_methods(cls).items():
                     type.__setattr__(copy, name, value)
                 for cell in cells:  # That of `super()`.
@@ -74,19 +98,62 @@ def _execute_with_pending_enums(execute_module: Callable[[ModuleType], None], mo
         return cls
 
     type.__setattr__(enum.EnumType, "__new__", staticmethod(create_enum))
+    prototype_class.__set_name__ = create_pending_member
     try:
         execute_module(module)
     finally:
+        prototype_class.__set_name__ = create_member
         type.__setattr__(enum.EnumType, "__new__", descriptor)
 
 
-def _can_adopt_methods(copy: type, cls: Any) -> bool:
-    """Return whether `copy` equals the new `cls`, apart from the module variables that their methods read.
+def _find_loaded_member(cls: Any, name: str) -> Any:
+    """Return the member `name` of a copy that cannot stand for the enum `cls`, which is being defined."""
+    for copy in list(_pending_classes):
+        is_copy = (copy.__module__, copy.__qualname__) == (cls.__module__, cls.__qualname__)
+        if is_copy and isinstance(copy, enum.EnumType) and copy is not cls:
+            member: Any = copy.__members__.get(name)
+            if type(member) is copy and member._name_ == name:
+                _replaced_enums.update([] if copy in _replaced_enums or _is_adoptable(copy, cls) else [copy])
+                return member if copy in _replaced_enums else None
+    return None
 
-    A constructor may have stored `cls` or its members in those, and a copied base class keeps its own.
-    So does any other descriptor of `copy`, such as a cached method.
+
+def _reuse_member(loaded: Any, allocate: Any, value: object, cls: type, *arguments: object) -> object:
+    """Stand in for the allocation of a member of `cls`. Return `loaded`, reset, if it has the same value."""
+    member = allocate(cls, *arguments)
+    with contextlib.suppress(SerializationError, TypeError):
+        if _hash_value(vars(member).get("_value_", value)) == _hash_value(loaded._value_):
+            vars(object)["__class__"].__set__(loaded, cls)
+            vars(loaded).clear()
+            vars(loaded).update(vars(member))
+            if isinstance(allocate, FunctionType):
+                _replace_references(member, loaded)
+            return loaded
+    return member
+
+
+def _replace_references(old: object, new: object) -> None:
+    """A custom `__new__` may have stored the member `old` in a list or as the value of a dictionary."""
+    for holder in gc.get_referrers(old):
+        if type(holder) in (dict, list):
+            for key, item in list(holder.items() if type(holder) is dict else enumerate(holder)):
+                if item is old:
+                    holder[key] = new
+
+
+def _is_adoptable(copy: Any, cls: Any) -> bool:
+    """Return whether `copy` could stand for the new `cls` after taking over its methods.
+
+    A constructor may have stored `cls` or its members in module variables, and a copied base class keeps
+    its own. So does any other descriptor of `copy`, such as a cached method.
     """
-    hooks = [cls.__init__, cls._new_member_, getattr(cls.__init_subclass__, "__func__", None)]
+    if not isinstance(copy, enum.EnumType) or copy in _replaced_enums or not _has_constant_members(copy):
+        return False
+    hooks = [
+        inspect.getattr_static(copy, "__init__"),
+        getattr(copy, "_new_member_", None),
+        getattr(copy.__init_subclass__, "__func__", None),
+    ]
     unadopted: list[object] = [item for item in hooks if isinstance(item, FunctionType)]
     unadopted += set(copy.__bases__).difference(cls.__bases__)
     unadopted += (
@@ -97,10 +164,16 @@ def _can_adopt_methods(copy: type, cls: Any) -> bool:
         and type(value).__module__ != "builtins"
     )
     with contextlib.suppress(SerializationError):
-        if not encode_value(unadopted, EncodingContext(is_digest_only=True)).findings.global_values:
-            saved, live = (_hash_value(item, _find_method_globals(item)) for item in (copy, cls))
-            # With omitted globals, a local base class is encoded by name and its copy is not.
-            return saved == live or _hash_value(copy) == _hash_value(cls)
+        return not encode_value(unadopted, EncodingContext(is_digest_only=True)).findings.global_values
+    return False
+
+
+def _has_equal_code(copy: type, cls: type) -> bool:
+    """Return whether `copy` equals the new `cls`, apart from the module variables that their methods read."""
+    with contextlib.suppress(SerializationError):
+        saved, live = (_hash_value(item, _find_method_globals(item)) for item in (copy, cls))
+        # With omitted globals, a local base class is encoded by name and its copy is not.
+        return saved == live or _hash_value(copy) == _hash_value(cls)
     return False
 
 

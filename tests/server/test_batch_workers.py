@@ -230,6 +230,11 @@ def test_tasks_get_the_variables_of_the_job_prologue(job_project):
     assert not {2, 3}.intersection(run_notebook("fine", "GRID").executed)
 
 
+def cancel_jobs():
+    """The idle jobs of earlier prologues would hold the few CPUs of the test's SLURM for two minutes."""
+    subprocess.run(["scancel", f"--user={os.getuid()}"], check=True)
+
+
 def build_cluster_cell(prologue):
     return (
         "import os, subprocess\nfrom dask_jobqueue import SLURMCluster\nfrom distributed import Client\n"
@@ -245,6 +250,8 @@ def job_project(slurm, create_cluster, tmp_path):
     project = Project(tmp_path)
     project.environment["RECELL_CLUSTER"] = str(create_cluster(stores=1, workers=0).issue_credential("alice"))
     project.name = "alice/prologue"
+    (site_directory := project.directory / "site-packages").mkdir()
+    project.environment["PYTHONPATH"] = str(site_directory)
     return project
 
 
@@ -265,6 +272,7 @@ def test_tasks_get_the_exports_of_a_sourced_file(job_project):
     setup = build_cluster_cell([f"source {project.directory}/setup.sh"])
     for grid_name, expected_counts in (("fine", {"debug": 1}), ("fine", {}), ("coarse", {"debug": 1})):
         project.write_file("setup.sh", f"export GRID={grid_name} LEVEL=job; unset REMOVED")
+        cancel_jobs()
         result = project.run([setup, *cells])
         assert result.texts[1:] == [*[f"{grid_name}\n"] * 3, "('job', None)\n", "None\n", "None\n"]
         assert result.counts == expected_counts
@@ -274,6 +282,7 @@ def test_library_of_a_task_gets_a_computed_export(job_project):
     job_project.write_file("site-packages/grids.py", "import os\nNAME = os.getenv('GRID')")
     reader = "import grids\nprint(client.submit(lambda: COUNT('task') and grids.NAME).result())"
     for grid_name, expected_count in (("fine", 1), ("fine", 0), ("coarse", 1)):
+        cancel_jobs()
         result = job_project.run([build_cluster_cell([f"export GRID=$(echo {grid_name})"]), reader])
         assert (result.texts[1], result.counts["task"]) == (f"{grid_name}\n", expected_count)
 

@@ -132,6 +132,48 @@ def test_missing_mount_fails_no_task_and_quarantines_its_worker(site, source):
     assert f"did not find {site.root}/inputs/" in site.wait_for_quarantine()
 
 
+def test_volatile_task_is_repeated_if_its_listing_lacks_some_entries(site):
+    (site.root / "empty" / "0").write_text("0")
+    site.mount_on_sick_worker("empty")
+    source = define_task("time.sleep(0.1); return len(os.listdir('../inputs'))", "cache=False")
+    assert site.run_script(source) == [TASK_COUNT] * TASK_COUNT
+
+
+def test_fallback_for_an_ignored_file_stands_only_if_other_workers_lack_it_too(site):
+    (site.root / "logs" / "offset").write_text("1")
+    site.mount_on_sick_worker("empty", target="logs")
+    source = define_task("time.sleep(0.1); return os.path.exists('../logs/offset')")
+    assert site.run_script(source) == [True] * TASK_COUNT
+    source = define_task("return os.path.exists('../logs/absent') or os.getpid()")
+    assert site.run_script(source) == site.run_script(source)
+
+
+# Address 0 of a process is unmapped, so reading /proc/self/mem raises EIO.
+CAUGHT_DEVICE_ERROR = """
+time.sleep(0.1)
+try:
+    return int(open("../logs/offset").read()) + index
+except OSError:
+    return None
+"""
+
+
+def test_task_that_catches_a_device_error_is_repeated_on_another_worker(site):
+    (site.root / "logs" / "offset").write_text("0")
+    (site.root / "empty" / "offset").symlink_to("/proc/self/mem")
+    site.mount_on_sick_worker("empty", target="logs")
+    assert site.run_script(define_task(CAUGHT_DEVICE_ERROR)) == EXPECTED
+
+
+def test_fallback_for_a_device_error_of_every_worker_stands_and_is_not_saved(site):
+    (site.root / "logs" / "offset").symlink_to("/proc/self/mem")
+    source = define_task(CAUGHT_DEVICE_ERROR, "version='every worker'")
+    assert site.run_script(source) == [None] * TASK_COUNT
+    (site.root / "logs" / "offset").unlink()
+    (site.root / "logs" / "offset").write_text("0")
+    assert site.run_script(source) == EXPECTED
+
+
 def test_missing_working_directory_moves_tasks_to_other_workers(site):
     (site.root / "project" / "data").write_text("0")
     site.mount_on_sick_worker("empty", target=".")

@@ -1,15 +1,15 @@
 """Finds the outcomes that are due to a worker which lacks files, as when one of its mounts is missing.
 
 A saved result lists its inputs, which the client validates. A failure or a volatile result lists only the
-inputs that it found absent. If one exists here, and on most other workers, the outcome does not stand
-(journal/sick-workers.md).
+inputs that it found absent, and its listings. If a path that it lacked exists here, and on most other
+workers, the outcome does not stand (journal/sick-workers.md).
 """
 
 import asyncio
 import contextlib
 import math
 import os
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 
 from msgspec.structs import replace
 
@@ -21,16 +21,19 @@ from recell.execution.messages import Call, Failed, Failure, Origin, Outcomes, V
 from recell.execution.task_context import get_task_context
 from recell.formats.content import NO_CONTENT
 from recell.formats.trace import Observation, ObservationKind
-from recell.tracing.files.states import ABSENT, list_directory, select_listed_names
+from recell.formats.volatility import VolatileKind, VolatileReason
+from recell.tracing.files.states import ABSENT, hash_listing, list_directory, select_listed_names
 from recell.tracing.locations.paths import PathMapper, split_listing_subject, strip_selector
 
 MAX_AVOIDED_WORKER_COUNT = 3
 
 
 def take_doubtful_outcomes(outcomes: Outcomes) -> dict[int, Failed | Volatile]:
-    """Remove the unsaved `outcomes` that found inputs absent, and return them by the index of their call."""
+    """Remove the unsaved `outcomes` that a sick worker could explain, and return them by call index."""
     unsaved: list[Failed | Volatile] = [*outcomes.failed, *outcomes.volatile]
-    if doubtful := {item.index: item for item in unsaved if _get_origin(item).absent_inputs}:
+    if doubtful := {
+        item.index: item for item in unsaved if _get_origin(item).absent_inputs or _find_device_error(item)
+    }:
         outcomes.failed = [item for item in outcomes.failed if item.index not in doubtful]
         outcomes.volatile = [item for item in outcomes.volatile if item.index not in doubtful]
     return doubtful
@@ -65,6 +68,15 @@ class SickWorkers:
                     repeated.append(key)
                     continue
                 outcome = Failed(key, _describe_missing_path(batch.name, path, outcome))
+            elif isinstance(outcome, Volatile) and (reason := _find_device_error(outcome)):
+                worker = origins[key].worker
+                if not origins[key].is_repeatable:
+                    message = f"Task {batch.name} {reason} on worker {worker}. Check that worker's mounts"
+                    outcome = Failed(key, _convert_to_failure(message, outcome))
+                elif self._avoid_worker(batch, indices[key], worker):
+                    self._lacking_workers.setdefault(batch.sequence_number, set()).add(worker)
+                    repeated.append(key)
+                    continue
             if isinstance(outcome, Failed):
                 outcomes.failed.append(outcome)
             else:
@@ -114,14 +126,16 @@ class SickWorkers:
         return missing_paths
 
     def _list_present_paths(self, origins: dict[int, Origin], submission_time: float) -> dict[int, list[str]]:
-        """A file that is newer than its call does not fail a task that cannot repeat."""
+        """A file that is newer than its call counts only for an absent input of a task that can repeat."""
         inputs = {item for origin in origins.values() for item in origin.absent_inputs}
-        files = {item: file for item in inputs if (file := _find_contradiction(item))}
+        files = {item: _find_contradictions(item) for item in inputs}
         path_lists = {
             key: [
                 path
-                for path, change_time in filter(None, map(files.get, origin.absent_inputs))
-                if path not in self._local_paths and (origin.is_repeatable or change_time < submission_time)
+                for item in origin.absent_inputs
+                for path, change_time in files[item]
+                if path not in self._local_paths
+                and (change_time < submission_time or (origin.is_repeatable and item.state == ABSENT))
             ]
             for key, origin in origins.items()
         }
@@ -142,18 +156,31 @@ def _convert_to_absent(observations: Iterable[Observation], mapper: PathMapper) 
     )
 
 
-def _find_contradiction(absent_input: Observation) -> tuple[str, float] | None:
-    """Return an existing path that contradicts `absent_input`, and its change time."""
-    with contextlib.suppress(OSError):
-        paths: Sequence[str] = [absent_input.subject]
-        if absent_input.kind is ObservationKind.LISTING:
-            directory, pattern, excluded_names = split_listing_subject(absent_input.subject)
-            names = select_listed_names(list_directory(directory), pattern, excluded_names)
-            paths = [os.path.join(directory, name) for name in names]
-        if paths:
-            path = min(paths)  # It may be a new link to an old file.
-            return path, max(os.stat(path).st_ctime, os.lstat(path).st_ctime)
-    return None
+def _find_device_error(outcome: Failed | Volatile) -> VolatileReason | None:
+    """A nested task's error has been reviewed by its parent."""
+    reasons = outcome.reasons if isinstance(outcome, Volatile) else []
+    return next(
+        (item for item in reasons if item.kind is VolatileKind.DEVICE_ERROR and not item.task_names), None
+    )
+
+
+def _find_contradictions(absent_input: Observation) -> list[tuple[str, float]]:
+    """Return the existing paths that `absent_input` may lack, with their change times."""
+    paths, files = [absent_input.subject], []
+    if absent_input.kind is ObservationKind.LISTING:
+        directory, pattern, excluded_names = split_listing_subject(absent_input.subject)
+        try:
+            entries = list_directory(directory)
+        except OSError:
+            return []
+        if hash_listing(entries, pattern, excluded_names) == absent_input.state:
+            return []
+        names = sorted(select_listed_names(entries, pattern, excluded_names))
+        paths = [os.path.join(directory, name) for name in (names if absent_input.state else names[:1])]
+    for path in paths:
+        with contextlib.suppress(OSError):  # It may be a new link to an old file.
+            files.append((path, max(os.stat(path).st_ctime, os.lstat(path).st_ctime)))
+    return files
 
 
 def _describe_missing_path(task_name: str, path: str, outcome: Failed | Volatile) -> Failure:
@@ -162,6 +189,11 @@ def _describe_missing_path(task_name: str, path: str, outcome: Failed | Volatile
         f"Task {task_name} did not find {path} on worker {origin.worker}, although this machine and most "
         "other workers have it. Check that worker's mounts"
     )
+    return _convert_to_failure(message, outcome)
+
+
+def _convert_to_failure(message: str, outcome: Failed | Volatile) -> Failure:
+    origin = _get_origin(outcome)
     if not origin.is_repeatable:
         message += ". The task was not repeated, because it had changed a file in place or used the network"
     if isinstance(outcome, Volatile):

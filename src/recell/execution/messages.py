@@ -101,6 +101,7 @@ class Saved(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
 class Origin(msgspec.Struct, array_like=True, frozen=True):
     """The `worker` of an outcome that is not saved, and the files and listings that it found absent there.
 
+    A listing with entries is among them, because it may lack others.
     Their subjects are absolute. If it `is_repeatable`, the attempt changed no real file and used no network.
     """
 

@@ -29,6 +29,7 @@ class VolatileKind(enum.StrEnum):
     OPEN_FILE = "open_file"
     OMITTED_REPLAY = "omitted_replay"  # The subject names the libraries.
     UNSTAGED_ATTEMPT = "unstaged_attempt"
+    DEVICE_ERROR = "device_error"  # The subject describes an error that a faulty disk or mount raises.
     SANDBOX_UPDATE = "sandbox_update"  # The files that a task wrote depend on their earlier content.
 
 
@@ -49,6 +50,7 @@ _TEMPLATES = {
     VolatileKind.OPEN_FILE: "left {} open for writing",
     VolatileKind.OMITTED_REPLAY: "followed an omitted replay for {}",
     VolatileKind.UNSTAGED_ATTEMPT: "had to change its files in place",
+    VolatileKind.DEVICE_ERROR: "continued after the error {}",
     VolatileKind.SANDBOX_UPDATE: "updated a private copy of a file",
 }
 

@@ -20,7 +20,8 @@ def describe_origin(node_id: str, details: TaskDetails | None) -> Origin:
     """`details` is None for a pure task, and for one whose process has died."""
     details = details or TaskDetails()
     log = details.log or AccessLog()
-    inputs = [*select_absent_inputs(log), *details.absent_inputs]
+    listings = (item for item in log.inputs if item.kind is ObservationKind.LISTING and item.state != ABSENT)
+    inputs = [*select_absent_inputs(log), *listings, *details.absent_inputs]
     inputs = inputs[:: len(inputs) // MAX_ABSENT_INPUT_COUNT + 1]
     if path := log.denied_path or log.unverified_path:
         inputs.append(Observation(ObservationKind.PROBE, path, ABSENT))

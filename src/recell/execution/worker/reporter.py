@@ -102,7 +102,7 @@ class Reporter:
         self._client = store.client
         self._client.on_session_expired = self._adopt_current_epoch
         self._uploader = store.uploader
-        self._writer = ResultWriter(store, claims, info.slot_count)
+        self._writer = ResultWriter(store, claims, info.slot_count, info.node_id)
         self._node_id = info.node_id
         self._claims = claims
         self._arbiter = arbiter

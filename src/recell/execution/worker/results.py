@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 
 from recell.execution.child.channel import TaskDetails, TaskRecord
+from recell.execution.child.device_errors import find_device_errors
 from recell.execution.force_markers import make_force_marker
 from recell.execution.messages import Failure, TaskGroup
 from recell.execution.protocol import (
@@ -23,6 +24,7 @@ from recell.execution.protocol import (
 )
 from recell.execution.worker.abandonment import find_abandonment
 from recell.execution.worker.claims import Claims
+from recell.execution.worker.ignored_paths import compare_ignored_paths
 from recell.execution.worker.store_access import StoreAccess
 from recell.formats.blob import Blob, decode_blob, encode_blob
 from recell.formats.content import NO_CONTENT, Content, Payload, get_digest, is_stored
@@ -69,7 +71,8 @@ class _Offer(msgspec.Struct):
 
 
 class ResultWriter:
-    def __init__(self, store: StoreAccess, claims: Claims, slot_count: int) -> None:
+    def __init__(self, store: StoreAccess, claims: Claims, slot_count: int, node_id: str) -> None:
+        self._node_id = node_id
         self._claims = claims
         self._store = store
         self._digests = store.digests
@@ -110,6 +113,7 @@ class ResultWriter:
         loop = asyncio.get_running_loop()
         try:
             if detailed:
+                await compare_ignored_paths(self._store.client, self._node_id, group.name, detailed.values())
                 # `resolve_trace` would wait too, but would occupy a thread.
                 recheck_time = max(item.log.recheck_time if item.log else 0.0 for item in detailed.values())
                 if recheck_time:
@@ -156,6 +160,7 @@ class ResultWriter:
         reasons = [
             *trace.volatile_reasons,
             *prologue_reasons,
+            *find_device_errors(list(filter(None, map(mapper.to_path, trace.changed_inputs)))),
             *details.volatile_reasons,
             *([] if group.cache else [UNCACHED_REASON]),
         ]

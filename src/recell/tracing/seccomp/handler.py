@@ -184,7 +184,16 @@ class SyscallHandler:
             self._tentative_opens.add_probe(path)
             self._boundary.add_probe(path)
             self.recorder.record_probe(path)
+        elif not path:
+            self._record_ignored_lookup(call)
         return self._redirect_call(call, path)
+
+    def _record_ignored_lookup(self, call: Call) -> None:
+        prefixes = self.recorder.policy.user_ignored_prefixes
+        if prefixes and call.mode == Mode.RECORD and self._boundary.is_staging and call.read_path(0)[0]:
+            path = self._read_any_path(call, 0)
+            if f"{path}/".startswith(prefixes) and not os.path.lexists(path):
+                self.recorder.log.notes.add(Note(NoteKind.ABSENT_IGNORED_PATH, path))
 
     def _handle_metadata(self, call: Call) -> int | None:
         if self.recorder.keeps_changes_staged and self._names_real_entry(call):
@@ -445,6 +454,8 @@ class SyscallHandler:
                 self._boundary.add_ignored_creation(self._read_any_path(call, 0))
             if flags & os.O_CREAT:
                 self._handle_mknod(call)
+            else:
+                self._record_ignored_lookup(call)
             return None
         self._overlay.is_writing = bool(flags & os.O_CREAT and flags & os.O_TRUNC and not flags & os.O_EXCL)
         if flags & os.O_CREAT and self._lacks_parent(path):

@@ -10,6 +10,7 @@ from recell.cluster.imports import ImportDetails
 from recell.fingerprint.conda import CONDA_PREFIX
 from recell.fingerprint.environment import PYTHON, find_differences
 from recell.formats.trace import ObservationKind, View
+from recell.notebook.records import NotebookSource
 from recell.tracing.files.digests import FileDigests
 from recell.tracing.observations.assumptions import Assumptions
 from recell.tracing.observations.validation import Validator
@@ -41,6 +42,17 @@ def describe_other_differences(details: ImportDetails, view: View) -> list[str]:
         raise InvalidBundleError(
             f"The bundle's description of its environment is corrupt: {error}"
         ) from error
+
+
+def describe_decisions(source: NotebookSource) -> list[str]:
+    """Return a warning for each decision by which the author's checkpoint may differ from a fresh run."""
+    remedy = (
+        ". That applies to no partner, who decides with `recell accept-environment`"
+        if source.acceptance
+        else ""
+    )
+    remarks = source.list_remarks()
+    return [f"In this checkpoint, {remark}{remedy * (index == 0)}" for index, remark in enumerate(remarks)]
 
 
 def format_lock_file(environment: Mapping[str, str]) -> str:

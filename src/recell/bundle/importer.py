@@ -9,7 +9,12 @@ from typing import NamedTuple
 import msgspec
 
 from recell.bundle.attachment import start_ingestion, wait_until_durable
-from recell.bundle.environment import VersionDifference, compare_environment, describe_other_differences
+from recell.bundle.environment import (
+    VersionDifference,
+    compare_environment,
+    describe_decisions,
+    describe_other_differences,
+)
 from recell.bundle.errors import BundleAccessError, InvalidBundleError
 from recell.bundle.extraction import Extractor
 from recell.bundle.ingestion import confirm_contents, ingest_entries, ingest_packs
@@ -50,6 +55,7 @@ class ImportReport(msgspec.Struct):
     added_bytes: int
     written_files: list[str] = []
     absent_inputs: list[str] = []
+    warnings: list[str] = []
 
 
 class _CheckedBundle(NamedTuple):
@@ -107,6 +113,7 @@ class Importer:
             compare_environment(manifest.environment),
             other_differences,
             self._added_size,
+            warnings=describe_decisions(records.source),
         )
         if is_attached:
             await start_ingestion(self._store)
@@ -175,7 +182,12 @@ class Importer:
                 bases=tuple(self._base_namespaces.values()),
             )
             await self._catalog.commit(
-                self._name, manifest.checkpoint, self._namespace, self._namespace, import_record=record
+                self._name,
+                manifest.checkpoint,
+                self._namespace,
+                self._namespace,
+                import_record=record,
+                remarks=records.source.list_remarks(),
             )
         except SessionExpiredError:
             return False

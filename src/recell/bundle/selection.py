@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from recell.bundle.assumptions import AssumptionSelector, get_observed_directory
+from recell.bundle.environment import describe_decisions
 from recell.bundle.exclusions import Exclusions
 from recell.bundle.file_aliases import FileAliases
 from recell.bundle.inputs import (
@@ -240,6 +241,10 @@ class Selection:
         used = [
             item for item in self._observations if item.kind == ObservationKind.DISTRIBUTION and item.state
         ]
+        # Of two versions, the accepted one executed only what was edited since.
+        changes = acceptance.changes if (acceptance := self.records.source.acceptance) else ()
+        accepted = {(item.subject, item.state) for item in changes}
+        used.sort(key=lambda item: (item.subject, item.state) not in accepted)
         return {PYTHON: PYTHON_VERSION} | {item.subject: item.state.decode() for item in used}
 
     def list_assumed_inputs(self) -> list[Observation]:
@@ -401,6 +406,7 @@ class Selection:
             ],
         }
         warnings = [f"{text}: {join_phrases(items)}" for text, items in lists.items() if items]
+        warnings += describe_decisions(self.records.source)
         if self._lost_result_count:
             warnings.append(
                 f"The store lacks the results of {self._lost_result_count} task(s), which are left out"

@@ -2,7 +2,12 @@
 
 import msgspec
 
-from recell.bundle.environment import VersionDifference, compare_environment, describe_other_differences
+from recell.bundle.environment import (
+    VersionDifference,
+    compare_environment,
+    describe_decisions,
+    describe_other_differences,
+)
 from recell.bundle.manifest import Manifest
 from recell.bundle.records import load_checkpoint_records, load_record
 from recell.cluster.content_client import ContentClient
@@ -88,6 +93,7 @@ async def summarize_bundle(contents: ContentClient, manifest: Manifest, view: Vi
         other_differences=describe_other_differences(details, view),
         bases=manifest.bases,
         bytes=manifest.size,
+        warnings=describe_decisions(records.source),
     )
 
 

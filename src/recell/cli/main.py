@@ -34,7 +34,7 @@ class LazyGroup(click.Group):
 
 def _find_command_modules() -> dict[str, str]:
     stems = [name[:-3] for name in os.listdir(commands.__path__[0]) if name.endswith(".py")]
-    return {stem.rstrip("_"): stem for stem in stems if not stem.startswith("_")}
+    return {stem.rstrip("_").replace("_", "-"): stem for stem in stems if not stem.startswith("_")}
 
 
 @click.group(cls=LazyGroup, name="recell")

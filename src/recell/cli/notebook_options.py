@@ -33,6 +33,7 @@ def describe_runs(session: Session, runs: Sequence[Run]) -> list[dict[str, Any]]
             "committed_at": datetime.datetime.fromtimestamp(int(run.committed_at)).astimezone().isoformat(),
             "is_attached": is_run_pending(run, imports),
             "early_end": run.describe_early_end(),
+            "remarks": list(run.remarks),
         }
         for run in runs
     ]
@@ -40,5 +41,7 @@ def describe_runs(session: Session, runs: Sequence[Run]) -> list[dict[str, Any]]
 
 def format_checkpoint(fields: dict[str, Any]) -> str:
     """Return the short form of one result of `describe_runs`."""
-    remarks = filter(None, ["attached, pending" * fields["is_attached"], fields["early_end"]])
+    remarks = filter(
+        None, ["attached, pending" * fields["is_attached"], fields["early_end"], *fields["remarks"]]
+    )
     return " ".join([fields["checkpoint"][:12], *(f"({remark})" for remark in remarks)])

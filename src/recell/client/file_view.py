@@ -13,6 +13,7 @@ from recell.execution.files.client import ClusterFileWorkers
 from recell.execution.task_context import get_task_context
 from recell.fingerprint.files import set_file_resolver
 from recell.fingerprint.preimport_variables import read_entries
+from recell.formats.acceptance import EnvironmentAcceptance
 from recell.formats.entry import SHARED_NAMESPACE
 from recell.formats.trace import FileEffect, Observation, View
 from recell.tracing.environment.job_variables import apply_job_assignments
@@ -38,6 +39,7 @@ class FileView:
         self.namespace = SHARED_NAMESPACE
         self.assumed_inputs: list[Observation] = []
         self.assumptions = Assumptions()
+        self.acceptance: EnvironmentAcceptance | None = None
         self.site_inputs: list[Observation] = []
         # One attribute, because any thread may replace the view and what it was computed from.
         self._cached_view: tuple[View, tuple[object, ...]] = (capture_view(directory), ())
@@ -58,6 +60,7 @@ class FileView:
                 context,
                 self.namespace,
                 state.abandoned_files,
+                self.acceptance,
                 options,
                 modes,
                 dict(latest_configuration),
@@ -69,6 +72,8 @@ class FileView:
         view = replace(
             capture_view(self.directory), options=options, error_modes=modes, namespace=self.namespace
         )
+        if self.acceptance:
+            view = replace(view, accepted_changes=self.acceptance.changes)
         if context:
             view = replace(
                 context.view,

@@ -29,6 +29,7 @@ import msgspec
 
 from recell.cluster.blocking_store import EventLoopStore
 from recell.cluster.reachability import find_missing_contents
+from recell.formats.acceptance import AcceptedChange
 from recell.formats.content import Content
 from recell.formats.digest import hash_parts
 from recell.formats.entry import LINK, SELECTOR, Entry, Key, is_alternate_variant
@@ -43,6 +44,7 @@ from recell.formats.history import (
 from recell.formats.merkle import ContentTree, build_tree
 from recell.formats.records import encode_record, load_available_records
 from recell.formats.trace import Observation, ObservationKind, compute_variant
+from recell.tracing.environment.accepted_changes import iterate_equivalent_records
 from recell.tracing.environment.library_inputs import unpack_observations
 from recell.tracing.observations.validation import Validator
 
@@ -78,11 +80,16 @@ def replace_changes(
 
 
 def expand_histories(
-    store: EventLoopStore, keys: Sequence[Key], entry_lists: Sequence[list[Entry]], observe: Observer
+    store: EventLoopStore,
+    keys: Sequence[Key],
+    entry_lists: Sequence[list[Entry]],
+    observe: Observer,
+    accepted_changes: Sequence[AcceptedChange] = (),
 ) -> list[list[Entry]]:
     """Replace the selectors in the list of each key with the archived entries that may hold in one view.
 
-    The lists stay ordered by age, and the caller still has to check each entry's observations.
+    The lists stay ordered by age, and the caller still has to check each entry's observations. With the
+    view's `accepted_changes`, entries of several environments may hold.
     """
     selector_lists = [[item for item in entries if item.flags & SELECTOR] for entries in entry_lists]
     selectors = set(itertools.chain.from_iterable(selector_lists))
@@ -96,6 +103,7 @@ def expand_histories(
             for item in entries
             if not (item.flags & SELECTOR or is_alternate_variant(item.variant))
             and present.get(item.observations, ()) is None
+            and not accepted_changes
         }
         selector_lists[index] = [
             item
@@ -107,11 +115,16 @@ def expand_histories(
     unchanged = [item.observations for item in selectors if present[item.observations] is None]
     examples = load_available_records(store, unchanged, list[Observation])
     digests = {
-        item: _hash_states(item, present[item.observations] or examples.get(item.observations, []))
+        item: {
+            _hash_states(item, record)
+            for record in iterate_equivalent_records(
+                present[item.observations] or examples.get(item.observations, []), accepted_changes
+            )
+        }
         for item in selectors
     }
     link_key_lists = [
-        [make_variant_key(key, digests[item]) for item in items]
+        [make_variant_key(key, digest) for item in items for digest in digests[item]]
         for key, items in zip(keys, selector_lists, strict=True)
     ]
     return list(map(_merge_entries, entry_lists, _fetch_archived(store, keys, link_key_lists)))

@@ -140,7 +140,7 @@ def _fill_selections(
     check_new_records()
     if any(len(entries) > 1 or has_selectors(entries) for entries in entry_lists):
         archive_histories(store, keys, entry_lists)
-        entry_lists = expand_histories(store, keys, entry_lists, observe_examples)
+        entry_lists = expand_histories(store, keys, entry_lists, observe_examples, view.accepted_changes)
         check_new_records()
     trees = {
         tree

@@ -51,6 +51,7 @@ class Registration:
         run_id: str,
         namespace: str,
         cell_outcomes: tuple[tuple[str, str], ...],
+        remarks: tuple[str, ...],
     ) -> None:
         while True:
             await self.register()
@@ -75,7 +76,7 @@ class Registration:
             if self._catalog.session is token:
                 try:
                     await self._catalog.commit(
-                        name, checkpoint, run_id, namespace, record, cell_outcomes, required
+                        name, checkpoint, run_id, namespace, record, cell_outcomes, required, remarks
                     )
                 except SessionExpiredError:
                     await self._register_again()

@@ -76,9 +76,16 @@ class Session:
         self.store.run(self.confirmer.protect_checkpoint(run.checkpoint, run.namespace))
 
     async def commit(
-        self, name: str, checkpoint: Content, run_id: str, cell_outcomes: tuple[tuple[str, str], ...] = ()
+        self,
+        name: str,
+        checkpoint: Content,
+        run_id: str,
+        cell_outcomes: tuple[tuple[str, str], ...] = (),
+        remarks: tuple[str, ...] = (),
     ) -> None:
-        await self._registration.commit_checkpoint(name, checkpoint, run_id, self.namespace, cell_outcomes)
+        await self._registration.commit_checkpoint(
+            name, checkpoint, run_id, self.namespace, cell_outcomes, remarks
+        )
 
     def resume(self) -> None:
         """Protect what this client writes or looks up from GC, until `release`."""

@@ -69,6 +69,7 @@ class CatalogClient:
         import_record: ImportRecord | None = None,
         cell_outcomes: tuple[tuple[str, str], ...] = (),
         required_imports: Sequence[str] = (),
+        remarks: tuple[str, ...] = (),
     ) -> None:
         """Make `checkpoint` the head of `name`, in place of any earlier checkpoint of `run_id`.
 
@@ -89,6 +90,7 @@ class CatalogClient:
                 number,
                 cell_outcomes,
                 required_imports=tuple(required_imports),
+                remarks=remarks,
             )
             await self.transport.call_any(
                 messages.COMMIT, messages.CommitRequest(session, run, import_record)

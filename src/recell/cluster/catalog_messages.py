@@ -68,6 +68,8 @@ class Run(msgspec.Struct, frozen=True):
     """Whether the record comes from a backup, since which the run may have been pruned and collected."""
     adjusted_time: float = 0.0
     """Set if `committed_at` does not exceed the logical time of the notebook's previous run."""
+    remarks: tuple[str, ...] = ()
+    """How the checkpoint may differ from a fresh run by a user's decision, for display."""
 
     @property
     def logical_time(self) -> float:

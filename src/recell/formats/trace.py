@@ -5,6 +5,7 @@ from collections.abc import Iterable
 
 import msgspec
 
+from recell.formats.acceptance import AcceptedChange
 from recell.formats.content import NO_CONTENT, Content, Payload
 from recell.formats.digest import hash_parts
 from recell.formats.records import encode_record
@@ -86,6 +87,7 @@ class View(msgspec.Struct, frozen=True):
     with whether it is a directory.
     `configuration` has, by package, the JSON form of its configuration files. `options` are relative to it.
     `abandoned_files` are those that the tasks of ended runs in other directories may still write to.
+    `accepted_changes` count as no change when saved work is checked. New work observes the installed states.
     """
 
     directory: str
@@ -104,6 +106,7 @@ class View(msgspec.Struct, frozen=True):
     assumed_entries: dict[str, dict[str, bool]] = {}
     configuration: dict[str, str] = {}
     abandoned_files: list[AbandonedFile] = []
+    accepted_changes: tuple[AcceptedChange, ...] = ()
     url_context: UrlContext = msgspec.field(default_factory=UrlContext)
 
 

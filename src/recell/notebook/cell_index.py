@@ -484,7 +484,9 @@ class CellIndex:
         lists, count = self._session.store.lookup(keys) if keys else [], len(names)
         if observe:
             archive_histories(self._session.store, keys, lists)
-            lists = expand_histories(self._session.store, keys, lists, observe)
+            acceptance = self._session.file_view.acceptance
+            changes = acceptance.changes if acceptance else ()
+            lists = expand_histories(self._session.store, keys, lists, observe, changes)
         return [[entry for entries in lists[index::count] for entry in entries] for index in range(count)]
 
     def _list_namespaces(self) -> list[str]:

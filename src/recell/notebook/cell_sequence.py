@@ -15,12 +15,14 @@ from typing import TYPE_CHECKING
 from recell.client.session import Session
 from recell.fingerprint.environment import follow_installations
 from recell.fingerprint.modules import is_local_module
+from recell.formats.acceptance import EnvironmentAcceptance
 from recell.formats.cached_property import cached_property
 from recell.formats.entry import EntryKind, make_key
 from recell.formats.errors import ContentMissingError
 from recell.formats.records import load_record
 from recell.formats.trace import Observation
 from recell.formats.volatility import VolatileReason, format_reasons
+from recell.notebook.acceptance import find_acceptance, select_acceptance
 from recell.notebook.cell_files import CellFiles
 from recell.notebook.cell_index import LOST_RESULTS, CellIndex, Lookup, Miss, SavedCell
 from recell.notebook.cell_source import CellSource
@@ -42,6 +44,7 @@ from recell.notebook.replay.lineage import INTERPRETER, get_state_setting, is_st
 from recell.notebook.saving.cell_publication import CellPublication
 from recell.notebook.saving.invalidation import invalidate_cell
 from recell.notebook.state import Origin, State
+from recell.tracing.environment.accepted_changes import is_acceptable
 from recell.tracing.files.mounts import get_mount_table
 from recell.tracing.locations.path_literals import source_paths
 from recell.tracing.locations.paths import format_subject
@@ -110,6 +113,7 @@ class CellSequence:
         os.environ["MPLBACKEND"] = os.environ.get("MPLBACKEND") or INLINE_BACKEND
         _add_working_directory_to_path()
         self.process_settings = ProcessSettings(session.directory)
+        self._adopt_acceptance(select_acceptance(session, filter(None, [self.previous_checkpoint])))
 
     @property
     def state(self) -> State:
@@ -151,7 +155,7 @@ class CellSequence:
         follow_installations()
         source_paths.add_source(source.text)
         outcome = self.index.find_cell(source.digest, self.state)
-        if self.files.apply_deletions_seen_by(outcome):
+        if self.files.apply_deletions_seen_by(outcome) or self._refresh_acceptance(outcome):
             outcome = self.index.find_cell(source.digest, self.state)
         if cell_id and isinstance(outcome, Miss):
             outcome = self._find_cell_before_own_patches(source, cell_id) or outcome
@@ -186,6 +190,18 @@ class CellSequence:
         self.files.restore_logs(outcome)
         self.restored_readings.add_cell(index, self.index.date_readings.get(outcome.entry.observations, ()))
         return step
+
+    def _refresh_acceptance(self, outcome: SavedCell | Miss) -> bool:
+        """If a package caused the miss `outcome`, look for a later decision. Return whether there is one."""
+        is_due = isinstance(outcome, Miss) and any(map(is_acceptable, outcome.changed_inputs))
+        return is_due and self._adopt_acceptance(find_acceptance(self.session, self.name))
+
+    def _adopt_acceptance(self, acceptance: EnvironmentAcceptance | None) -> bool:
+        is_new = acceptance != self.session.file_view.acceptance
+        self.session.file_view.acceptance = acceptance
+        if is_new and acceptance:
+            self.emit_notice(f"Saved results count as current, because {acceptance.describe()}")
+        return is_new
 
     def _reject_cell(self, cell: SavedCell, reason: str) -> Miss:
         """Return a miss, and keep `cell` from winning against the execution that follows."""

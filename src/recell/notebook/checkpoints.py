@@ -79,6 +79,12 @@ class StoredCheckpoint:
             raise InvalidInputError(f"{self.run.name} has no cell {last_index}; {detail}")
         return cells[:last_index]
 
+    def list_notebook_cells(self) -> list[tuple[str, SavedCell]]:
+        """Return the code cells in the notebook's order, also if a kernel ran them in another."""
+        positions = self.notebook.cell_positions
+        count = len(self.cells if positions is None else positions)
+        return self.list_cells(count) if count else []
+
     def build_state(self, last_index: int | None = None) -> State:
         """Return the state after the cell at `last_index`, by default the last one."""
         state = State()
@@ -156,6 +162,13 @@ def _find_own_namespace(session: Session, head: Run) -> str:
             if run.run_id == run.namespace or not StoredCheckpoint(session.store, run).notebook.continuation:
                 return run.namespace
     return head.namespace
+
+
+def find_complete_checkpoint(session: Session, name: str) -> StoredCheckpoint:
+    """Return the checkpoint of the last run of `name` that did not end early, or else that of the last."""
+    head = find_checkpoint(session, name)
+    runs = session.store.run(session.catalog.get_log(head.run.name)) if head.run.describe_early_end() else []
+    return next((StoredCheckpoint(session.store, run) for run in runs if not run.describe_early_end()), head)
 
 
 def find_checkpoint(session: Session, revision: str) -> StoredCheckpoint:

@@ -6,6 +6,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
+from recell.formats.acceptance import EnvironmentAcceptance
 from recell.formats.cell_links import split_links
 from recell.formats.content import NO_CONTENT, Content, Payload
 from recell.formats.digest import Digest, hash_parts
@@ -17,6 +18,8 @@ EXCEPTION_REASON = VolatileReason(kind=VolatileKind.EXCEPTION)
 RAISED_EXCEPTION = str(EXCEPTION_REASON)
 # The setting of a state whose first cells were taken from a checkpoint unchecked (see continuation.py).
 CONTINUED_CHECKPOINT = "the use of --from-cell"
+# In characters. The catalog holds the remarks of every run.
+MAX_REMARK_LENGTH = 300
 # The setting that identifies what the IPython profile of a kernel did before its first cell.
 STARTUP_CODE = "IPython's startup code or configuration"
 
@@ -272,6 +275,7 @@ class NotebookSource(msgspec.Struct, omit_defaults=True):
     A Jupyter kernel lists its cells in order of execution. `cell_positions` then has the position in that
     list of the notebook's first, second and following code cells, up to the first that is not current.
     `location` is the digest of the path of the kernel's notebook. `roots` are the run's data roots.
+    `acceptance` let the run reuse work that ran with other packages.
     """
 
     file_name: str
@@ -283,6 +287,16 @@ class NotebookSource(msgspec.Struct, omit_defaults=True):
     guarded_files: list[GuardedFile] = []
     continuation: ContinuationRecord | None = None
     roots: dict[str, str] = {}
+    acceptance: EnvironmentAcceptance | None = None
+
+    def list_remarks(self) -> tuple[str, ...]:
+        """Return `Run.remarks`. A bundle's author chooses their text, so they have no control characters."""
+        remarks = [self.acceptance.describe()] if self.acceptance else []
+        remarks = ["".join(filter(str.isprintable, text)) for text in remarks]
+        return tuple(
+            text if len(text) <= MAX_REMARK_LENGTH else f"{text[: MAX_REMARK_LENGTH - 3]}..."
+            for text in remarks
+        )
 
 
 def compute_cell_fingerprint(code: Digest, dependencies: Iterable[Dependency]) -> Digest:

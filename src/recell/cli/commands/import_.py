@@ -100,6 +100,7 @@ def _print_report(report: ImportReport, bundle: str, as_json: bool) -> None:
     print_line(f"Digest: {report.digest}")
     print_section("Wrote", report.written_files)
     print_section("Absent inputs, taken at their recorded digests", report.absent_inputs)
+    print_section("Warnings", report.warnings)
     print_differences(report.environment_differences, report.other_differences)
     if report.environment_differences or report.other_differences:
         print_line(f"`recell inspect --lock {bundle}` prints requirements for the author's environment.")

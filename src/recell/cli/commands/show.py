@@ -36,7 +36,12 @@ def command(name: str, cell: int | None, as_json: bool) -> None:
     }
     (fields,) = describe_runs(session, [checkpoint.run])
     if as_json:
-        print_json({**fields, "variables": variables, "continuation": checkpoint.notebook.continuation})
+        source = checkpoint.notebook
+        accepted_changes = (
+            [item.description for item in source.acceptance.changes] if source.acceptance else []
+        )
+        details = {"continuation": source.continuation, "accepted_changes": accepted_changes}
+        print_json({**fields, "variables": variables, **details})
         return
     click.echo(f"{checkpoint.run.name}@{format_checkpoint(fields)}, cell {cell or len(checkpoint.cells)}")
     if origin := checkpoint.notebook.continuation:

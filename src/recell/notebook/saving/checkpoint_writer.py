@@ -83,6 +83,7 @@ class CheckpointWriter:
             [item for step in steps for item in step.guarded_files],
             self.continuation,
             self._roots,
+            self._session.file_view.acceptance,
         )
         max_size = MAX_DETAILS_SIZE // max(len(steps), 1)
         outcomes = (*(_describe_outcome(step, max_size) for step in steps), *later_outcomes)
@@ -120,7 +121,8 @@ class CheckpointWriter:
             if not self._run_cells.issubset(checkpoint.cells):
                 self._run_ids.append(os.urandom(16).hex())
             self._run_cells, run_id = set(checkpoint.cells), self._run_ids[-1]
-            self._session.store.run(self._session.commit(self.name, tree.content, run_id, outcomes))
+            commit = self._session.commit(self.name, tree.content, run_id, outcomes, source.list_remarks())
+            self._session.store.run(commit)
             change.is_committed = True
         return tree.content
 

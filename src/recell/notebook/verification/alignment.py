@@ -21,9 +21,7 @@ def list_code_cells(sources: Sequence[str]) -> list[tuple[int, CellSource]]:
 
 def list_saved_cells(checkpoint: StoredCheckpoint) -> list[tuple[str, SavedCell]]:
     """Return the cells that have code, in the notebook's order, also if a kernel ran them in another."""
-    positions = checkpoint.notebook.cell_positions
-    count = len(checkpoint.cells if positions is None else positions)
-    return [item for item in checkpoint.list_cells(count) if _has_code(item[0])] if count else []
+    return [item for item in checkpoint.list_notebook_cells() if _has_code(item[0])]
 
 
 def list_executed_sources(document: Document, checkpoint: StoredCheckpoint, store: ContentStore) -> list[str]:

@@ -10,6 +10,7 @@ import sys
 import msgspec
 
 from recell.client.session import start_session
+from recell.formats.acceptance import EnvironmentAcceptance
 from recell.formats.errors import RecellError
 from recell.formats.records import load_record
 from recell.formats.trace import Sandbox
@@ -47,6 +48,8 @@ class FreshExecution:
         self._checkpoint = find_checkpoint(session, request.revision)
         run = self._checkpoint.run
         pipeline = CellPipeline(session, run.name, run.namespace, _print_notice, self._start_shell)
+        if request.accepted_changes:
+            session.file_view.acceptance = EnvironmentAcceptance(session.user, 0.0, request.accepted_changes)
         self._sequence, self._recorder = pipeline.sequence, pipeline.recorder
         start_tracer().observe(session.file_view.get_view())
         self._files = NotebookFiles(session)

@@ -7,6 +7,8 @@ from typing import Literal
 
 import msgspec
 
+from recell.formats.acceptance import AcceptedChange
+
 Outcome = Literal["verified", "stale", "inconclusive"]
 
 
@@ -91,7 +93,8 @@ class Request(msgspec.Struct):
 
     `sample_fraction` is the option `--sample`. A repetition instead executes the tasks `repeated_tasks`, by
     hexadecimal fingerprint, and shifts the clock. With `hides_guarded_files`, the cells do not find the files
-    that they kept because those existed, and only these files are compared.
+    that they kept because those existed, and only these files are compared. `accepted_changes` replace
+    those that the user has accepted for the notebook.
     """
 
     directory: str
@@ -100,3 +103,4 @@ class Request(msgspec.Struct):
     sample_fraction: float | None
     repeated_tasks: set[str] | None = None
     hides_guarded_files: bool = False
+    accepted_changes: tuple[AcceptedChange, ...] = ()

@@ -95,9 +95,16 @@ class LibraryInputs:
         return msgspec.msgpack.encode(dict(zip(names, digests, strict=True)))
 
     def get_present_state(self, observation: Observation) -> bytes:
-        """As `get_state`. A saved variable that the subject does not cover keeps its saved digest."""
+        """As `get_state`. A saved variable that the subject does not cover keeps its saved digest.
+
+        So does a saved state that the view accepts.
+        """
         kind, subject = observation.kind, observation.subject
         state = self.get_state(kind, subject)
+        for change in self._view.accepted_changes:
+            is_current = (change.kind, change.subject, change.state) == (kind, subject, state)
+            if is_current and observation.state in change.saved_states:
+                return observation.state
         if kind not in VARIABLE_KINDS or state == observation.state:
             return state
         digests = decode_variable_digests(observation)

@@ -25,16 +25,16 @@ def install_library_data_hooks() -> None:
 
 
 def _record_open(path: object, mode: object, flags: int) -> None:
-    if not isinstance(path, str | bytes | os.PathLike):
-        return
-    path = os.fsdecode(path)
-    if path.endswith(_IGNORED_SUFFIXES):
-        return
+    if type(path) is not str:
+        if not isinstance(path, str | bytes | os.PathLike):
+            return
+        path = os.fsdecode(path)
+    directories = get_library_directories()
     if "/zoneinfo/" in path:
-        _add_work_inputs(add_time_zone_data())
-        return
-    for directory in get_library_directories()[:-1]:
-        if path.startswith(directory):
+        if not path.endswith(_IGNORED_SUFFIXES):
+            _add_work_inputs(add_time_zone_data())
+    elif path.startswith(directories) and not path.endswith(_IGNORED_SUFFIXES):
+        for directory in directories[:-1]:
             package, separator, _ = os.path.normpath(path).removeprefix(f"{directory}/").partition("/")
             if separator and package.isidentifier() and package not in VERSIONLESS_PACKAGES:
                 _record_package_data(package)

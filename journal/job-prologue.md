@@ -40,7 +40,28 @@ A cell's dependence on all assignments included the result of `export PATH=/opt/
 Session variables are now a second group, on which a cell depends only if its tasks read such a variable or ran a program.
 That was not enough: the value also reached later cells through the cluster object, and as a possible secret of the cell that made it.
 
+## Running tasks in the jobs of their prologue
+
+The rules above left wrong answers in scripts, libraries and `os.environ.copy()`, and failed a harmless `os.getenv("DEBUG")` on other workers.
+Both came from running a task without the exports. Now a prologue with any command besides plain assignments restricts its tasks to its own jobs, as under Dask,
+and they get its exports. The objection in the first table had two halves. Lookups need no job, and the id is in no fingerprint, so results are still shared.
+A client that cannot submit a job fails those tasks with the scheduler's message, instead of waiting.
+
+What a result depends on was decided by reasoning:
+
+| Option | Outcome |
+| --- | --- |
+| Fail every task that could see an export | `module load` exports dozens of variables, so every `os.environ.copy()` would fail. |
+| Make all of those volatile | A module that exports `HDF5_PLUGIN_PATH` would rerun every netCDF task for a colleague. |
+| Put the prologue in every fingerprint | Sound for libraries too. But a move from `SLURMCluster` to `LocalCluster`, or another `conda activate`, would rerun everything. |
+| Volatile for a read by name, which used to fail; a dependence on the prologue for the other readers | Chosen. |
+
+The id covers the files that the prologue sources by name, so an edit of `setup.sh` starts new jobs. Files of the login are left out, because `source ~/.bashrc`
+would otherwise separate colleagues.
+
+The first test stalled: the idle jobs of two earlier prologues held the CPUs of its SLURM. A user at a job limit likewise waits up to two minutes after an edit.
+
 ## What remains
 
-A script, compiled code and a copy of the environment lack computed exports. Outside the job, so do commands and libraries, and a variable that the
-client has keeps the client's value.
+A result whose libraries read no export does not depend on the prologue. It is reused after an edit that starts to export a variable which they read.
+Closing that needs the third option, or a job before each lookup.

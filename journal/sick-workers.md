@@ -97,3 +97,21 @@ No TCP connection, UDP datagram, append or SQLite insert was repeated after `EIO
 
 The promise check ran with a second fault inside each stall: frozen or throttled tasks on one of 5 workers, while a store node or another worker was killed or paused.
 It found no violation in 128 operations on files, with one more worker lacking the mount, nor in 206 on values and nested tasks. The queues still counted 12 second attempts at the end.
+
+## Fallbacks that hid a fault
+
+Three tests each gave a wrong result with one sick worker of three. I did not time the fixes.
+
+| Case | Rule |
+| --- | --- |
+| The task catches `EIO` or `ESTALE` | It is volatile, and the client repeats it on up to 3 other workers. |
+| It finds a file below `RECELL_IGNORE_PATHS` absent | If the file is still absent afterwards, the worker compares with its peers before it saves the result. Making every such task volatile would rerun all that probe a cache. |
+| An unsaved outcome listed only some entries | Its listings travel with it. If the client's differs, the entries that are older than the call are compared. |
+
+**Seeing a caught error.** The tracer sees a system call's arguments but not its result, and Python 3.11 has no cheap hook for exceptions. Reading the inputs again
+misses a transient error and any ignored file, so it serves only for programs and native code. CPython looks up the errno of every new `OSError` in a dictionary
+of subclasses. A key with the hash of `EIO`, which equals nothing, observes that lookup and costs other errors nothing. I first searched for the dictionary
+with `gc.get_referrers`, which found nothing: a dictionary of static types is untracked. It is now located in the interpreter's state, and checked before use.
+
+**What cannot be detected.** An `EIO` that a program hides, and that a later read does not meet, leaves no trace in any process of recell. A listing of an
+ignored directory differs between healthy workers too, since logs and local caches are what users ignore.

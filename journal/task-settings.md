@@ -54,5 +54,13 @@ Own dictionaries called `cache` or `_cache` caused none either.
 A function of the notebook that replaced one of a standard module, as in `json.JSONEncoder.default = lambda ...`, was not sent. It was taken for a hook of recell,
 because the engine's packages include `__main__`.
 
-The names that the audit lists as caches are not watched, so tasks miss `tempfile.tempdir = ...` and astropy's `conf.auto_download = False`. That is open.
+The names that the audit lists as caches are not watched, so tasks missed `tempfile.tempdir = ...` and astropy's `conf.auto_download = False`.
 cartopy's `config` was on that list by mistake, and is now sent.
+
+## Assignments to listed caches
+
+Watching those names would send every cache. Instead, the target of each statement like `a.b.c = value` in user code is resolved at the submission, and its present
+value is sent if the name is listed. There is no earlier value to compare with, so a task that has the statement itself gets none, and neither does the default `tempdir`.
+
+Sending was not enough for astropy. After the assignment was removed, the cell with the task was restored, because no change of astropy had been recorded
+for the assigning cell. `ConfigItem.__set__` is now a setter.

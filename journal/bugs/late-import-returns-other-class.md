@@ -14,8 +14,9 @@ A saved variable that is loaded after the import is decoded again with the modul
 **Methods that read globals.** When the module defines the enum, those have no final values to compare. So the comparison omits them, and the copy takes over the
 methods of the class statement, with the cell of `super()`. A member then behaves as after a plain pickle by name.
 
-**Still open.** The copy stays if a member holds a mutable object, or if a constructor or a local base class reads globals: the module may share that object, or
-hold the discarded members. Failing the import was rejected, because a script that loads such a result and then imports the module works unless it compares members.
+**Copies that cannot stand for the enum.** If a member holds a mutable object, or a constructor, a cached method or a local base class reads globals, the module keeps
+its own enum. Each member is then allocated as the loaded object of equal name and value, with its class replaced and its attributes reset, so the constructor
+runs on it. Failing the import was rejected, because a script that loads such a result and then imports the module works unless it compares members.
 
 **Test.** `test_result_of_a_late_import_has_the_class_of_the_client` in `tests/execution/test_task_imports.py`.
 

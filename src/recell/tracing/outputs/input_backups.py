@@ -61,11 +61,14 @@ class InputBackups:
         self._lock = threading.Lock()
         self._encoded = b""  # The part of the log that is read, but not yet indexed.
         self._read_size = self._search_count = 0
+        self._logged_inputs: set[Observation] = set()
         self._signatures: set[bytes] = set()
         self._inputs_by_name: defaultdict[str, set[Observation]] = defaultdict(set)
 
     def add_inputs(self, observations: Iterable[Observation]) -> None:
-        if files := [item for item in observations if item.kind is ObservationKind.FILE]:
+        files = [item for item in observations if item.kind is ObservationKind.FILE]
+        if files := [item for item in files if item not in self._logged_inputs]:
+            self._logged_inputs.update(files)
             with contextlib.suppress(UnicodeEncodeError):
                 self.add_record(encode_record(files).frames[0])
 

@@ -50,6 +50,12 @@ def call_snapshot(snapshot, call_count=1, arguments=()):
         set_shared_scopes(None)
 
 
+def test_function_with_constant_slices_runs():
+    assert call_snapshot(snapshot_cell("def run(): return list('abc')[:], list('abc')[1::2]")) == [
+        (["a", "b", "c"], ["b"])
+    ]
+
+
 def test_layout_and_comments_are_not_identity():
     compact = """
         def run(x):

@@ -21,7 +21,14 @@ from recell.fingerprint.code_analysis import iterate_code
 from recell.fingerprint.context import EncodingContext, Findings, get_decoding_context
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.environment import PYTHON_VERSION, is_library_path
-from recell.fingerprint.registry import Reduction, Reference, make_call, reduce_immutable, register_reducer
+from recell.fingerprint.registry import (
+    Reducer,
+    Reduction,
+    Reference,
+    make_call,
+    reduce_immutable,
+    register_reducer,
+)
 from recell.fingerprint.source_code import normalize_layout, remove_docstring
 from recell.formats.digest import Digest, hash_parts
 from recell.formats.errors import SerializationError
@@ -43,6 +50,7 @@ _FIELDS = (
     "co_freevars",
     "co_cellvars",
 )
+_POSITION_FIELDS = ("co_filename", "co_firstlineno", "co_linetable")
 _TEMPLATE = compile("", "<saved code>", "exec")
 # Line table entry: one code unit, on the same line as the previous one, with no columns.
 _SAME_LINE_ENTRY = b"\xe8\x00"
@@ -115,8 +123,7 @@ def encode_sidecar(findings: Findings, submodules: list[str]) -> bytes:
     """Return the sidecar for the code in `findings`. Loading it imports `submodules`."""
     if not findings.code_objects and not submodules:
         return b""
-    # Version 2 of marshal has no object references, whose use depends on reference counts.
-    code_objects = {hash_parts(encode_code(code)): marshal.dumps(code, 2) for code in findings.code_objects}
+    code_objects = {hash_parts(encode_code(code)): _dump_original(code) for code in findings.code_objects}
     file_names = sorted({code.co_filename for code in findings.code_objects})
     sources = {name: "".join(linecache.getlines(name)) for name in file_names if not is_library_path(name)}
     return msgspec.msgpack.encode(_Sidecar(PYTHON_VERSION, code_objects, sources, submodules))
@@ -136,7 +143,31 @@ def load_sidecar(data: bytes) -> dict[Digest, types.CodeType]:
     for name, source in sidecar.sources.items():
         if source:
             linecache.cache[name] = (len(source), None, source.splitlines(keepends=True), name)
-    return {digest: marshal.loads(code) for digest, code in sidecar.code_objects.items()}
+    return {digest: _load_original(code) for digest, code in sidecar.code_objects.items()}
+
+
+if sys.version_info < (3, 14):
+    _load_original = marshal.loads
+
+    def _dump_original(code: types.CodeType) -> bytes:
+        return marshal.dumps(code, 2)  # Later versions have references, which depend on reference counts.
+
+else:
+    _load_original = pickle.loads
+
+    def _dump_original(code: types.CodeType) -> bytes:
+        """Version 2 of marshal cannot write a slice, which may now be a constant."""
+        return _encode_fields(code, _reduce_with_positions)
+
+
+def build_original_code(*values: Any) -> types.CodeType:
+    return _TEMPLATE.replace(**dict(zip(_FIELDS + _POSITION_FIELDS, values, strict=True)))
+
+
+def _reduce_with_positions(value: Any, encoder: Encoder) -> Reduction | Reference:
+    if isinstance(value, types.CodeType):
+        return make_call(build_original_code, *(getattr(value, name) for name in _FIELDS + _POSITION_FIELDS))
+    return _reduce_constant(value, encoder)
 
 
 def _reduce_constant(value: Any, encoder: Encoder) -> Reduction | Reference:
@@ -147,8 +178,8 @@ def _reduce_constant(value: Any, encoder: Encoder) -> Reduction | Reference:
     return reduce_immutable(value, encoder)
 
 
-def _encode_fields(code: types.CodeType) -> bytes:
-    encoder = Encoder(_reduce_constant, EncodingContext(sorts_sets=True))
+def _encode_fields(code: types.CodeType, reduce: Reducer = _reduce_constant) -> bytes:
+    encoder = Encoder(reduce, EncodingContext(sorts_sets=True))
     encoder.encode(code)
     return bytes(encoder.build_payload().frames[0])
 

@@ -9,13 +9,12 @@ from recell.bundle.errors import InvalidBundleError
 from recell.cluster.imports import ImportDetails
 from recell.fingerprint.conda import CONDA_PREFIX
 from recell.fingerprint.environment import PYTHON, find_differences
+from recell.formats.assumptions import LOCK_FILE_NAME
 from recell.formats.trace import ObservationKind, View
 from recell.notebook.records import NotebookSource
 from recell.tracing.files.digests import FileDigests
 from recell.tracing.observations.assumptions import Assumptions
 from recell.tracing.observations.validation import Validator
-
-LOCK_FILE_NAME = "recell-requirements.txt"
 
 
 class VersionDifference(msgspec.Struct):

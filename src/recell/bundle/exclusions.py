@@ -10,7 +10,6 @@ from recell.bundle.loaded_variables import find_loaded_values, list_unsaved_stat
 from recell.bundle.module_paths import build_substitute_entries
 from recell.bundle.paths import is_confined
 from recell.bundle.private_urls import PrivateUrls
-from recell.bundle.records import CheckpointRecords, load_record, load_records
 from recell.bundle.staging import StagingStore
 from recell.bundle.variable_disclosure import VariableDisclosure
 from recell.cluster.reachability import find_missing_contents, load_task_tables
@@ -32,6 +31,7 @@ from recell.formats.trace import (
 )
 from recell.formats.volatility import VolatileKind, VolatileReason
 from recell.notebook.cell_index import build_candidate
+from recell.notebook.checkpoint_records import CheckpointRecords, load_record, load_records
 from recell.notebook.records import (
     CellRecord,
     Dependency,

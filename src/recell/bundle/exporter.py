@@ -12,7 +12,6 @@ from recell.bundle.errors import BundleAccessError
 from recell.bundle.location import BundleLocation
 from recell.bundle.manifest import MANIFEST_NAME, MARKER_NAME, Manifest, read_manifest
 from recell.bundle.reader import BundleReader
-from recell.bundle.records import load_record
 from recell.bundle.selection import ExportOptions, Selection
 from recell.bundle.summary import BundleSummary, summarize_bundle
 from recell.bundle.transfer import MAX_MARKER_SIZE, OPEN_LOCATION
@@ -30,6 +29,7 @@ from recell.formats.errors import ContentMissingError, InvalidInputError, Recell
 from recell.formats.merkle import StreamTree
 from recell.formats.records import encode_record
 from recell.formats.trace import EffectKind, FileEffect, Observation, View
+from recell.notebook.checkpoint_records import load_record
 from recell.tracing.locations.paths import PathMapper
 
 _UNSETTLED_OUTCOME = "finished with unconfirmed uploads"

@@ -9,7 +9,7 @@ import time
 from collections.abc import Iterable
 from pathlib import Path
 
-from recell.bundle.environment import LOCK_FILE_NAME, format_lock_file
+from recell.bundle.environment import format_lock_file
 from recell.bundle.errors import BundleAccessError, InvalidBundleError
 from recell.bundle.paths import is_confined
 from recell.bundle.reader import BundleReader
@@ -17,6 +17,7 @@ from recell.bundle.writer import ProgressCallback
 from recell.cluster.imports import ImportDetails
 from recell.cluster.pipeline import map_concurrently
 from recell.fingerprint.environment import find_differences
+from recell.formats.assumptions import LOCK_FILE_NAME
 from recell.formats.content import INLINE_TAG, get_size, is_stored
 from recell.formats.errors import InvalidInputError
 from recell.formats.merkle import hash_stream

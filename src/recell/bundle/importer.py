@@ -20,7 +20,6 @@ from recell.bundle.extraction import Extractor
 from recell.bundle.ingestion import confirm_contents, ingest_entries, ingest_packs
 from recell.bundle.manifest import Pack, PackKind
 from recell.bundle.reader import BundleReader
-from recell.bundle.records import CheckpointRecords
 from recell.bundle.transfer import CHECK_ACCESS, publish_entries
 from recell.bundle.verification import load_checked_records, verify_packs
 from recell.bundle.writer import ProgressCallback
@@ -32,6 +31,7 @@ from recell.formats.content import get_digest
 from recell.formats.digest import hash_parts
 from recell.formats.errors import ClusterUnavailableError, InvalidInputError, RecellError, SessionExpiredError
 from recell.formats.trace import View
+from recell.notebook.checkpoint_records import CheckpointRecords
 from recell.notebook.checkpoints import report_early_release
 from recell.tracing.view import capture_view
 

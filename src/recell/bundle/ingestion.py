@@ -7,7 +7,6 @@ from recell.bundle.distribution import distribute_requests, find_replicas
 from recell.bundle.errors import CorruptPackError, InvalidBundleError
 from recell.bundle.manifest import Pack
 from recell.bundle.reader import BundleReader
-from recell.bundle.records import load_record
 from recell.bundle.staging import StagingStore, list_required_contents
 from recell.bundle.transfer import (
     INGEST_ENTRIES,
@@ -27,6 +26,7 @@ from recell.formats.checkpoint import Checkpoint
 from recell.formats.content import Content
 from recell.formats.entry import EntryKind, make_key
 from recell.formats.errors import ContentMissingError
+from recell.notebook.checkpoint_records import load_record
 
 # Publishing is limited by the processor, not by latency.
 ENTRY_FILES_PER_NODE = 2

@@ -3,7 +3,6 @@
 import os
 from collections.abc import Collection, Container, Iterable, Sequence
 
-from recell.bundle.records import CheckpointRecords, load_checkpoint_records, load_records
 from recell.client.dask.summaries.records import (
     LOCAL_READS_TABLE_NAME,
     SUMMARY_TABLE_NAME,
@@ -24,6 +23,7 @@ from recell.formats.module_names import get_package
 from recell.formats.task_tree import TaskTable
 from recell.formats.trace import EffectKind, Effects, FileEffect, Observation, ObservationKind
 from recell.libraries.configuration_files import MATPLOTLIB_FILE_NAME
+from recell.notebook.checkpoint_records import CheckpointRecords, load_checkpoint_records, load_records
 from recell.notebook.records import CellRecord, ReadKind, Variable, split_part_name
 from recell.notebook.replay.decision import Progress, plan_replay
 from recell.notebook.replay.lineage import is_state_setting

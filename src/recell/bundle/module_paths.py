@@ -7,7 +7,6 @@ from collections.abc import Iterator, Sequence
 
 from msgspec.structs import replace
 
-from recell.bundle.records import load_records
 from recell.cluster.content_client import ContentClient
 from recell.formats.checkpoint import IndexedEntry
 from recell.formats.entry import Entry
@@ -15,6 +14,7 @@ from recell.formats.records import encode_record
 from recell.formats.trace import Effects, Observation, ObservationKind, compute_variant
 from recell.formats.volatility import VolatileReason
 from recell.notebook.cell_index import build_candidate
+from recell.notebook.checkpoint_records import load_records
 from recell.notebook.records import CellRecord, Group, ReadKind, split_part_name
 from recell.tracing.locations.paths import NOTEBOOK_ROOT, is_inside_root
 

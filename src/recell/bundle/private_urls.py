@@ -10,11 +10,11 @@ from urllib.parse import urlsplit
 
 from msgspec.structs import replace
 
-from recell.bundle.records import CheckpointRecords
 from recell.cluster.content_client import ContentClient
 from recell.cluster.store_client import StoreClient
 from recell.formats.content import Content, get_digest, get_size
 from recell.formats.trace import EffectKind, Effects, Observation, ObservationKind, View
+from recell.notebook.checkpoint_records import CheckpointRecords
 from recell.notebook.records import CellRecord
 from recell.tracing.observations.sealed_urls import (
     MAX_CREDENTIAL_FILE_SIZE,

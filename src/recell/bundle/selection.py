@@ -7,7 +7,6 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from recell.bundle.assumptions import AssumptionSelector, get_observed_directory
 from recell.bundle.environment import describe_decisions
 from recell.bundle.exclusions import Exclusions
 from recell.bundle.file_aliases import FileAliases
@@ -27,7 +26,6 @@ from recell.bundle.inputs import (
     select_store_files,
 )
 from recell.bundle.private_urls import WITHHELD_VERSION
-from recell.bundle.records import CheckpointRecords, load_checkpoint_records, load_records
 from recell.bundle.staging import StagingStore, estimate_root_size, list_required_contents
 from recell.bundle.variable_disclosure import VariableDisclosure
 from recell.client.dask.summaries.records import SUMMARY_TABLE_NAME
@@ -50,19 +48,14 @@ from recell.formats.entry import DIGEST_ONLY, SHARED_NAMESPACE, Entry, EntryKind
 from recell.formats.errors import ContentMissingError, InvalidInputError
 from recell.formats.trace import EffectKind, FileEffect, Observation, ObservationKind, View
 from recell.formats.volatility import VolatileKind
+from recell.notebook.assumption_selector import SITE_KINDS, AssumptionSelector, get_observed_directory
+from recell.notebook.checkpoint_records import CheckpointRecords, load_checkpoint_records, load_records
 from recell.notebook.dependencies import join_phrases
 from recell.notebook.records import compute_rebase_fingerprint
-from recell.tracing.environment.library_inputs import LIBRARY_KINDS
 from recell.tracing.locations.paths import PathMapper, format_subject, is_inside_root
 
 ENTRY_BATCH_SIZE = 16384
 _MIN_SEARCHED_LENGTH = 6
-_SITE_KINDS = LIBRARY_KINDS | {
-    ObservationKind.LIBRARIES,
-    ObservationKind.ENVIRONMENT_VARIABLE,
-    ObservationKind.LOCATION,
-    ObservationKind.IDENTITY,
-}
 
 
 @dataclass(frozen=True)
@@ -251,7 +244,7 @@ class Selection:
         return [
             item
             for item in self._assumptions.inputs
-            if item.kind not in _SITE_KINDS and item.state != WITHHELD_VERSION
+            if item.kind not in SITE_KINDS and item.state != WITHHELD_VERSION
         ]
 
     def describe_layout(self, mapper: PathMapper, included_paths: list[str]) -> FileLayout:
@@ -286,7 +279,7 @@ class Selection:
         )
 
     def list_site_inputs(self) -> list[Observation]:
-        kinds = _SITE_KINDS | {ObservationKind.PROGRAM, ObservationKind.SHARED_LIBRARIES}
+        kinds = SITE_KINDS | {ObservationKind.PROGRAM, ObservationKind.SHARED_LIBRARIES}
         return [item for item in self._observations if item.kind in kinds]
 
     def list_input_files(self, mapper: PathMapper) -> list[Observation]:

@@ -9,11 +9,11 @@ from recell.bundle.environment import (
     describe_other_differences,
 )
 from recell.bundle.manifest import Manifest
-from recell.bundle.records import load_checkpoint_records, load_record
 from recell.cluster.content_client import ContentClient
 from recell.cluster.imports import ImportDetails
 from recell.formats.content import get_digest, get_size
 from recell.formats.trace import EffectKind, ObservationKind, View
+from recell.notebook.checkpoint_records import load_checkpoint_records, load_record
 from recell.notebook.records import Variable
 from recell.tracing.locations.paths import format_subject
 

@@ -9,9 +9,9 @@ import os
 import shlex
 from collections.abc import Iterable, Mapping, Sequence
 
-from recell.bundle.records import CheckpointRecords
 from recell.formats.errors import InvalidInputError
 from recell.formats.trace import Observation, ObservationKind
+from recell.notebook.checkpoint_records import CheckpointRecords
 from recell.notebook.process.known_text import MIN_SECRET_LENGTH, may_be_decoded
 from recell.notebook.process.settings import decode_variables, get_variable_name, list_unsaved_variables
 from recell.tracing.environment.library_inputs import (

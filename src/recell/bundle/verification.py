@@ -8,13 +8,18 @@ from recell.bundle.manifest import Pack
 from recell.bundle.packs import verify_pack
 from recell.bundle.paths import check_effects, check_source
 from recell.bundle.reader import BundleReader
-from recell.bundle.records import CheckpointRecords, load_checkpoint_records, load_record, load_records
 from recell.cluster.content_client import ContentClient
 from recell.cluster.imports import ImportDetails
 from recell.cluster.pipeline import map_concurrently
 from recell.formats.checkpoint import IndexedEntry
 from recell.formats.entry import EntryKind
 from recell.formats.trace import EffectKind, Effects, FileEffect
+from recell.notebook.checkpoint_records import (
+    CheckpointRecords,
+    load_checkpoint_records,
+    load_record,
+    load_records,
+)
 
 _ENTRY_KINDS = {EntryKind.TASK, EntryKind.CELL, EntryKind.CELL_READS}
 

@@ -8,6 +8,9 @@ import msgspec
 
 from recell.formats.trace import Observation
 
+# `import -o` writes it beside the notebook.
+LOCK_FILE_NAME = "recell-requirements.txt"
+
 # The metadata files of the Zarr formats 2 and 3.
 _ZARR_METADATA_NAMES = frozenset({".zarray", ".zgroup", ".zmetadata", "zarr.json"})
 

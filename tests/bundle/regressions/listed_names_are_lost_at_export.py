@@ -5,7 +5,7 @@ Trigger: a cell takes the available years from file names, and opens no file. On
 the export. With `--other-directory`, no file arrives, but `export` runs outside the notebook's directory. With
 `--second-export`, the bundle is an export of an import. The partner's edit prints 0 instead of 5, and exits with 0.
 Bundles of 0.2.0 have no names either, and print 0 without an edit, because every cell executes after the upgrade.
-Cause: a checkpoint has only the digest of a listing. bundle/assumptions.py, `_recover_names`, lists the directory
+Cause: a checkpoint has only the digest of a listing. notebook/assumption_selector.py, `_recover_names`, lists the directory
 again, and returns no names if the digest differs. `Assumptions.find_missed_inputs` needs a missing name, although the
 observed listing differs from the assumed one and its directory is absent.
 Control: the export runs in the unchanged directory. The edit then fails with AbsentInputError.

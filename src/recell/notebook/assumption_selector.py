@@ -6,12 +6,12 @@ from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 
 from msgspec.structs import replace
 
-from recell.bundle.environment import LOCK_FILE_NAME
-from recell.bundle.records import CheckpointRecords
-from recell.formats.assumptions import FileLayout, ListingNames
+from recell.formats.assumptions import LOCK_FILE_NAME, FileLayout, ListingNames
 from recell.formats.digest import hash_parts
 from recell.formats.trace import EffectKind, FileEffect, Observation, ObservationKind
+from recell.notebook.checkpoint_records import CheckpointRecords
 from recell.notebook.records import ReadKind, split_part_name
+from recell.tracing.environment.library_inputs import LIBRARY_KINDS
 from recell.tracing.files.states import (
     ABSENT,
     ABSENT_OR_DIRECTORY,
@@ -36,6 +36,13 @@ from recell.tracing.observations.assumptions import PATH_KINDS
 from recell.tracing.observations.resolution import create_changed_input_reason
 from recell.tracing.observations.unused_entries import count_shapes
 
+# These describe the software and the account, so they are never assumed.
+SITE_KINDS = LIBRARY_KINDS | {
+    ObservationKind.LIBRARIES,
+    ObservationKind.ENVIRONMENT_VARIABLE,
+    ObservationKind.LOCATION,
+    ObservationKind.IDENTITY,
+}
 _ABSENT_STATES = (ABSENT, ABSENT_OR_FILE, ABSENT_OR_DIRECTORY)
 
 

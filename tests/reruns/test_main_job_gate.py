@@ -5,6 +5,7 @@ a history attribute and a log file. Every run is a new process. The colleague an
 empty client cache, a day after the author. A change that fails a test here makes ordinary notebooks rerun.
 """
 
+import shutil
 from collections import Counter
 from collections.abc import Callable
 from typing import NamedTuple
@@ -120,9 +121,9 @@ NOTEBOOKS = {
 }
 
 
-def assert_run(project, cells, threshold, executed, tasks):
+def assert_run(project, cells, threshold, executed, tasks, *arguments):
     """Assert the answers, the cells besides LOGGING_CELL, and one task per file for each of `tasks`."""
-    result = project.run(cells)
+    result = project.run(cells, *arguments)
     reasons = {cell["index"]: cell["reason"] for cell in result.report["cells"] if cell["reason"]}
     assert (result.executed, result.replayed) == (sorted({LOGGING_CELL, *executed}), []), reasons
     assert result.counts == Counter(tasks * FILE_COUNT), reasons
@@ -153,6 +154,11 @@ def test_colleague_executes_only_what_depends_on_the_threshold(notebook, author)
     set_local_date(colleague, is_next_day=True)
     assert_run(colleague, notebook.build_cells(25), 25, [9, 10], notebook.edit_tasks)
     assert_run(author, notebook.build_cells(25), 25, [], [])
+
+
+def test_author_edits_after_the_inputs_were_purged(notebook, author):
+    shutil.rmtree(author.directory / "data")
+    assert_run(author, notebook.build_cells(25), 25, [9, 10], notebook.edit_tasks, "--missing-inputs=assume")
 
 
 def test_partner_without_inputs_runs_and_edits(notebook, author, create_cluster, tmp_path):

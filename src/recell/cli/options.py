@@ -20,6 +20,12 @@ cluster_option = click.option(
 )
 json_option = click.option("--json", "as_json", is_flag=True, help="Print one JSON document.")
 name_option = click.option("--name", help="Name of the notebook's checkpoints. Default: <user>/<file stem>.")
+missing_inputs_option = click.option(
+    "--missing-inputs",
+    type=click.Choice(["rerun", "assume"]),
+    default="rerun",
+    help="With `assume`, a deleted input counts as unchanged, and work that needs it fails. Default: rerun.",
+)
 parameters_option = click.option(
     "-p",
     "--parameter",

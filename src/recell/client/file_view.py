@@ -124,10 +124,14 @@ class FileView:
     def load_import(self, catalog: CatalogClient) -> None:
         """Take on the assumed inputs of the import in use."""
         details = self.store.run(load_import_details(catalog, self.store.contents, self.namespace))
-        self.assumed_inputs, self.site_inputs = details.assumed_inputs, details.site_inputs
-        self.assumptions = Assumptions(
-            details.assumed_inputs, details.layout, [item.path for item in details.input_files]
-        )
+        self.site_inputs = details.site_inputs
+        included_subjects = [item.path for item in details.input_files]
+        assumptions = Assumptions(details.assumed_inputs, details.layout, included_subjects)
+        self.assume_inputs(details.assumed_inputs, assumptions)
+
+    def assume_inputs(self, observations: list[Observation], assumptions: Assumptions) -> None:
+        """`observations` are those of `assumptions`."""
+        self.assumed_inputs, self.assumptions = observations, assumptions
         state.assumed_entries = self.assumptions.find_assumed_entries(PathMapper(self.get_last_view()))
         self._install_file_resolver()
 

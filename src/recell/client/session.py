@@ -17,9 +17,12 @@ from recell.cluster.config import ClusterConfig
 from recell.cluster.embedded import resolve_cluster
 from recell.execution.task_context import get_task_context
 from recell.fingerprint.input_binding import set_process_binding
+from recell.formats.assumptions import FileLayout
 from recell.formats.content import Content
 from recell.formats.entry import Entry
 from recell.formats.errors import ContentMissingError, InvalidInputError
+from recell.formats.trace import Observation
+from recell.tracing.observations.assumptions import Assumptions
 from recell.tracing.scope import mark_volatile, suspend_tracing
 
 
@@ -50,11 +53,19 @@ class Session:
 
     def use_namespace(self, namespace: str) -> None:
         """Consult the entries and assumed inputs of an import before the shared index."""
-        from recell.client.recorded_inputs import AssumedInputs
-
         self.file_view.namespace = namespace
         self.store.run(self._registration.use_import(namespace))
         self.file_view.load_import(self.catalog)
+        self._bind_assumed_inputs()
+
+    def assume_inputs(self, observations: list[Observation], layout: FileLayout) -> None:
+        """Take `observations` as unchanged where their inputs are absent, without an import."""
+        self.file_view.assume_inputs(observations, Assumptions(observations, layout, is_import=False))
+        self._bind_assumed_inputs()
+
+    def _bind_assumed_inputs(self) -> None:
+        from recell.client.recorded_inputs import AssumedInputs
+
         set_process_binding(AssumedInputs(self.file_view.get_last_view(), self.file_view.assumed_inputs))
 
     def confirm_cell(self, cell: Entry) -> bool:

@@ -76,7 +76,7 @@ from recell.tracing.environment.variables import withheld_variables
 from recell.tracing.hooks.faults import INTERRUPTED
 from recell.tracing.hooks.patching import call_untraced, wrap_function
 from recell.tracing.locations.paths import NOTEBOOK_ROOT, PathMapper, strip_selector
-from recell.tracing.observations.assumptions import PATH_KINDS, AbsentInputError, describe_absent_file
+from recell.tracing.observations.assumptions import PATH_KINDS, AbsentInputError
 from recell.tracing.observations.failed_requests import list_failed_requests
 from recell.tracing.observations.identity import observe_outer_paths
 from recell.tracing.observations.nested_work import merge_effects, merge_observations
@@ -292,7 +292,7 @@ class CellRecorder:
             missed = assumptions.find_missed_inputs(self._list_searches(cell, log), cell.view)
             if missed or recreated:
                 self._shell.cell_error = error = AbsentInputError(
-                    min([*missed.values(), *map(describe_absent_file, recreated)])
+                    min([*missed.values(), *map(assumptions.describe_absent_file, recreated)])
                 )
                 self._shell.showtraceback((type(error), error, None), exception_only=True)
         elif not isinstance(self._shell.cell_error, AbsentInputError | KeyboardInterrupt) and (

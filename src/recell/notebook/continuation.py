@@ -4,10 +4,12 @@ What follows is then no longer the result of a fresh run. A setting marks that s
 executes in it depends on the setting, so a plain run never restores such a cell.
 """
 
+import contextlib
+
 from recell.cluster.catalog_messages import NotebookNotFoundError
 from recell.fingerprint.input_binding import get_binding, set_process_binding
 from recell.formats.digest import hash_parts
-from recell.formats.errors import InvalidInputError
+from recell.formats.errors import ContentMissingError, InvalidInputError
 from recell.formats.trace import ObservationKind
 from recell.formats.volatility import format_reasons
 from recell.notebook.cell_index import SavedCell
@@ -77,7 +79,7 @@ class Continuation:
 
 
 def select_checkpoint(sequence: CellSequence, revision: str | None, first_index: int) -> StoredCheckpoint:
-    """Return the checkpoint `revision`, or else the notebook's last one.
+    """Return the checkpoint `revision`, or else the notebook's last with the cells before `first_index`.
 
     If that was itself continued at or after the cell `first_index`, the result is the one that it came from,
     which also has the saved blocks that only its own later cells computed.
@@ -89,9 +91,35 @@ def select_checkpoint(sequence: CellSequence, revision: str | None, first_index:
             "--from-cell needs a checkpoint, and this notebook has none; pass --checkpoint with a name from "
             "`recell list`"
         )
+    if (earlier := _find_earlier_checkpoint(sequence, checkpoint, first_index - 1)) is not None:
+        sequence.emit_notice(
+            f"The last checkpoint ends before cell {first_index - 1}, so the cells before {first_index} are "
+            f"taken from {earlier.revision}"
+        )
+        checkpoint = earlier
     if (origin := checkpoint.notebook.continuation) and first_index <= origin.first_index:
         try:
             return find_checkpoint(sequence.session, origin.checkpoint)
         except NotebookNotFoundError:
             pass
     return checkpoint
+
+
+def _find_earlier_checkpoint(
+    sequence: CellSequence, head: StoredCheckpoint, cell_count: int
+) -> StoredCheckpoint | None:
+    """If `head` has fewer than `cell_count` cells, return the last checkpoint that has them.
+
+    The search ends at a run that finished, because any before it is of another version of the notebook.
+    """
+    if len(head.list_notebook_cells()) >= cell_count:
+        return None
+    session = sequence.session
+    for run in session.store.run(session.catalog.get_log(head.run.name)):
+        with contextlib.suppress(ContentMissingError):
+            checkpoint = StoredCheckpoint(session.store, run)
+            if len(checkpoint.list_notebook_cells()) >= cell_count:
+                return checkpoint
+            if not run.describe_early_end() and checkpoint.notebook.cell_positions is None:
+                break
+    return None

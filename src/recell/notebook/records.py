@@ -275,7 +275,8 @@ class NotebookSource(msgspec.Struct, omit_defaults=True):
     A Jupyter kernel lists its cells in order of execution. `cell_positions` then has the position in that
     list of the notebook's first, second and following code cells, up to the first that is not current.
     `location` is the digest of the path of the kernel's notebook. `roots` are the run's data roots.
-    `acceptance` let the run reuse work that ran with other packages.
+    `acceptance` let the run reuse work that ran with other packages. `assumed_checkpoint` is the revision
+    from which the run took the states of missing inputs, if it took any.
     """
 
     file_name: str
@@ -288,10 +289,13 @@ class NotebookSource(msgspec.Struct, omit_defaults=True):
     continuation: ContinuationRecord | None = None
     roots: dict[str, str] = {}
     acceptance: EnvironmentAcceptance | None = None
+    assumed_checkpoint: str = ""
 
     def list_remarks(self) -> tuple[str, ...]:
         """Return `Run.remarks`. A bundle's author chooses their text, so they have no control characters."""
         remarks = [self.acceptance.describe()] if self.acceptance else []
+        if self.assumed_checkpoint:
+            remarks.append(f"missing inputs were assumed to be as in {self.assumed_checkpoint}")
         remarks = ["".join(filter(str.isprintable, text)) for text in remarks]
         return tuple(
             text if len(text) <= MAX_REMARK_LENGTH else f"{text[: MAX_REMARK_LENGTH - 3]}..."

@@ -96,6 +96,11 @@ class NotebookRunner:
         self._sequence.completed_work = self.progress.completed_work
         self._writer = CheckpointWriter(session, name)
         self._rewritten_inputs = RewrittenInputs(self._sequence)
+        if request.assumes_missing_inputs:
+            from recell.notebook.missing_inputs import assume_missing_inputs
+
+            revision = self.progress.assumed_checkpoint or request.checkpoint
+            self.progress.assumed_checkpoint = assume_missing_inputs(self._sequence, revision).revision
         self._first_index, self._continuation = request.first_index, self._continue_checkpoint(request)
         self._reruns = UneditedReruns(self._sequence, self._sources, request.path, request.max_rerun)
         self._running_cells: list[tuple[str, float, TaskLog]] = []
@@ -131,8 +136,14 @@ class NotebookRunner:
                 for item in sequence.index.used_assumptions
             }
         ):
-            self._sequence.emit_notice(
-                f"Absent inputs were taken at their imported digests: {join_phrases(subjects)}"
+            origin = "recorded" if self.progress.assumed_checkpoint else "imported"
+            sequence.emit_notice(
+                f"Absent inputs were taken at their {origin} digests: {join_phrases(subjects)}"
+            )
+        elif (revision := self.progress.assumed_checkpoint) and not self._has_assumed_inputs():
+            sequence.emit_notice(
+                f"No cell lacked an input of {revision}. To assume those of an earlier run, pass "
+                f"--checkpoint with one from `recell log {self._name}`"
             )
         checkpoint = self._commit_checkpoint() if sequence.steps or not self._sources else ""
         if self._pipeline.has_recorder:
@@ -187,7 +198,7 @@ class NotebookRunner:
         if isinstance(step, Miss):
             step.reason = LOST_RESULTS if index in self._lost_indexes else step.reason
             report.reason = self._pipeline.explain_miss(source, step)
-            self._reruns.check_execution(index, report.reason)
+            self._reruns.check_execution(index, report.reason, step.changed_inputs)
             self._emit(events.ExecutionStarted(index, report.reason))
             report.status = "failed"
             self._execute_cell(source, report)
@@ -366,6 +377,14 @@ class NotebookRunner:
         if message_type != "error":  # A traceback is shown once the failure is final.
             self._emit(events.OutputProduced(Message(message_type, content)))
 
+    def _has_assumed_inputs(self) -> bool:
+        """An executed cell counts too, because it may have reused the tasks of missing inputs."""
+        index = self._sequence.index
+        executed_steps = (step for step in self._sequence.steps if step.reason)
+        return bool(index.used_assumptions) or any(
+            index.has_absent_file(step.cell.entry) for step in executed_steps
+        )
+
     def _commit_checkpoint(self) -> str:
         return get_digest(self._commit_steps().result()).hex()
 
@@ -375,6 +394,8 @@ class NotebookRunner:
         outcomes = [("skipped", "")] * (len(self._sources) - len(steps))
         if len(steps) < self._last_index:
             outcomes[0] = ("failed", self._error_name) if self._error_name else ("unfinished", "")
+        if self.progress.assumed_checkpoint and self._has_assumed_inputs():
+            self._writer.assumed_checkpoint = self.progress.assumed_checkpoint
         return self._writer.commit_steps(steps, self._file_name, self._notebook, later_outcomes=outcomes)
 
     @cached_property

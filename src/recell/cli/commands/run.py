@@ -9,7 +9,7 @@ from typing import Any, NoReturn
 import click
 from click.core import ParameterSource
 
-from recell.cli.options import cluster_option, name_option, parameters_option
+from recell.cli.options import cluster_option, missing_inputs_option, name_option, parameters_option
 from recell.cli.units import DURATION, SIZE
 from recell.formats.errors import InvalidInputError
 from recell.notebook.controller.controller import RunController
@@ -59,8 +59,11 @@ def _is_same_file(first: str, second: str) -> bool:
     help="Take the code cells before N from a checkpoint, whatever has changed in them or their inputs.",
 )
 @click.option(
-    "--checkpoint", metavar="NAME", help="The checkpoint for --from-cell. Default: the notebook's last."
+    "--checkpoint",
+    metavar="NAME",
+    help="For --from-cell or --missing-inputs=assume. Default: the last one with the cells.",
 )
+@missing_inputs_option
 @click.option(
     "--max-rerun",
     type=DURATION,
@@ -88,6 +91,7 @@ def command(
     quiet: bool,
     from_cell: int | None,
     checkpoint: str | None,
+    missing_inputs: str,
     max_rerun: float | None,
     detach: bool,
     submit: str | None,
@@ -101,8 +105,8 @@ def command(
         _reject_options(job_options.keys(), "--submit")
     if report and any(_is_same_file(report, path) for path in (notebook, output) if path):
         raise InvalidInputError(f"--report {report} would overwrite a notebook; choose another file")
-    if checkpoint is not None and from_cell is None:
-        raise InvalidInputError("--checkpoint needs --from-cell")
+    if checkpoint is not None and from_cell is None and missing_inputs != "assume":
+        raise InvalidInputError("--checkpoint needs --from-cell or --missing-inputs=assume")
     document = read_document(notebook)
     document.inject_parameters(parameters)
     document.clear_outputs()
@@ -115,6 +119,7 @@ def command(
         checkpoint=checkpoint,
         max_rerun=max_rerun,
         has_terminal=os.isatty(2),
+        assumes_missing_inputs=missing_inputs == "assume",
     )
     if detach or submit:
         from recell.cli.detached_runs import detach_run, submit_run

@@ -40,6 +40,7 @@ class RunRequest(msgspec.Struct):
     has_terminal: bool
     progress: bytes = b""
     spool_paths: list[str] = []
+    assumes_missing_inputs: bool = False
 
 
 class _EventHolder(msgspec.Struct):

@@ -17,6 +17,7 @@ class RunProgress(msgspec.Struct):
     restart_counts: dict[int, int] = {}
     shown_count: int = 0
     continued_checkpoint: str | None = None
+    assumed_checkpoint: str | None = None
 
     @classmethod
     def decode(cls, data: bytes) -> "RunProgress":

@@ -2,14 +2,18 @@
 
 import itertools
 import shlex
+from collections.abc import Sequence
 
 from recell.formats.cached_property import cached_property
 from recell.formats.errors import RecellError
+from recell.formats.trace import Observation, ObservationKind
 from recell.notebook.cell_index import SavedCell
 from recell.notebook.cell_sequence import CellSequence
 from recell.notebook.cell_source import CellSource
 from recell.notebook.dependencies import join_phrases
 from recell.notebook.report import format_duration
+from recell.tracing.environment.accepted_changes import is_acceptable
+from recell.tracing.files.states import ABSENT
 
 # A rerun of a cell that took fewer seconds than this is not announced.
 MIN_ANNOUNCED_DURATION = 10.0
@@ -40,7 +44,7 @@ class UneditedReruns:
             self._reasons |= {cell.index: cell.reason for cell in plan if cell.status == "execute"}
             self._check_limit()
 
-    def check_execution(self, index: int, reason: str) -> None:
+    def check_execution(self, index: int, reason: str, changed_inputs: Sequence[Observation]) -> None:
         """Is called before the cell at `index` executes for `reason`. May raise RerunLimitError."""
         if index > len(self._saved_cells):
             return
@@ -56,7 +60,8 @@ class UneditedReruns:
             self._is_announced = True
             self._sequence.emit_notice(
                 f"Cell {index} was not edited but reruns ({reason}), which took {format_duration(duration)} "
-                f"last time. {self._describe_alternative()}"
+                f"last time. {self._describe_checked_alternative(changed_inputs)}"
+                + self._describe_alternative()
             )
 
     @cached_property
@@ -82,6 +87,18 @@ class UneditedReruns:
                 f"Unedited cells that took {format_duration(total)} would rerun, which exceeds --max-rerun "
                 f"{format_duration(self._limit)}: {causes}. {self._describe_alternative()}"
             )
+
+    def _describe_checked_alternative(self, changed_inputs: Sequence[Observation]) -> str:
+        """Name the way to keep the results under which other changes still count, if there is one."""
+        sequence = self._sequence
+        files = [item for item in changed_inputs if item.kind is ObservationKind.FILE]
+        present = sequence.session.file_view.create_validator().observe_again(files[:1])
+        if present and present[0].state == ABSENT and not sequence.session.file_view.assumptions:
+            return "To take missing inputs as unchanged, pass --missing-inputs=assume. "
+        if changed_inputs and all(map(is_acceptable, changed_inputs)):
+            command = shlex.join(["recell", "accept-environment", sequence.name])
+            return f"To accept the changed packages after a check, run `{command}`. "
+        return ""
 
     def _describe_alternative(self) -> str:
         checkpoint = self._sequence.previous_checkpoint

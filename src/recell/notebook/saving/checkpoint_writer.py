@@ -45,6 +45,7 @@ class CheckpointWriter:
     def __init__(self, session: Session, name: str) -> None:
         self.name = name
         self.continuation: ContinuationRecord | None = None
+        self.assumed_checkpoint = ""
         self._session = session
         self._roots = capture_view(session.directory).roots
         self._run_ids = [os.urandom(16).hex()]
@@ -84,6 +85,7 @@ class CheckpointWriter:
             self.continuation,
             self._roots,
             self._session.file_view.acceptance,
+            self.assumed_checkpoint,
         )
         max_size = MAX_DETAILS_SIZE // max(len(steps), 1)
         outcomes = (*(_describe_outcome(step, max_size) for step in steps), *later_outcomes)

@@ -67,18 +67,11 @@ class AbsentInputError(RecellError):
         return f"The result is not valid: {self.args[0]}"
 
 
-def describe_absent_file(path: str) -> str:
-    """Return the first argument of an AbsentInputError."""
-    return (
-        f"it depends on {path}, an input of the imported notebook that is missing here. "
-        "Provide that input, or ask the author for `recell export --with-inputs`"
-    )
-
-
 class Assumptions:
     """`observations` are the assumed ones. Without arguments, nothing is assumed.
 
-    `included_subjects` are the inputs that the bundle holds.
+    `included_subjects` are the inputs that the bundle holds. Unless it `is_import`, there is no bundle, and
+    the observations are those of a checkpoint.
     """
 
     def __init__(
@@ -86,7 +79,9 @@ class Assumptions:
         observations: Sequence[Observation] = (),
         layout: FileLayout | None = None,
         included_subjects: Collection[str] = (),
+        is_import: bool = True,
     ) -> None:
+        self._is_import = is_import
         self._layout = layout = layout or FileLayout()
         self._states: dict[tuple[ObservationKind, str], list[bytes]] = {}
         for item in observations:
@@ -106,6 +101,18 @@ class Assumptions:
 
     def __bool__(self) -> bool:
         return bool(self._states or self.omitted_outputs or self._layout.updated_paths)
+
+    def describe_absent_file(self, path: str) -> str:
+        """Return the first argument of an AbsentInputError."""
+        if self._is_import:
+            return (
+                f"it depends on {path}, an input of the imported notebook that is missing here. "
+                "Provide that input, or ask the author for `recell export --with-inputs`"
+            )
+        return (
+            f"it depends on {path}, a missing input that only saved work can do without. "
+            "Restore that input, or run without --missing-inputs=assume"
+        )
 
     def list_states(
         self, observation: Observation, present_state: bytes, view: View, mapper: PathMapper
@@ -205,11 +212,11 @@ class Assumptions:
             for paths in input_paths:
                 path = paths.find_probed_input(mapper.to_path(item.subject))
                 if path and not self._is_moved_root(path, view):
-                    return describe_absent_file(path)
+                    return self.describe_absent_file(path)
         elif item.kind is ObservationKind.LISTING and not self._is_assumed(item):
             for paths in input_paths:
                 if path := paths.find_unlisted_input(item, mapper, view):
-                    return describe_absent_file(path)
+                    return self.describe_absent_file(path)
                 if description := paths.describe_unused_entries(item, mapper, view):
                     return description
         elif item.kind in READER_KINDS:

@@ -27,11 +27,25 @@ Entries that the cell's lookup had rejected are not rivals, so a rerun after a c
 ## What remains
 
 - Two executions with different sets of read variables have different keys. They agree through a [verdict](bugs/racing-cells-kept-two-results.md),
-  and a lookup follows it too. If a source has several read sets, a hit repeats its request, because one request is not atomic across keys, and proposes
-  a verdict on any entry under a later read set. The owner has usually published it already, so that is a read. Sources with one read set pay nothing.
-  Not covered: a third executing kernel that adopts an entry before publishing its own, and a lookup whose single request spans two whole saves.
+  and a lookup follows it too. A hit repeats its request, because one request is not atomic across keys, and proposes
+  a verdict on any entry under a later read set. The owner has usually published it already, so that is a read.
 - The Jupyter kernel appends the winner as if the user had run the cell again. Dropping the cells that ran meanwhile, as `recell run` does,
   would discard interactive work, and waiting for the tasks would block the kernel for hours.
 
 The first Jupyter test passed or failed by timing. A group counted as saved once its Refs were serialized, which is before the publish.
 A reader now waits for the save whenever the tasks have finished.
+
+## Three kernels, and a lookup that spans two saves
+
+Both gaps were known from reading the code. Running one save between two requests of another reproduced them: 10 of the 60 schedules
+of `test_three_executions_have_one_winner` gave two results.
+
+| Gap | Rule now |
+| --- | --- |
+| A kernel adopted the first rival that it saw, without a verdict | Adopting and winning are one procedure, `_decide_race`. It lists the rivals again after it has seen its winner. |
+| With three read sets, the middle execution declared its win before it checked the last one | Verdicts are proposed from the last read set to the first, and a win comes last. |
+| A lookup read the list of read sets before two saves, and the loser's entry before its withdrawal | Every lookup that finds an entry repeats its request, also with one read set. |
+
+The last rule costs one index request for each restored cell. Its time was not measured. An uncontested save makes as many requests as before.
+All that the repetition needs is a reading of the read sets that starts after the entry was seen, so one request could serve a whole run of restored cells.
+An alternative without a cost on hits was not built: the winner would leave a marker under each earlier key, and every reader of those keys would have to skip it.

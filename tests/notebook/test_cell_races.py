@@ -1,11 +1,13 @@
 """Two executions of a cell that read different variables agree on a winner in any order of requests."""
 
+import functools
+import itertools
 import os
 
 import pytest
 
 from recell.client.session import get_session
-from recell.formats.entry import Entry
+from recell.formats.entry import Entry, EntryKind
 from recell.formats.merkle import build_tree
 from recell.notebook.cell_index import CellIndex, SavedCell, build_reads_tree
 from recell.notebook.dependencies import resolve_reads
@@ -99,3 +101,62 @@ def test_lookup_before_the_verdict_restores_the_winner(cluster, monkeypatch):
     cells.append(delayed.save_cell())
     cells.append(CellIndex(get_session()).find_cell(code, state))
     assert len(cells) == 4 and len({cell.entry for cell in cells}) == 1
+
+
+def prepare_race(names):
+    """Return a source, a state and one save for each of `names`, which is also the order of the read sets."""
+    code, state = os.urandom(32), State()
+    for name in dict.fromkeys(names):
+        prepare_save(code, name, State(settings={name: b"other"}))[1].save_cell()
+    return code, state, [prepare_save(code, name, state) for name in names]
+
+
+@pytest.mark.parametrize("names", [("left", "right", "right"), ("left", "right", "third")])
+@pytest.mark.parametrize("order", list(itertools.permutations(range(3))))
+@pytest.mark.parametrize("request_counts", [(2, 3), (3, 2), (3, 3), (2, 4), (2, 5)])
+def test_three_executions_have_one_winner(cluster, monkeypatch, names, order, request_counts):
+    """The second save runs inside the first, and the third inside the second or else inside the first."""
+    for host_position in (0, 1):
+        code, state, saves = prepare_race(names)
+        saves, winners = [saves[position] for position in order], {}
+        triggers = {(0, request_counts[0]): 1, (host_position, request_counts[1] + 1 - host_position): 2}
+        for position, (index, _) in enumerate(saves):
+            counter = itertools.count()
+            for name in REQUEST_METHODS:
+                arguments = (getattr(index, name), position, counter, triggers, saves, winners)
+                monkeypatch.setattr(index, name, functools.partial(send_after_save, *arguments))
+        for position, (_, publication) in enumerate(saves):
+            if position not in winners:
+                winners[position] = publication.save_cell()
+        restored = CellIndex(get_session()).find_cell(code, state)
+        assert {winner.entry for winner in winners.values()} == {restored.entry}
+
+
+def send_after_save(method, position, counter, triggers, saves, winners, *arguments):
+    if (other := triggers.get((position, next(counter)))) is not None:
+        winners[other] = saves[other][1].save_cell()
+    return method(*arguments)
+
+
+def test_lookup_request_that_spans_two_saves_restores_the_winner(cluster, monkeypatch):
+    """The request reads the read sets before both saves, and the entries before the loser withdraws."""
+    code, state, [(loser_index, loser)] = prepare_race(["left"])
+    (_, winner), reader, cells = prepare_save(code, "right", state), CellIndex(get_session()), []
+    publish_entries, lookup_entries = loser_index.publish_entries, reader._lookup_entries
+    reader.prefetch_read_sets([code])
+    outdated_reads = lookup_entries([(EntryKind.CELL_READS, code)])
+
+    def return_outdated_reads(*arguments):
+        monkeypatch.setattr(reader, "_lookup_entries", lookup_entries)
+        return outdated_reads + lookup_entries(*arguments)[1:]
+
+    def publish_after_winner(*arguments):
+        cells.append(winner.save_cell())
+        result = publish_entries(*arguments)
+        cells.append(reader.find_cell(code, state))
+        return result
+
+    monkeypatch.setattr(reader, "_lookup_entries", return_outdated_reads)
+    monkeypatch.setattr(loser_index, "publish_entries", publish_after_winner)
+    cells.append(loser.save_cell())
+    assert len(cells) == 3 and len({cell.entry for cell in cells}) == 1

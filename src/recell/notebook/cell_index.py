@@ -183,8 +183,8 @@ class CellIndex:
             if reads_entries != [entry for entry, _ in examples]:
                 examples = self._load_examples([code], [reads_entries])[0]
                 continue
-            # One request is not atomic across keys, so it can see only the later of two rivals.
-            if len(read_sets) > 1 and candidates and candidates != previous_candidates:
+            # One request is not atomic across keys, so it can miss a rival or the rival's read set.
+            if candidates and candidates != previous_candidates:
                 previous_candidates = candidates
                 continue
             lookup = self.lookups[code] = Lookup(state, read_sets, set(), markers)
@@ -202,8 +202,10 @@ class CellIndex:
             return not (describe_changes(state, values) or self.find_changed_inputs(marker))
         return False
 
-    def fetch_reads_variants(self, code: Digest) -> set[bytes]:
-        return {entry.variant for entry in self._lookup_entries([(EntryKind.CELL_READS, code)])[0]}
+    def fetch_reads_variants(self, code: Digest) -> list[bytes]:
+        """Return the variants of the read sets of `code`, in their order of precedence."""
+        (entries,) = self._lookup_entries([(EntryKind.CELL_READS, code)])
+        return list(dict.fromkeys(entry.variant for entry in entries))
 
     def resolve_read_sets(self, code: Digest, state: State) -> list[ReadSet]:
         return [_resolve_example(code, state, example) for example in self._fetch_examples([code])[0]]
@@ -401,7 +403,7 @@ class CellIndex:
             return outcome
         exact = [item for item in candidates if _is_exact(item, lookup.read_sets)]
         own, *later = itertools.dropwhile(lambda item: item.cell.entry != outcome.entry, exact)
-        for candidate in (item for item in later if item.reads != own.reads and item.cell != own.cell):
+        for candidate in (item for item in later[::-1] if item.reads != own.reads and item.cell != own.cell):
             rival = self._match_candidates(lookup, [candidate], Miss(), find_changes)
             if isinstance(rival, SavedCell) and propose_verdict(self._session, candidate.cell, has_won=False):
                 return rival

@@ -5,7 +5,6 @@ another key, and the earlier read set has precedence. Each kernel looks for the 
 so at least one sees the other, and race_verdicts.py decides between them.
 """
 
-import itertools
 from contextlib import AbstractContextManager
 
 from recell.client.session import Session
@@ -70,46 +69,65 @@ class CellPublication:
         code, reads_entry = self._record.code, self._own.reads.entry
         if not self._is_published:
             # Publishing under an earlier read set would hide a rival that is already in use.
-            other_variants = self._index.fetch_reads_variants(code) - {reads_entry.variant}
+            other_variants = set(self._index.fetch_reads_variants(code)) - {reads_entry.variant}
             candidates = self._list_candidates(other_variants, is_background)
-            if winner := self._find_winner(candidates, is_background):
+            if self._find_winner(candidates, is_background) and (
+                winner := self._decide_race([], is_background)
+            ):
                 return winner
         while True:
-            reads_entries, entries, *_ = self._index.publish_entries(self._list_entries())
+            _, entries, *_ = self._index.publish_entries(self._list_entries())
             self._is_published = True
-            variants = set(
-                itertools.takewhile(reads_entry.variant.__ne__, (item.variant for item in reads_entries))
-            )
             own_candidates = [
                 create_candidate(code, reads_entry, self._own.cell.fingerprint, item) for item in entries
             ]
-            earlier_candidates = self._list_candidates(variants, is_background)
-            winner = self._find_winner(earlier_candidates + own_candidates, is_background)
-            if winner and winner.record is self._record:
-                if variants and not propose_verdict(self._session, self._own.cell, has_won=True):
-                    earlier_candidates = self._list_candidates(variants, is_background)
-                    return self._find_winner(earlier_candidates, is_background) or winner
-                return self._find_decided_rival({*variants, reads_entry.variant}, is_background) or winner
-            if not winner:
-                continue
-            is_earlier = any(item.cell.entry == winner.entry for item in earlier_candidates)
-            # A third kernel may have restored this cell before the rival arrived.
-            if (
-                is_earlier
-                and any(item.cell == self._own.cell for item in own_candidates)
-                and propose_verdict(self._session, self._own.cell, has_won=False)
-            ):
-                return SavedCell(self._record, self._entry, self._list_entries())
-            return winner
+            if winner := self._decide_race(own_candidates, is_background):
+                return winner
 
-    def _find_decided_rival(self, checked_variants: set[bytes], is_background: bool) -> SavedCell | None:
-        """Withdraw this cell for a rival under a later read set, if that has already taken itself to win."""
-        variants = self._index.fetch_reads_variants(self._record.code) - checked_variants
-        for candidate in self._list_candidates(variants, is_background):
-            rival = self._find_winner([candidate], is_background)
-            if rival and propose_verdict(self._session, candidate.cell, has_won=False):
-                self._index.discard_entries(self._list_entries()[1:])
-                return rival
+    def _decide_race(self, own_candidates: list[Candidate], is_background: bool) -> SavedCell | None:
+        """Return the winner among all read sets, or None if no execution with these inputs is indexed.
+
+        `own_candidates` are what publishing returned for this cell's read set, and are empty before that.
+        """
+        own_variant = self._own.reads.entry.variant
+        known_candidates, lost_candidate = own_candidates, None
+        while True:
+            variants = self._index.fetch_reads_variants(self._record.code)
+            listed_variants = set(variants) - ({own_variant} if own_candidates else set())
+            candidates = own_candidates + self._list_candidates(listed_variants, is_background)
+            rivals = [
+                rival
+                for variant in dict.fromkeys([*variants, own_variant])
+                if (rival := self._find_rival(candidates, variant, is_background))
+            ]
+            if not rivals:
+                return None
+            (first, first_cell), *later = rivals
+            # Last to first, so that an execution wins only after all later ones have lost.
+            for candidate, cell in reversed(later):
+                if propose_verdict(self._session, candidate.cell, has_won=False):
+                    if first.cell == self._own.cell:
+                        self._index.discard_entries(self._list_entries()[1:])
+                    return cell
+            # A listing is not atomic, so it shows every rival only of the entries that preceded it.
+            if first in known_candidates:
+                # A verdict against `first` is due to a rival that has just arrived, or has other inputs.
+                if (
+                    variants[:1] in ([], [first.reads.entry.variant])
+                    or first == lost_candidate
+                    or propose_verdict(self._session, first.cell, has_won=True)
+                ):
+                    return first_cell
+                lost_candidate = first
+            known_candidates = candidates
+
+    def _find_rival(
+        self, candidates: list[Candidate], reads_variant: bytes, is_background: bool
+    ) -> tuple[Candidate, SavedCell] | None:
+        """Return the winner among the `candidates` that have `reads_variant`."""
+        for candidate in (item for item in candidates if item.reads.entry.variant == reads_variant):
+            if cell := self._find_winner([candidate], is_background):
+                return candidate, cell
         return None
 
     def _list_entries(self) -> list[IndexedEntry]:

@@ -131,3 +131,17 @@ and the restored cell says which time it keeps.
 
 `tests/tracing/test_date_flow.py` and `tests/reruns/test_dates.py`. `TZ` is an input, so they change the date through the zone file that it names.
 Python refuses offsets of 24 hours or more, which limits them to two dates, and the UTC date never changes in them.
+
+## Unix times in later cells, attributes and items
+
+`now = time.time()` left no observation, so a later cell's `date.fromtimestamp(now)` kept the first date. A Unix time that a cell assigns to a global
+variable is now observed and judged at each check, like `datetime.now()`. It keeps its opposite default: it is a timer unless some version of the notebook
+converts it to a date or subtracts an age. A kernel without a saved notebook therefore still restores `t0 = time.time()`.
+
+`time.time() - config.MAX_AGE` has the syntax of `time.time() - self.start`, so the syntax tree cannot decide it. The hook now resolves attributes and items
+in the calling frame, without executing user code, and applies the range of ages to the value. The test of the syntax tree alone was replaced by one that runs cells.
+
+Still stale: an age that a property or a call returns, an attribute or item that a *later* cell subtracts from the stored time, and a time that is stored in a container.
+
+Considered for a handler's `baseFilename`, and not built: making its reader volatile. A `get_logger` function commonly compares that path to avoid a second handler,
+and each cell that calls it would execute in every run. The path has to become a dependency of its reader alone.

@@ -93,6 +93,36 @@ def test_unix_time_minus_a_variable_is_an_input_only_for_an_age(project):
     assert project.run().executed == [2, 3]
 
 
+def test_unix_time_minus_an_attribute_or_item_is_an_input_only_for_an_age(project):
+    project.write_file("config.py", "MAX_AGE = 86400")
+    cells = [
+        "import time, types, config\nCONFIG = {'ages': [3600], 'start': time.time()}\n"
+        "options = types.SimpleNamespace(age=600, start=time.time())",
+        "first = time.time() - config.MAX_AGE",
+        "second = time.time() - CONFIG['ages'][0]",
+        "third = time.time() - options.age",
+        "durations = time.time() - CONFIG['start'], time.time() - options.start",
+    ]
+    project.run(cells[:1])
+    project.run(cells)
+    set_local_date(project, is_next_day=True)
+    assert project.run().executed == [2, 3, 4]
+
+
+def test_unix_time_is_an_input_only_if_a_later_cell_computes_a_date(project):
+    cells = [
+        "import datetime, time",
+        "t0 = time.time()",
+        "now = time.time()",
+        "t1 = time.time()\nprint(time.time() - t0, t1 - t0, time.ctime(t0))",
+    ]
+    project.run(cells)
+    expected = set_local_date(project, is_next_day=True)
+    assert project.run().executed == []
+    result = project.run([*cells, "print(max([datetime.date.fromtimestamp(now)]))"])
+    assert (result.executed, result.texts[-1]) == ([3, 5], f"{expected}\n")
+
+
 def test_timer_of_a_local_module_is_restored(project):
     project.write_file(
         "timing.py",

@@ -238,9 +238,3 @@ def test_timestamp_that_selects_data_or_loses_its_time_is_a_computation(source):
 )
 def test_other_record_of_provenance_is_a_stamp(source):
     assert is_stamp(source)
-
-
-@pytest.mark.xfail(strict=True, reason="an attribute or an item may be the start of a timer")
-@pytest.mark.parametrize("age", ["config.MAX_AGE", "CONFIG['max_age']"])
-def test_unix_time_minus_a_configured_age_is_a_computation(age):
-    assert not is_stamp(f"cutoff = now() - {age}", Form.TIMER)

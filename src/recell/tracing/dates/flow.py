@@ -13,6 +13,7 @@ converts it to a date, or subtracts an age or the time of a file from it.
 """
 
 import ast
+import contextlib
 import enum
 from collections.abc import Container, Iterable
 
@@ -84,8 +85,8 @@ def follow_reading(
 ) -> set[Form] | None:
     """Return the forms in which the function around `call` returns its result, or None for a computation.
 
-    In a notebook, the result is followed into all callers instead. The variables `age_names` hold numbers
-    that are no Unix times.
+    In a notebook, the result is followed into all callers instead. `age_names` has the source text of
+    the variables, attributes and items that hold numbers that are no Unix times.
     """
     flow = _Flow(index, call, kind, age_names)
     try:
@@ -95,12 +96,20 @@ def follow_reading(
     return None if flow.is_exposed and not flow.has_duration else flow.returned_forms
 
 
+def is_assigned_to_global(index: SyntaxIndex, call: ast.Call) -> bool:
+    """Return whether a global variable receives the result of `call`, which is a Unix time."""
+    flow = _Flow(index, call, TreeKind.MODULE, ())
+    with contextlib.suppress(_ComputationFound):
+        flow.follow_call(Form.TIMER)
+    return flow.has_global
+
+
 class _Flow:
     """`is_exposed` says that code outside the tree can load the reading. Only a timer is a stamp then."""
 
     def __init__(self, index: SyntaxIndex, call: ast.Call, kind: TreeKind, age_names: Container[str]) -> None:
         self.returned_forms: set[Form] = set()
-        self.is_exposed = self.has_duration = False
+        self.is_exposed = self.has_duration = self.has_global = False
         self._index, self._call, self._kind, self._age_names = index, call, kind, age_names
         self._visited: set[tuple[ast.AST, Form]] = set()
         # The keys of the dictionary entries that have a timestamp. None is an unknown key.
@@ -286,6 +295,7 @@ class _Flow:
         match target:
             case ast.Name() if self._is_known(target):
                 is_global = not self._index.find_function(target)
+                self.has_global |= is_global
                 self.is_exposed |= is_global and self._kind is TreeKind.MODULE and form is not Form.TIMER
                 self._follow_uses(self._index.list_uses(target), form)
             case ast.Subscript(ast.Attribute(attr="attrs")) if form.is_text:
@@ -388,6 +398,8 @@ class _Flow:
         match node:
             case ast.Name(name):
                 return name in self._age_names or all(map(_is_age_expression, self._list_values(node)))
+            case ast.Attribute() | ast.Subscript() if ast.unparse(node) in self._age_names:
+                return True
         return isinstance(node, ast.Constant) or _is_age_expression(node)
 
 

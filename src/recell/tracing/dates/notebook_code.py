@@ -60,16 +60,16 @@ class NotebookVersion:
 class NotebookCode:
     """`list_versions` returns the notebook, and then any other order of cells that this process has run.
 
-    While it returns nothing, every reading is an input.
+    While it returns nothing, every reading but that of `time.time()` is an input.
     """
 
     def __init__(self) -> None:
         self.list_versions: Callable[[], Sequence[NotebookVersion]] = list
 
     def is_stamp(self, call_name: str, form: Form) -> bool:
-        """Return whether the notebook has a call named `call_name`, and no version computes with one."""
+        """Return whether no version computes with `call_name`. An absent call is a stamp only as a timer."""
         verdicts = [version.list_stamp_verdicts(call_name, form) for version in self.list_versions()]
-        return bool(verdicts and verdicts[0]) and all(map(all, verdicts))
+        return (form is Form.TIMER or bool(verdicts and verdicts[0])) and all(map(all, verdicts))
 
 
 notebook_code = NotebookCode()

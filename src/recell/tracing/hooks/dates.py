@@ -7,18 +7,20 @@ import ast
 import contextlib
 import datetime
 import functools
+import inspect
 import itertools
 import linecache
+import numbers
 import sys
 import time
-from types import CodeType, FrameType, ModuleType
+from types import CodeType, FrameType, MemberDescriptorType, ModuleType
 from typing import Any, NamedTuple
 
 from recell.formats.module_names import get_package
 from recell.libraries.import_hooks import call_after_import
 from recell.libraries.native_types import patch_class_method, patch_constructor
 from recell.libraries.patching import Function, replace_function
-from recell.tracing.dates.flow import MIN_AGE, Form, TreeKind, follow_reading
+from recell.tracing.dates.flow import MIN_AGE, Form, TreeKind, follow_reading, is_assigned_to_global
 from recell.tracing.dates.notebook_code import name_call
 from recell.tracing.dates.readings import LOCAL_ZONE, format_time, truncate_to_date
 from recell.tracing.dates.scopes import SyntaxIndex
@@ -54,19 +56,41 @@ class _Usage(NamedTuple):
     returned_forms: frozenset[Form] = frozenset()
 
 
+# The descriptors of slots and of the fields of named tuples.
+_FIELD_TYPES = (MemberDescriptorType, type(vars(_Usage)["call_name"]))
+
+
 class _VariablesWithAges:
-    """The variables of `frame` that hold a number of seconds, which is too small for a Unix time."""
+    """The expressions in `frame` that give a number of seconds, which is too small for a Unix time."""
 
     def __init__(self, frame: FrameType) -> None:
         self._frame = frame
 
-    def __contains__(self, name: object) -> bool:
-        code = self._frame.f_code
-        is_local = name in (*code.co_varnames, *code.co_cellvars, *code.co_freevars)
-        value = (
-            self._frame.f_locals.get(str(name)) if is_local else dict.get(self._frame.f_globals, str(name))
-        )
-        return isinstance(value, int | float) and MIN_AGE <= value < _MIN_UNIX_TIME
+    def __contains__(self, expression: object) -> bool:
+        value = self._get_value(ast.parse(str(expression), mode="eval").body)
+        return isinstance(value, numbers.Real) and MIN_AGE <= float(value) < _MIN_UNIX_TIME
+
+    def _get_value(self, node: ast.expr) -> object:
+        """Return the value of a variable, attribute or item, or None if that would execute user code."""
+        frame, code = self._frame, self._frame.f_code
+        match node:
+            case ast.Constant(value):
+                return value
+            case ast.Name(name) if name in (*code.co_varnames, *code.co_cellvars, *code.co_freevars):
+                return frame.f_locals.get(name)
+            case ast.Name(name):
+                return dict.get(frame.f_globals, name)
+            case ast.Attribute(owner_node, name):
+                member: Any = inspect.getattr_static(owner := self._get_value(owner_node), name, None)
+                with contextlib.suppress(AttributeError, TypeError):
+                    return member.__get__(owner) if isinstance(member, _FIELD_TYPES) else member
+            case ast.Subscript(owner_node, key_node):
+                owner, key = self._get_value(owner_node), self._get_value(key_node)
+                for base in (dict, list, tuple):
+                    with contextlib.suppress(LookupError, TypeError):
+                        get_item: Any = dict.get if base is dict else base.__getitem__
+                        return get_item(owner, key)
+        return None
 
 
 _usages: dict[tuple[CodeType, str, int, Form], _Usage] = {}
@@ -187,11 +211,15 @@ def _analyze_call(frame: FrameType, form: Form) -> _Usage:
     ]
     if len(calls) != 1:
         return _Usage(is_computation=form is not Form.TIMER)
-    # A timer is followed only within its cell or module.
-    is_cell = dict.get(frame.f_globals, "__name__") == "__main__" and form is not Form.TIMER
+    # A timer is first followed within its cell or module, where the values of ages are known.
+    is_main = dict.get(frame.f_globals, "__name__") == "__main__"
+    is_cell = is_main and form is not Form.TIMER
     kind = TreeKind.CELL if is_cell else TreeKind.MODULE
     forms = follow_reading(index, calls[0], form, kind, _VariablesWithAges(frame))
     if forms is not None:
+        is_global_timer = is_main and form is Form.TIMER and is_assigned_to_global(index, calls[0])
+        if is_global_timer and not forms and (call_name := name_call(index, calls[0])):
+            return _Usage(is_computation=True, call_name=call_name)
         return _Usage(returned_forms=frozenset(forms))
     return _Usage(is_computation=True, call_name=name_call(index, calls[0]) if is_cell else "")
 

@@ -2,7 +2,7 @@
 
 A fork copies a pool but not its threads. The copy still counts them as idle, so it would start no other, and
 work that is submitted to it would never run. A ThreadPoolExecutor can be reset. A package that starts
-any other thread has to be imported by each task process.
+any other thread, also a native one, has to be imported by each task process.
 """
 
 import contextlib
@@ -11,6 +11,7 @@ import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
+from recell.formats.native_threads import has_unforkable_threads, list_native_threads
 from recell.formats.thread_pools import get_thread_pool
 
 # The packages whose threads the processes of this fork server lack.
@@ -20,9 +21,10 @@ threaded_packages: set[str] = set()
 @contextlib.contextmanager
 def detect_threads(package: str) -> Iterator[None]:
     """Add `package` to `threaded_packages` if this context leaves a thread that a fork cannot reset."""
-    earlier_threads = set(threading.enumerate())
+    earlier_threads, earlier_ids = set(threading.enumerate()), list_native_threads()
     yield
-    if not all(map(get_thread_pool, set(threading.enumerate()) - earlier_threads)):
+    has_only_pools = all(map(get_thread_pool, set(threading.enumerate()) - earlier_threads))
+    if not has_only_pools or has_unforkable_threads(earlier_ids):
         threaded_packages.add(package)
 
 

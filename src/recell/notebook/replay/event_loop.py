@@ -10,6 +10,9 @@ from typing import Any
 def run_in_private_loop(coroutine: Coroutine[Any, Any, Any]) -> Any:
     """Return the result of `coroutine`. Raise RuntimeError if an object keeps the loop, which is closed."""
     outer_loop = asyncio._get_running_loop()
+    # Since Python 3.14, a thread has one current task for all loops.
+    if outer_task := asyncio.current_task() if outer_loop else None:
+        asyncio._leave_task(outer_task.get_loop(), outer_task)
     asyncio._set_running_loop(None)
     try:
         with asyncio.Runner(loop_factory=asyncio.new_event_loop) as runner:
@@ -17,6 +20,8 @@ def run_in_private_loop(coroutine: Coroutine[Any, Any, Any]) -> Any:
             result = runner.run(coroutine)
     finally:
         asyncio._set_running_loop(outer_loop)
+        if outer_task:
+            asyncio._enter_task(outer_task.get_loop(), outer_task)
     if loop_reference() is not None:
         gc.collect()
     if loop_reference() is not None:

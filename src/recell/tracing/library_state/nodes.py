@@ -1,5 +1,6 @@
 """The mutable objects below a library's modules, and which of their changes are state."""
 
+import contextlib
 import operator
 import sys
 import types
@@ -20,6 +21,8 @@ from recell.tracing.library_state.owners import find_defining_package, get_class
 ATOM_TYPES = frozenset({type(None), bool, int, float, complex, str, bytes})
 
 _MISSING = object()
+# In Python 3.15, the first use of a `lazy import` replaces this proxy in the module's globals.
+_LAZY_IMPORT_TYPE = getattr(types, "LazyImportType", None)
 
 
 class Placeholder:
@@ -101,10 +104,16 @@ def _is_same(old: Any, new: Any) -> bool:
     if old is new:
         return True
     if (cls := type(old)) is not type(new):
-        return False
+        return cls is _LAZY_IMPORT_TYPE and _is_resolution(old, new)
     if cls is tuple:
         return len(old) == len(new) and all(map(_is_same, old, new))
     return repr(old) == repr(new) if cls in (float, complex) else cls in ATOM_TYPES and old == new
+
+
+def _is_resolution(lazy_import: Any, value: object) -> bool:
+    with contextlib.suppress(Exception):
+        return lazy_import.resolve() is value
+    return False
 
 
 def _is_state(namespace: Node, name: str, old: object, new: object) -> bool:

@@ -10,9 +10,9 @@ import signal
 import struct
 import subprocess
 import sys
-from collections.abc import Callable, Generator, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from pathlib import Path
-from typing import Protocol, TypeAlias
+from typing import Protocol, TypeAlias, cast
 from zlib import crc32
 
 import lmdb
@@ -20,6 +20,13 @@ import lmdb
 from recell.formats.digest import Buffer
 from recell.formats.errors import CorruptDataError
 from recell.storage.durability import create_directory, resize_file, sync_directory
+from recell.storage.range_checksums import (
+    RangeChecksums,
+    RowChecksum,
+    get_first_key,
+    get_range_number,
+    select_ranges,
+)
 
 INITIAL_MAP_SIZE = 1 << 30
 # The index is rewritten if that saves this fraction of the node's disk use, and at least MIN_SAVED_SIZE.
@@ -89,6 +96,10 @@ class LmdbIndex:
         self._commit_marker = directory / "committing"
         self._environment: lmdb.Environment | None = None
         self._transaction: lmdb.Transaction | None = None
+        # None until `verify_keys` or `clear`. The staged rows enter it once their transaction is visible.
+        self._checksums: RangeChecksums | None = None
+        self._staged_rows: list[RowChecksum] = []
+        self._staged_transaction_id = 0
 
     def get(self, keys: Sequence[bytes], *, checks_misses: bool = True) -> list[bytes | None]:
         with self._open_environment() as environment, environment.begin() as transaction:
@@ -97,6 +108,7 @@ class LmdbIndex:
                 cursor = transaction.cursor()
                 for key in itertools.compress(keys, map(operator.not_, values)):
                     _verify_gap(cursor, key, key + b"\0")
+                    self._verify_ranges(transaction, cursor, key, key)
         return [
             value if value is None else _strip_crc(key, value)
             for key, value in zip(keys, values, strict=True)
@@ -112,6 +124,7 @@ class LmdbIndex:
                 if key >= stop:
                     break
                 rows.append((key, value))
+            self._verify_ranges(transaction, cursor, start, rows[-1][0] if len(rows) == limit > 0 else stop)
         return rows
 
     def verify_keys(self) -> None:
@@ -132,15 +145,46 @@ class LmdbIndex:
             expected_count = environment.stat()["entries"]
             expected_checksum = _read_checksum(transaction, transaction.id())
             previous_key, row_count, checksum = b"", 0, 0
-            for key, value in transaction.cursor():
-                if key <= previous_key:
-                    raise CorruptDataError(f"The keys of index {self._directory} are out of order")
-                previous_key, row_count = key, row_count + 1
-                checksum += _get_row_crc(key, value)
+            checksums = RangeChecksums(_CHECKSUM_KEY)
+
+            def iterate_checksums() -> Iterator[RowChecksum]:
+                nonlocal previous_key, row_count, checksum
+                for key, value in transaction.cursor():
+                    if key <= previous_key:
+                        raise CorruptDataError(f"The keys of index {self._directory} are out of order")
+                    crc = _get_row_crc(key, value)
+                    previous_key, row_count, checksum = key, row_count + 1, checksum + crc
+                    yield get_range_number(key), crc
+
+            checksums.toggle_rows(iterate_checksums())
         if row_count != expected_count:
             raise CorruptDataError(f"Index {self._directory} has {row_count} rows; expected {expected_count}")
         if expected_checksum not in (None, checksum):
             raise CorruptDataError(f"The rows of index {self._directory} do not match their checksum")
+        self._checksums, self._staged_rows = checksums, []
+
+    def _verify_ranges(
+        self, transaction: "lmdb.Transaction", cursor: "lmdb.Cursor", first_key: bytes, last_key: bytes
+    ) -> None:
+        """Raise CorruptDataError if the ranges from `first_key` to `last_key` lack a row that was written."""
+        if self._checksums is None or not (ranges := select_ranges(first_key, last_key)):
+            return
+        self._apply_staged_checksums(transaction.id())
+        rows = cursor if cursor.set_range(get_first_key(ranges.start)) else ()
+        if not self._checksums.has_rows(ranges, cast(Iterable[tuple[bytes, bytes]], rows)):
+            raise CorruptDataError(f"Index {self._directory} has an outdated page near key {first_key.hex()}")
+
+    def _apply_staged_checksums(self, visible_transaction_id: int) -> None:
+        """The commit runs on another thread, so only a reader's own transaction id shows its outcome."""
+        if self._staged_rows and visible_transaction_id >= self._staged_transaction_id:
+            if self._checksums is not None:
+                self._checksums.toggle_rows(self._staged_rows)
+            self._staged_rows = []
+
+    def _end_staging(self, environment: "lmdb.Environment") -> None:
+        """Apply the last transaction's checksums, or discard them if it was not committed."""
+        self._apply_staged_checksums(environment.info()["last_txnid"])
+        self._staged_rows = []
 
     def stage(self, rows: Sequence[tuple[bytes, bytes | None]]) -> None:
         with self._open_environment() as environment:
@@ -148,14 +192,20 @@ class LmdbIndex:
             is_new = transaction is None
             if transaction is None:
                 _grow_map(environment)
+                self._end_staging(environment)
                 transaction = environment.begin(write=True)
+                self._staged_transaction_id = transaction.id()
             try:
                 checksum = _read_checksum(transaction, transaction.id() - is_new)
                 if checksum is None:
                     checksum = sum(itertools.starmap(_get_row_crc, transaction.cursor()))
                 written = [(key, _append_crc(key, value)) for key, value in rows if value is not None]
-                checksum += sum(itertools.starmap(_get_row_crc, written))
-                checksum -= sum(_get_row_crc(key, transaction.get(key, b"")) for key, _ in rows)
+                new_crcs = {key: _get_row_crc(key, value) for key, value in written}
+                old_crcs = {key: _get_row_crc(key, transaction.get(key, b"")) for key, _ in rows}
+                checksum += sum(new_crcs.values()) - sum(old_crcs.values())
+                self._staged_rows += [
+                    (get_range_number(key), crc ^ new_crcs.get(key, 0)) for key, crc in old_crcs.items()
+                ]
                 _write_checksum(transaction, checksum)
                 transaction.cursor().putmulti(written)
                 if len(written) < len(rows):
@@ -189,6 +239,7 @@ class LmdbIndex:
         copy_path.unlink(missing_ok=True)
         try:
             yield from self._write_full_pages(copy_path)
+            self._end_staging(environment)  # The copy has other transaction ids.
             self.close()
             copy_path.replace(self._data_path)
         finally:
@@ -197,6 +248,7 @@ class LmdbIndex:
     def clear(self) -> None:
         self.close()
         shutil.rmtree(self._directory)
+        self._checksums, self._staged_rows = RangeChecksums(_CHECKSUM_KEY), []
 
     def close(self) -> None:
         if self._environment is not None:

@@ -7,7 +7,7 @@ import pytest
 from recell.storage.node_storage import MIN_THREADED_BLOB_SIZE
 from tests.cluster.replication.test_store_faults import corrupt_blob
 from tests.support.simulation.cluster import SimulatedCluster
-from tests.support.simulation.loop import simulated
+from tests.support.simulation.loop import get_time, simulated, wait_until
 from tests.support.simulation.store_workload import create_blob
 
 
@@ -36,14 +36,7 @@ def delete_blob(node, blob):
 
 
 @pytest.mark.parametrize(
-    ("store_count", "damage_blob"),
-    [
-        (2, delete_blob),
-        (3, corrupt_blob),
-        pytest.param(
-            3, delete_blob, marks=pytest.mark.xfail(strict=True, reason="the slow primary is evicted")
-        ),
-    ],
+    ("store_count", "damage_blob"), [(2, delete_blob), (3, corrupt_blob), (3, delete_blob)]
 )
 @simulated
 async def test_blob_that_the_backup_lacks_is_read_from_the_primary(store_count, damage_blob):
@@ -51,3 +44,20 @@ async def test_blob_that_the_backup_lacks_is_read_from_the_primary(store_count, 
         client, blob, slow_read = await start_slow_read(cluster)
         damage_blob(cluster.get_replicas(blob.digest)[1], blob)
         assert await client.get_blobs([blob.digest]) == await slow_read == [blob]
+
+
+@pytest.mark.parametrize("is_silent", [False, True])
+@simulated
+async def test_miss_asks_an_evicted_node_only_while_it_runs(is_silent):
+    async with SimulatedCluster() as cluster:
+        client, blob, slow_read = await start_slow_read(cluster)
+        evicted, partner = cluster.get_replicas(blob.digest)
+        delete_blob(partner, blob)
+        await wait_until(lambda: evicted.id in cluster.placement.down_versions and cluster.placement.is_clean)
+        assert await client.get_blobs([blob.digest]) == await slow_read == [blob]
+        assert await client.confirm_blobs([blob.digest]) == [blob.digest]  # It is on no replica.
+        evicted.crash(is_silent=is_silent)
+        for max_duration in (15, 0.5):
+            start_time = get_time()
+            assert await client.get_blobs([blob.digest]) == [None]
+            assert get_time() - start_time < max_duration

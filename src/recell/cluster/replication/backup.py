@@ -61,6 +61,11 @@ class Backup:
         server.register(messages.FIND_MISSING, self._find_missing, messages.PEER_ROLES)
         server.register(messages.FIND_CORRUPT, self._find_corrupt, messages.PEER_ROLES)
         server.register(messages.READ_BLOBS, self._read_blobs, messages.PEER_ROLES)
+        server.register(
+            messages.READ_RETAINED_BLOBS,
+            lambda digests, _: self._storage.read_blobs(digests, BLOB_BATCH_BYTES),
+            messages.PEER_ROLES,
+        )
         server.register(messages.SCAN, self._scan_partition, messages.PEER_ROLES)
 
     async def _receive_batch(self, batch: WriteBatch, peer: Connection) -> WriteReceipt:

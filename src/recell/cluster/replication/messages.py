@@ -147,6 +147,8 @@ FIND_MISSING = Method("replica.find_missing", ReadRequest, list[Digest])
 FIND_CORRUPT = Method("replica.find_corrupt", ReadRequest, list[Digest])
 # Answers a non-empty prefix of the digests.
 READ_BLOBS = Method("replica.read_blobs", ReadRequest, list[Blob | None])
+# The same without a fence, for an evicted node, which keeps the blobs of its target partitions.
+READ_RETAINED_BLOBS = Method("replica.read_retained_blobs", list[Digest], list[Blob | None])
 # Returns sorted names, each with its record version. Intact blobs have an empty version.
 SCAN = Method("replica.scan", ScanRequest, dict[ObjectName, bytes])
 # Asks a primary to copy blobs to the replicas that lack them.

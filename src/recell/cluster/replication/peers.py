@@ -3,7 +3,7 @@
 import asyncio
 
 from recell.cluster.node_connections import NodeConnections
-from recell.cluster.placement import Member, NodeId
+from recell.cluster.placement import Member, NodeId, Partition
 from recell.cluster.replication.messages import PROBE
 from recell.cluster.replication.tracker import PlacementTracker
 from recell.formats.errors import ClusterUnavailableError, RecellError
@@ -39,6 +39,18 @@ class Peers:
             raise ClusterUnavailableError(f"store node {node_id} is down")
         connections = self._bulk_connections if is_bulk else self.connections
         return await connections.call(member.address, method, request)
+
+    def list_evicted_partners(self, partition: Partition) -> list[Member]:
+        """Return the target replicas of `partition` that are listed as down but answer probes."""
+        placement = self._tracker.placement
+        members = [placement.members[node] for node in partition.target if node in placement.probations]
+        return [
+            member
+            for member in members
+            if not member.is_up
+            and member.boot_id in self._needed_members
+            and member.boot_id not in self._unreachable_boot_ids
+        ]
 
     def close(self) -> None:
         self.connections.close()

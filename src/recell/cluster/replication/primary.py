@@ -189,7 +189,7 @@ class Primary:
         total_size = sum(sizes) * len(digests) // len(sample) if sizes else 0
         return min(total_size, BLOB_BATCH_BYTES + max(sizes, default=0))
 
-    async def get_blobs(self, digests: Sequence[Digest]) -> list[Blob | None]:
+    async def get_blobs(self, digests: Sequence[Digest], *, reads_evicted: bool = True) -> list[Blob | None]:
         """Answer a prefix of `digests`. Any node may return a blob, but only its primary reports absence."""
         _validate_names(StreamKind.BLOBS, digests)
         version = self._tracker.placement.version
@@ -197,15 +197,15 @@ class Primary:
             blobs = await self._storage.read_blobs(digests, BLOB_BATCH_BYTES)
         except UnreadableBlobsError:
             # The unreadable copy may be the only one, so no absence is reported.
-            fetched = await self._reconciler.fetch_blobs(digests)
+            fetched = await self._reconciler.fetch_blobs(digests, reads_evicted=reads_evicted)
             if not (blobs := list(itertools.takewhile(bool, map(fetched.get, digests)))):
                 raise
         if all(blobs):
             return blobs
         if version != self._tracker.placement.version:
-            return await self.get_blobs(digests)
+            return await self.get_blobs(digests, reads_evicted=reads_evicted)
         missing = [digest for digest, blob in zip(digests, blobs, strict=False) if blob is None]
-        fetched = await self._reconciler.fetch_blobs(missing)
+        fetched = await self._reconciler.fetch_blobs(missing, reads_evicted=reads_evicted)
         for index, digest in enumerate(digests[: len(blobs)]):
             if blobs[index] is None:
                 if digest not in fetched:
@@ -261,7 +261,7 @@ class Primary:
         await self._replicator.sync_sources(operation.indexes)
         children: list[bytes | None] = []
         while len(children) < len(digests):
-            blobs = await self.get_blobs(digests[len(children) :])
+            blobs = await self.get_blobs(digests[len(children) :], reads_evicted=False)
             children += [blob.children if blob else None for blob in blobs]
         await self._confirm_operation(operation)
         return children

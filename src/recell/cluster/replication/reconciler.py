@@ -6,10 +6,11 @@ earlier replica set, then write the highest version to all current replicas.
 
 import contextlib
 import dataclasses
+import functools
 from collections.abc import Sequence
 
 from recell.cluster.concurrency import run_concurrently
-from recell.cluster.placement import NodeId, ObjectName, Partition
+from recell.cluster.placement import Member, NodeId, ObjectName, Partition
 from recell.cluster.replication import messages
 from recell.cluster.replication.messages import ReadRequest, StreamKind
 from recell.cluster.replication.peers import Peers
@@ -23,6 +24,9 @@ from recell.formats.digest import Digest
 from recell.formats.entry import Key
 from recell.formats.errors import ClusterUnavailableError, RecellError
 from recell.storage.node_storage import AsyncStorage
+
+# A read of an evicted node is repeated after this many seconds, unless the node has become unreachable.
+EVICTED_READ_TIMEOUT = 10.0
 
 
 class BlobUnreachableError(ClusterUnavailableError):
@@ -87,12 +91,17 @@ class Reconciler:
         for group, absent_digests in zip(groups, absent, strict=True):
             await self._confirm_absence(group, absent_digests)
 
-    async def fetch_blobs(self, digests: Sequence[Digest]) -> dict[Digest, Blob | None]:
+    async def fetch_blobs(
+        self, digests: Sequence[Digest], *, reads_evicted: bool
+    ) -> dict[Digest, Blob | None]:
         """Read blobs from the peers without storing them. None means that no holder has an intact copy.
 
-        The result includes the first digest, and omits others to bound its size.
+        The result includes the first digest, and omits others to bound its size. With `reads_evicted`, a
+        blob may come from an evicted node, which has missed the deletions of GC.
         """
-        results = await run_concurrently(map(self._fetch_blob_group, self._group_names(digests)))
+        results = await run_concurrently(
+            self._fetch_blob_group(group, reads_evicted) for group in self._group_names(digests)
+        )
         return {digest: blob for blobs in results for digest, blob in blobs.items()}
 
     async def rewrite_blob(self, digest: Digest) -> None:
@@ -107,16 +116,27 @@ class Reconciler:
                         self._engine.move_blobs([blob])
                         return
 
-    async def _fetch_blob_group(self, group: _Group) -> dict[Digest, Blob | None]:
+    async def _fetch_blob_group(self, group: _Group, reads_evicted: bool) -> dict[Digest, Blob | None]:
         found: dict[Digest, Blob | None] = {}
         missing = group.names
-        for node_id in group.partition.peers:
+        readers = [functools.partial(self._read_blobs, node, group.version) for node in group.partition.peers]
+        if reads_evicted:
+            members = self._peers.list_evicted_partners(group.partition)
+            readers += [functools.partial(self._read_evicted_node, member) for member in members]
+        for read_blobs in readers:
             if missing:
-                blobs = await self._read_blobs(node_id, group.version, missing)
+                blobs = await read_blobs(missing)
                 found.update((blob.digest, blob) for blob in blobs if blob)
                 missing = [digest for digest in missing[: len(blobs)] if digest not in found]
         await self._confirm_absence(group, missing)
         return found | dict.fromkeys(missing)
+
+    async def _read_evicted_node(self, member: Member, digests: list[Digest]) -> list[Blob | None]:
+        blobs = await self._peers.connections.call(
+            member.address, messages.READ_RETAINED_BLOBS, digests, EVICTED_READ_TIMEOUT
+        )
+        await verify_blobs(self._storage, [*filter(None, blobs)])
+        return blobs
 
     async def _confirm_absence(self, group: _Group, digests: list[Digest]) -> None:
         """The live holders had every committed blob, so `digests` are absent unless one dropped its copy."""
@@ -146,6 +166,7 @@ class Reconciler:
                 partition.epoch,
                 partition.replicas,
                 partition.sources,
+                partition.target,
                 partition.has_all_records,
                 *partition.holders.items(),
             )

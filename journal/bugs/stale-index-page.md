@@ -26,6 +26,9 @@ check its own range, at 8 rows for each lookup among 500,000 and 1,500 among 100
 rebuild that the next start does, and once the log is compacted that rebuild discards every entry, where the hidden page lost only its own.
 A disk that loses a write of the only copy has lost it, so the manual states this as a limit of one copy.
 
+**Later.** The sums by key range were [built](hidden-blob-row.md), because a hidden row also matters with two copies while the other is down.
+They check misses and scans. A hit on an outdated row still passes until the node scans its range or starts again.
+
 **Test.** `test_stale_index_page_is_rebuilt_from_the_log`. `test_index_page_that_reverts_while_the_node_runs_is_detected` is expected to fail.
 
 **Cost.** With 500,000 entries and as many blobs, opening a store took 0.80 to 0.99 s instead of under 0.01 s (three alternating runs, cached

@@ -26,6 +26,7 @@ class SimulatedDisk:
         self.name = name or f"disk-{next(_disk_numbers)}"
         self.packs: dict[int, bytearray] = {}
         self.rows: dict[bytes, bytes] = {}
+        self.slots: dict[int, bytes] = {}
         self.free_bytes = 1 << 40
         self.operations_until_power_loss: int | None = None
         self._random = random.Random(seed)
@@ -81,6 +82,14 @@ class SimulatedDisk:
     def remove(self, pack):
         self._count_operation()
         del self.packs[pack]
+
+    def read_slot(self, index):
+        return self.slots.get(index, b"")
+
+    def write_slot(self, index, data):
+        if index not in self.slots and len(data) > self.free_bytes:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        self.slots[index] = data
 
     def get_free_bytes(self):
         return self.free_bytes

@@ -74,7 +74,7 @@ class StoreService:
         initial = create_placement(config.partition_count, config.replicas)
         self._tracker = tracker = PlacementTracker(node.id, member, initial, coordinator, engine)
         self._peers = peers = Peers(tracker, create_pool(), create_pool())
-        self._marks = marks = DiskMarks(tracker, engine)
+        self._marks = marks = DiskMarks(tracker, storage)
         self._replicator = replicator = Replicator(tracker, storage, peers, marks)
         self._reconciler = Reconciler(tracker, storage, peers, replicator)
         self._primary = Primary(tracker, storage, replicator, self._reconciler)

@@ -44,6 +44,12 @@ class PackFiles(Protocol):
 
     def remove(self, pack: int) -> None: ...
 
+    def read_slot(self, index: int) -> bytes:
+        """Return the content of a slot of the DurableRegister, which is empty until it is written."""
+
+    def write_slot(self, index: int, data: bytes) -> None:
+        """Overwrite the start of a slot durably. This may run concurrently with `write`."""
+
     def get_free_bytes(self) -> int: ...
 
     def get_used_bytes(self) -> int:
@@ -57,6 +63,7 @@ class PackDirectory:
         create_directory(directory)
         self._directory = directory
         self._writer = PackWriter()
+        self._slot_writers: dict[int, PackWriter] = {}
         self._recent_reads: set[tuple[int, int]] = set()
         self._descriptor = open_lock_file(directory.with_suffix(".lock"))
         if is_machine_local(self._descriptor, directory.with_suffix(".lock")):
@@ -73,7 +80,8 @@ class PackDirectory:
         self._pack_sizes = self.list_packs()
 
     def close(self) -> None:
-        self._writer.close()
+        for writer in [self._writer, *self._slot_writers.values()]:
+            writer.close()
         os.close(self._descriptor)
 
     def list_packs(self) -> dict[int, int]:
@@ -117,6 +125,17 @@ class PackDirectory:
         self._pack_sizes.pop(pack, None)
         os.fsync(self._descriptor)
 
+    def read_slot(self, index: int) -> bytes:
+        try:
+            return self._get_slot_path(index).read_bytes()
+        except FileNotFoundError:
+            return b""
+
+    def write_slot(self, index: int, data: bytes) -> None:
+        if index not in self._slot_writers:
+            self._slot_writers[index] = PackWriter(_ALIGNMENT)
+        self._slot_writers[index].write(str(self._get_slot_path(index)), 0, [data])
+
     def get_free_bytes(self) -> int:
         status = os.fstatvfs(self._descriptor)
         return status.f_bavail * status.f_frsize
@@ -155,6 +174,9 @@ class PackDirectory:
                 if is_cached_only and len(results[index]) < size:
                     break  # Each further attempt could start a readahead, which takes milliseconds.
         return results
+
+    def _get_slot_path(self, index: int) -> Path:
+        return self._directory.with_name(f"register.{index}")
 
     def _get_path(self, pack: int) -> str:
         return f"{self._directory}/{pack:08d}.pack"

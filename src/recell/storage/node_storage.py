@@ -25,6 +25,7 @@ from recell.storage.index import LmdbIndex, Steps
 from recell.storage.latency import LatencyWindow
 from recell.storage.pacing import IterationBudget, Pacer
 from recell.storage.reads import UnreadableBlobsError, parse_records, read_records
+from recell.storage.register import DurableRegister
 from recell.storage.rows import Location
 
 MAX_UNFLUSHED_ROWS = 200_000
@@ -55,6 +56,7 @@ class AsyncStorage:
     def __init__(self, engine: StorageEngine) -> None:
         self.engine = engine
         self.pacer = Pacer()
+        self.durable_register = DurableRegister(engine.files, self.run_blocking)
         # Called whenever `engine.durable_position` advances.
         self.on_durable: Callable[[], None] = lambda: None
         # Blobs whose reads failed, until the caller removes them to copy them from another node.
@@ -74,7 +76,12 @@ class AsyncStorage:
 
     async def run(self) -> None:
         """Run until cancelled. Raises if the disk fails or the index is corrupt: the node must exit."""
-        tasks = [asyncio.create_task(self._commit_groups()), asyncio.create_task(self._maintain_index())]
+        tasks = list(
+            map(
+                asyncio.create_task,
+                [self._commit_groups(), self._maintain_index(), self.durable_register.run()],
+            )
+        )
         try:
             await asyncio.gather(*tasks)
         finally:

@@ -21,12 +21,12 @@ _DIRECT_FLAG = getattr(os, "O_DIRECT", 0)
 class PackWriter:
     """Each system call waits for the GIL afterwards, so the file stays open and syncs as it is written."""
 
-    def __init__(self) -> None:
+    def __init__(self, staging_size: int = STAGING_SIZE) -> None:
         self._path: str | None = None
         self._descriptor = -1
         self._is_direct = False
         # Aligned to pages, as direct writes require.
-        self._staging = memoryview(allocate_buffer(STAGING_SIZE))
+        self._staging = memoryview(allocate_buffer(staging_size))
 
     def write(self, path: str, offset: int, buffers: Sequence[Buffer]) -> None:
         """Write `buffers` durably at `offset`, creating the file if necessary."""
@@ -58,10 +58,10 @@ class PackWriter:
         """Yield the concatenation of `buffers` in parts, each of which overwrites its predecessor."""
         staging, size = self._staging, 0
         for buffer in buffers:
-            while size + len(buffer) > STAGING_SIZE:
-                staging[size:] = buffer[: STAGING_SIZE - size]
+            while size + len(buffer) > len(staging):
+                staging[size:] = buffer[: len(staging) - size]
                 yield staging
-                buffer, size = memoryview(buffer)[STAGING_SIZE - size :], 0
+                buffer, size = memoryview(buffer)[len(staging) - size :], 0
             staging[size : size + len(buffer)] = buffer
             size += len(buffer)
         yield staging[:size]

@@ -236,11 +236,13 @@ async def test_crash_during_writes_is_no_old_copy(caplog, seed):
         assert "outdated disk" not in caplog.text
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the disks equal those of an unconfirmed write")
+@pytest.mark.parametrize("replica_index", [0, 1])
 @simulated
-async def test_copy_from_just_before_a_power_loss_waits_for_its_partner(stalled_backfill, monkeypatch):
+async def test_copy_from_just_before_a_power_loss_waits_for_its_partner(
+    stalled_backfill, monkeypatch, replica_index
+):
     async with SimulatedCluster() as cluster:
-        client, (outdated, partner), old_disk = await publish_after_replica_copy(cluster, 0)
+        client, (outdated, partner), old_disk = await publish_after_replica_copy(cluster, replica_index)
         for node in cluster.nodes.values():
             node.crash()
         outdated.disk = old_disk
@@ -248,6 +250,17 @@ async def test_copy_from_just_before_a_power_loss_waits_for_its_partner(stalled_
             node.start()
         await wait_until(lambda: outdated.store.get_metrics()["ready"])
         partner.crash()
+        await check_entry_survives(cluster, client, monkeypatch)
+
+
+@simulated
+async def test_copy_in_a_cluster_of_two_does_not_fill_a_new_node(monkeypatch):
+    async with SimulatedCluster(store_count=2) as cluster:
+        client, (outdated, partner), old_disk = await publish_after_replica_copy(cluster, 0)
+        partner.crash()
+        restart_with_disk(outdated, old_disk)
+        await asyncio.sleep(10)
+        cluster.add_node().start()
         await check_entry_survives(cluster, client, monkeypatch)
 
 

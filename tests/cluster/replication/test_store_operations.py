@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from recell.cluster import store_client, store_messages
 from recell.cluster.gc.guard import GC_STATE_KEY, GcState
-from recell.cluster.replication import backfill, backup, primary, reconciler
+from recell.cluster.replication import backfill, backup, outliers, primary, reconciler
 from recell.formats.blob import create_node, encode_blob
 from recell.formats.entry import DIGEST_ONLY, Entry
 from recell.formats.errors import (
@@ -60,6 +60,8 @@ async def test_get_children_distinguishes_leaves_from_missing_blobs():
 async def test_results_keep_their_order_across_batches_pages_and_an_empty_disk(monkeypatch):
     monkeypatch.setattr(store_client, "MAX_BATCH_SIZE", 7)
     monkeypatch.setattr(backfill, "PAGE_SIZE", 5)
+    # The refilled disk's median latency is the threshold of eviction, and the backfill must finish on it.
+    monkeypatch.setattr(outliers, "MIN_SLOW_LATENCY", 1.0)
     for module in (store_messages, backup, primary, reconciler):
         monkeypatch.setattr(module, "BLOB_BATCH_BYTES", 300)
     async with SimulatedCluster() as cluster:

@@ -89,7 +89,7 @@ class SimulatedNode:
 
     def copy_disk(self) -> SimulatedDisk:
         disk = self.cluster.create_disk()
-        disk.packs, disk.rows = copy.deepcopy((self.disk.packs, self.disk.rows))
+        disk.packs, disk.rows, disk.slots = copy.deepcopy((self.disk.packs, self.disk.rows, self.disk.slots))
         return disk
 
     def create_pool(self) -> Endpoint:

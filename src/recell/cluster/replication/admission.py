@@ -26,8 +26,7 @@ def can_trust_disk(
     """
     disk_version = generation >> GENERATION_COUNTER_BITS
     ended_ids = {other for other, version in placement.down_versions.items() if version <= disk_version}
-    # With fewer than three members, no entry is served until all are up.
-    return len(placement.members) < 3 or all(
+    return all(
         partners & {*verifier_ids, *ended_ids} for partners in _list_partners(placement, node_id) if partners
     )
 

@@ -16,6 +16,8 @@ from recell.formats.errors import RecellError, StorageFullError
 from recell.storage.engine import StorageEngine
 
 PAGE_SIZE = 1024
+# A commit takes two rounds of fsyncs, so one covers up to this many names.
+NAMES_PER_COMMIT = 16 * 1024
 # While the node serves clients, the backfill pauses after each page for this multiple of its duration.
 PAUSE_RATIO = 1.0
 
@@ -91,9 +93,17 @@ class Backfill:
         get_time = asyncio.get_running_loop().time
         errors: list[BlobUnreachableError] = []
         after: ObjectName | None = b""
+        uncommitted_names: list[ObjectName] = []
         while after is not None:
             start_time, request_count = get_time(), self._get_request_count()
-            after = await self._reconcile_page(ScanRequest(version, index, kind, after, PAGE_SIZE), errors)
+            request = ScanRequest(version, index, kind, after, PAGE_SIZE)
+            names, after = await self._reconcile_page(request, errors)
+            uncommitted_names += names
+            if after is None or len(uncommitted_names) >= NAMES_PER_COMMIT:
+                await self._replicator.commit(kind, [index], uncommitted_names)
+                uncommitted_names = []
+            elif names:
+                await self._replicator.sync_replicas(kind, [index])
             if self._get_request_count() != request_count:
                 await asyncio.sleep((get_time() - start_time) * PAUSE_RATIO)
         self._tracker.check_primary([index], version)
@@ -102,8 +112,8 @@ class Backfill:
 
     async def _reconcile_page(
         self, request: ScanRequest, errors: list[BlobUnreachableError]
-    ) -> ObjectName | None:
-        """Reconcile and commit the next names. Return the last one, or None at the end of the partition."""
+    ) -> tuple[list[ObjectName], ObjectName | None]:
+        """Reconcile the next page. Return its differing names, and its last name unless no page follows."""
         index, placement = request.partition_index, self._tracker.placement
         self._tracker.check_primary([index], request.version)
         partition = placement.partitions[index]
@@ -122,5 +132,4 @@ class Backfill:
                 await self._reconciler.reconcile_blobs(names, may_use_reserve=False)
             except BlobUnreachableError as error:
                 errors.append(error)
-        await self._replicator.commit(request.kind, [index], names)
-        return last_name
+        return names, last_name

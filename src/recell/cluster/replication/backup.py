@@ -69,11 +69,13 @@ class Backup:
         server.register(messages.SCAN, self._scan_partition, messages.PEER_ROLES)
 
     async def _receive_batch(self, batch: WriteBatch, peer: Connection) -> WriteReceipt:
-        if batch.kind != StreamKind.EPOCH_CHECKS:
+        if batch.kind == StreamKind.DISK_MARKS:
+            self._marks.record_marks(batch.sender, batch.disk_marks)
+            await self._marks.save_marks()
+        elif batch.kind != StreamKind.EPOCH_CHECKS:
             await self._apply_batch(batch)
             await self._storage.sync()
         await self._require_membership(batch.version)
-        self._marks.record_marks(batch.sender, batch.disk_marks)
         space_error = self._get_space_error(may_use_reserve=False)
         has_reserve = not (space_error and self._get_space_error(may_use_reserve=True))
         found_keys = list(itertools.compress(batch.missed_keys, self._engine.get_records(batch.missed_keys)))

@@ -102,7 +102,6 @@ class DiskGeneration:
                 continue
             value = max(self.durable_value + 1, self._tracker.placement.version << GENERATION_COUNTER_BITS)
             engine.set_metadata(GENERATION_METADATA_NAME, b"%d" % value)
-            self.marks.save_marks()
             self._write_position = engine.write_position
             self._sync_start_time = asyncio.get_running_loop().time()
             try:

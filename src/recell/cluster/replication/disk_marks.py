@@ -7,29 +7,28 @@ import msgspec
 from recell.cluster.placement import NodeId
 from recell.cluster.replication.messages import DiskMark, FinalMark
 from recell.cluster.replication.tracker import PlacementTracker
-from recell.storage.engine import StorageEngine
+from recell.storage.node_storage import AsyncStorage
 
 GENERATION_METADATA_NAME = "generation"
 
-_METADATA_NAME = "partner_marks"
-
 
 class DiskMarks:
-    """A write commits only after each replica has received the marks that the others had after their fsync.
+    """A write commits only after each replica has fsynced the marks that the others had after their fsync.
 
-    The received marks reach the disk later, with this node's next generation. A second fsync for them would
-    double the latency of a write (journal/bugs/old-store-disk-counts-as-current.md).
+    With one round of fsyncs, a copy from before the last write would equal a disk that lost power during it
+    (journal/bugs/old-store-disk-counts-as-current.md).
     """
 
-    def __init__(self, tracker: PlacementTracker, engine: StorageEngine) -> None:
+    def __init__(self, tracker: PlacementTracker, storage: AsyncStorage) -> None:
+        engine = storage.engine
         self.durable_generation = int(engine.get_metadata(GENERATION_METADATA_NAME) or 0)
-        encoded = engine.get_metadata(_METADATA_NAME)
+        encoded = storage.durable_register.durable_value
         self.partner_marks = msgspec.msgpack.decode(encoded, type=dict[NodeId, DiskMark]) if encoded else {}
-        # The nodes that have sent their marks to this process. Its predecessor may not have saved the last.
-        self._observed_ids: set[NodeId] = set()
+        self._sender_ids: set[NodeId] = set()
         self._relayed_marks: dict[tuple[NodeId, NodeId], FinalMark] = {}
         self._tracker = tracker
         self._engine = engine
+        self._register = storage.durable_register
         tracker.callbacks.append(self._update_commit_counting)
 
     @property
@@ -38,24 +37,24 @@ class DiskMarks:
 
     def list_outgoing_marks(self) -> dict[NodeId, DiskMark]:
         """Return the marks for a WriteBatch. Several backups learn each other's from their primary."""
-        relayed_ids = sorted(self._observed_ids) if self._tracker.placement.replica_count > 2 else []
+        relayed_ids = sorted(self._sender_ids) if self._tracker.placement.replica_count > 2 else []
         marks = {node_id: self.partner_marks[node_id] for node_id in relayed_ids}
         return marks | {self._tracker.node_id: self.own_mark}
 
     def record_marks(self, sender_id: NodeId, marks: Mapping[NodeId, DiskMark]) -> None:
-        self._observed_ids.add(sender_id)
+        self._sender_ids.add(sender_id)
         for node_id, mark in marks.items():
             self.partner_marks[node_id] = max(mark, self.partner_marks.get(node_id, mark))
 
-    def save_marks(self) -> None:
-        self._engine.set_metadata(_METADATA_NAME, msgspec.msgpack.encode(self.partner_marks))
+    async def save_marks(self) -> None:
+        await self._register.write(msgspec.msgpack.encode(self.partner_marks))
 
     def list_own_final_marks(self) -> list[FinalMark]:
         """Return the marks of the partners that are down. The adopted map has fenced their further writes."""
         return [
             FinalMark(node_id, self._tracker.node_id, version, self.partner_marks[node_id])
             for node_id, version in self._tracker.placement.down_versions.items()
-            if node_id in self._observed_ids
+            if self._tracker.is_member and node_id in self.partner_marks
         ]
 
     def list_final_marks(self) -> list[FinalMark]:

@@ -36,6 +36,8 @@ class StreamKind(enum.IntEnum):
     BLOBS = 1
     # Carries no writes and causes no fsync. The answer shows whether a later epoch has begun.
     EPOCH_CHECKS = 2
+    # Carries no writes. The backup saves the disk marks of the other replicas.
+    DISK_MARKS = 3
 
 
 class WriteBatch(msgspec.Struct, array_like=True):
@@ -53,7 +55,7 @@ class WriteBatch(msgspec.Struct, array_like=True):
     used_digests: list[Digest] = []
     """Blobs whose last-use time the backup sets."""
     disk_marks: dict[NodeId, DiskMark] = {}
-    """The marks of the other replicas when the batch was sent."""
+    """In the stream of DISK_MARKS, the marks of the other replicas when the batch was sent."""
 
 
 class WriteReceipt(msgspec.Struct, array_like=True):

@@ -245,7 +245,7 @@ class Reconciler:
                 self._tracker.check_primary(group.indexes, group.version)
                 self._replicator.check_free_space(group.indexes, may_use_reserve=may_use_reserve)
                 self._replicator.write_blobs(copies)
-                await self._replicator.commit(StreamKind.BLOBS, group.indexes, copies)
+                await self._replicator.sync_replicas(StreamKind.BLOBS, group.indexes)
                 self.copied_blob_count += len(copies)
                 incomplete -= copies.keys()
         return sorted(incomplete)

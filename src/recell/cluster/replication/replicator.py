@@ -111,6 +111,12 @@ class Replicator:
         """Return whether every replica has fsynced all writes of `names` by this primary."""
         return not self._uncommitted or self._uncommitted.keys().isdisjoint(names)
 
+    async def sync_replicas(self, kind: StreamKind, indexes: Collection[int]) -> None:
+        """The first round of `commit` alone, which bounds the data in flight and commits nothing."""
+        version, batches = self._tracker.placement.version, self._open_batches(kind, indexes)
+        await self._storage.sync()
+        await self._verify_receipts(batches, indexes, version)
+
     async def commit(
         self, kind: StreamKind, indexes: Collection[int], names: Iterable[ObjectName] = ()
     ) -> None:
@@ -123,9 +129,12 @@ class Replicator:
         await self._storage.sync()
         if self._tracker.placement.replica_count > 2:
             await self._verify_receipts(batches, indexes, version)
-        # These carry the disk marks. With one backup, they travel while its fsync is still running.
-        batches += self._open_batches(StreamKind.EPOCH_CHECKS, indexes)
+        # The second round saves the disk marks. A single backup begins it without a round trip.
+        mark_batches = self._open_batches(StreamKind.DISK_MARKS, indexes)
         await self._verify_receipts(batches, indexes, version)
+        if mark_batches:
+            await self._marks.save_marks()
+            await self._verify_receipts(mark_batches, indexes, version)
         uncommitted = self._uncommitted
         for name in names:
             if uncommitted.get(name, write_number + 1) <= write_number:
@@ -194,9 +203,11 @@ class Replicator:
         return stream.open_batch(version)
 
     async def _send_batch(self, node_id: NodeId, batch: WriteBatch) -> WriteReceipt:
-        batch.disk_marks = self._marks.list_outgoing_marks()
+        if batch.kind == StreamKind.DISK_MARKS:
+            batch.disk_marks = self._marks.list_outgoing_marks()
         receipt = await self._peers.call(node_id, WRITE, batch, is_bulk=batch.kind == StreamKind.BLOBS)
-        self._marks.record_marks(node_id, {node_id: receipt.disk_mark})
+        if batch.kind in (StreamKind.RECORDS, StreamKind.BLOBS):
+            self._marks.record_marks(node_id, {node_id: receipt.disk_mark})
         if receipt.space_error:
             self._full_backups[node_id] = receipt
         else:

@@ -11,7 +11,12 @@ from recell.cluster.store_messages import BLOB_BATCH_BYTES, NotPrimaryError
 from recell.formats.errors import RecellError, StorageFullError
 
 # The number of unacknowledged batches. Further writes accumulate in the next batch.
-WINDOW_SIZES = {StreamKind.RECORDS: 2, StreamKind.BLOBS: 8, StreamKind.EPOCH_CHECKS: 2}
+WINDOW_SIZES = {
+    StreamKind.RECORDS: 2,
+    StreamKind.BLOBS: 8,
+    StreamKind.EPOCH_CHECKS: 2,
+    StreamKind.DISK_MARKS: 2,
+}
 
 _RETRY_DELAY = 0.05
 

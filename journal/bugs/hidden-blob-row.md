@@ -1,0 +1,50 @@
+# A blob that one node had lost silently read as absent
+
+**Found by** a test of balanced reads, which failed once slow nodes were evicted. **Fixed.**
+
+**How it showed.** A backup lacked a blob without knowing it, and its primary was slow. The primary was evicted, the backup replaced it, and the
+read was a miss although a running machine had the blob.
+
+**What was at stake.** The promises allow a miss, which means recompute, but not for content on an unreachable node. Recomputing gives nondeterministic
+work a second result, and an imported checkpoint or a `put` value may have no recipe. The intact node keeps the blobs of its target partitions and merges
+them when it returns, so the miss lasted as long as its absence.
+
+**Cause.** A node notices a damaged blob, a truncated pack, a damaged row and a lost log group. That leaves an [outdated index page](stale-index-page.md),
+which only a start detected, and an [old copy of the disk](old-store-disk-counts-as-current.md). Until then the partner was the only check.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| A miss waits until every target replica has answered | Rejected by reasoning. Misses are ordinary: every upload begins with one, and so does every read of an attached bundle. They would all stop while one node is down. |
+| Walk the index at each miss | Tried earlier: 0.27 to 0.30 s for each miss among 500,000 rows. |
+| Walk the index once when a partner fails | Not built. It misses a page that reverts afterwards. |
+| Checksums of key ranges in memory | Built. It needs no partner, so it also covers a node that is down. |
+| Ask an evicted partner before a miss | Built. It covers any cause of the loss, while that partner runs. |
+
+**Range checksums.** The walk at the start fills an array with the XOR of the rows' CRCs, for each of 2^20 ranges of each key space, and each transaction updates it.
+A checked miss and every scan compare their ranges with it. A difference is handled like any damage of the index: the node exits, requests are unavailable or
+go to the partner, and the next start rebuilds the index. Scans are checked because a backfill would otherwise pass the gap on to the new replica, and
+compaction would remove the hidden blob's pack. Index entries get the same check.
+
+The commit runs on another thread, so the array cannot change in it. A reader applies the staged rows once its own transaction id shows the commit.
+A false alarm would be expensive, since it rebuilds the index, so a randomized test mixes reads with open transactions, failed commits and shrinking.
+
+**The evicted partner.** Only reads ask it. It has missed the deletions of GC and is no replica, so a confirmation must not count its copy.
+A partner that fails its probes is not asked; the first miss after its silent failure can wait 10 s.
+
+## Cost
+
+CPU time for an index of 500,000 rows, on a shared machine, in three alternating runs. The last column is one run, after the scan's generators were merged into one loop.
+
+| Operation | Before | First version | Final |
+| --- | --- | --- | --- |
+| Write all rows | 1.07 to 1.19 s | 1.49 to 1.74 s | 1.44 s |
+| The walk at the start | 0.21 to 0.25 s | 0.52 to 0.65 s | 0.49 s |
+| Scan all rows | 0.28 to 0.32 s | 0.87 to 1.11 s | 0.57 s |
+| One checked miss | 3.7 to 4.2 µs | 7.2 to 11.1 µs | 7.0 µs |
+
+Hits, and the provisional lookups of a map, cost nothing more. Each key space in use takes up to 4 MiB. A miss reads one more row for each million rows
+of its key space (extrapolated). While a node is evicted, a read that misses waits for its answer.
+
+**Tests.** `test_blob_that_an_outdated_page_hides_is_unavailable_and_returns`, `test_intact_index_matches_its_range_checksums` and `test_balanced_reads.py`.

@@ -1,6 +1,7 @@
 # A store node's old disk counted as current after a coordinator outage
 
-**Found by** the independent test of the cluster under faults. The manual admitted a window of one second.
+**Found by** the independent test of the cluster under faults. The manual admitted a window of one second. **Fixed**, in the end by [disk marks](#disk-marks).
+The sections are in the order of the attempts.
 
 **How it showed.** Results were saved while etcd was down. After a power loss, one replica started from a copy of its disk that was
 10 s older, and the other stayed down. Saved tasks ran again and returned other values.
@@ -21,7 +22,7 @@ three gaps, which the simulation shows:
 - A node whose partner died hours ago, during a recovery that is still running, would wait after a plain restart. The placement map now records
   the version at which each member went down. A disk whose counter has that version has every write of the set, and does not wait.
 
-**Still open.** The old disk joins beside its partner, and the partner fails before the recovery has compared them. Keeping the set
+**What remained.** The old disk joins beside its partner, and the partner fails before the recovery has compared them. Keeping the set
 `{partner}` in `history` until the recovery ends would close that. But restarting one node and then stopping another would then block
 partitions, although only one node is ever down, so it was not built.
 
@@ -32,8 +33,8 @@ effect on throughput was not measured. Of three or more nodes, one that restarts
 
 After a power loss that destroys a machine, an administrator must remove it. The same holds if two partners crash in turn, and only the first returns.
 
-**Status of the open case.** `test_old_disk_does_not_serve_if_its_partner_fails_before_the_recovery_ends` and
-`test_old_disk_does_not_replace_a_slow_partner` are expected to fail.
+**Tests of the remaining case.** `test_old_disk_does_not_serve_if_its_partner_fails_before_the_recovery_ends` and
+`test_old_disk_does_not_replace_a_slow_partner`.
 
 ## Waiting for the partner: built, measured and not adopted
 
@@ -70,3 +71,40 @@ a single dead partner or broken link stops partitions until then.
 
 **Not built.** A marker of a clean shutdown would limit the cost to crashes. Letting a full node be read as a source would remove the revision's exception.
 For the broken link, the controller could leave out the restarted node instead of its partner, unless both restarted.
+
+## Disk marks
+
+Both patches distrusted every restarted node, so every restart paid. The mistake was our claim that no counter can reveal the copy. It holds only for a counter that
+is recorded after the write is confirmed. If the partner learns first how far the disk has got, a crash and a copy differ: a crash never takes a disk below a
+value that it reported after an fsync.
+
+**Design.** A disk's mark is its generation and the number of log groups that it has written as a member. A backup's receipt carries its mark. After its own fsync the
+primary sends its mark, and with several backups also theirs. Each replica fsyncs the marks, and only then is the write confirmed. Heartbeats report them.
+A node that returns below a mark has lost its disk: it leaves `history` and is refilled, so its partner is needed and cannot be evicted. Any other restart costs no availability.
+This recognizes snapshots of a block device as well as copies of files.
+
+- Groups count only while the node is a member. Otherwise an old copy could reach the mark by restarting a few times.
+- A restarted node is admitted on its partner's second heartbeat, since the first may have been delayed and predate the last write.
+- A partner that has adopted the map in which a node is down passes that node's final mark to its four witnesses. The node can then return although the partner has died too,
+  which two interleaving tests needed an administrator for. If that message is lost, the node waits as before.
+- Clusters of two nodes were exempt from waiting. A copy could there fill a third node that was added, so the exemption is gone.
+
+| Option | Median publish | Outcome |
+| --- | --- | --- |
+| No marks | 1.59, 1.65 ms | Loses writes |
+| Marks in memory, saved with the next generation (17779a7e) | 1.83, 1.82 ms | Loses writes if both replicas crash within a second of the write, and the partner fails again during the recovery |
+| Marks in the log before the confirmation | 2.71, 2.64 ms | Loses nothing. A lone write takes two blocks of the log instead of one, and `test_eviction_fills_no_disk` filled its disks. Never committed. |
+| Marks in a file that is overwritten in place (chosen) | REGISTER_LATENCY | Loses nothing, and takes no space |
+
+These are single writes to three real store nodes on one shared machine (`python -m benchmarks.store_throughput --latency`, two alternating runs of the first three rows).
+THROUGHPUT
+
+**Why the second round of fsyncs is necessary.** Suppose that a write is confirmed after one round, in which both replicas fsync at once, and power fails. A copy of A from before the write,
+beside B's disk, is then exactly the pair of disks that a power loss during A's fsync leaves. In the first case A must not count without B. In the second it must, or every power loss makes partitions depend on B,
+as in the patches above. Evidence that A's fsync ended can only be written after it. One copy, as in the embedded cluster, has no second round.
+The backfill runs it once for 16,384 names instead of once for each page.
+
+**Rejected by reasoning.** Inode numbers and birth times miss a snapshot of the device, and accuse a directory that was moved to a larger disk. A witness file outside the data directory
+is restored with the machine's image. Clients cannot be asked: they may have exited.
+
+**Not removed.** The announced generations now add little, but they still recognize an old disk of a node that has no partner, or whose partner's marks are damaged.

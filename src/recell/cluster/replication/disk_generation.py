@@ -81,7 +81,7 @@ class DiskGeneration:
         delivered = None
         while True:
             await self._tracker.changed.wait(_ANNOUNCEMENT_INTERVAL)
-            final_marks = self.marks.list_own_final_marks()
+            final_marks = self.marks.own_final_marks
             placement, node_id, value = self._tracker.placement, self._tracker.node_id, self.durable_value
             for witness in list_witnesses(placement, node_id)[witness_index : witness_index + 1]:
                 announcement = (placement.members[witness].boot_id, value, final_marks)

@@ -24,12 +24,14 @@ class DiskMarks:
         self.durable_generation = int(engine.get_metadata(GENERATION_METADATA_NAME) or 0)
         encoded = storage.durable_register.durable_value
         self.partner_marks = msgspec.msgpack.decode(encoded, type=dict[NodeId, DiskMark]) if encoded else {}
+        self.own_final_marks: list[FinalMark] = []
+        """The marks of the partners that are down. The adopted map has fenced their further writes."""
         self._sender_ids: set[NodeId] = set()
         self._relayed_marks: dict[tuple[NodeId, NodeId], FinalMark] = {}
         self._tracker = tracker
         self._engine = engine
         self._register = storage.durable_register
-        tracker.callbacks.append(self._update_commit_counting)
+        tracker.callbacks.append(self._apply_placement)
 
     @property
     def own_mark(self) -> DiskMark:
@@ -49,21 +51,21 @@ class DiskMarks:
     async def save_marks(self) -> None:
         await self._register.write(msgspec.msgpack.encode(self.partner_marks))
 
-    def list_own_final_marks(self) -> list[FinalMark]:
-        """Return the marks of the partners that are down. The adopted map has fenced their further writes."""
-        return [
-            FinalMark(node_id, self._tracker.node_id, version, self.partner_marks[node_id])
-            for node_id, version in self._tracker.placement.down_versions.items()
-            if self._tracker.is_member and node_id in self.partner_marks
-        ]
-
     def list_final_marks(self) -> list[FinalMark]:
-        return [*self.list_own_final_marks(), *self._relayed_marks.values()]
+        return [*self.own_final_marks, *self._relayed_marks.values()]
 
     def record_final_marks(self, final_marks: list[FinalMark]) -> None:
         """Keep another node's `final_marks`, which must outlast that node."""
         self._relayed_marks.update(((item.node_id, item.partner_id), item) for item in final_marks)
 
-    def _update_commit_counting(self) -> None:
+    def _apply_placement(self) -> None:
+        own_id, placement = self._tracker.node_id, self._tracker.placement
         # An old copy that waits to join writes too, and must not thereby reach the mark that it lacks.
         self._engine.is_counting_commits = self._tracker.is_member
+        partitions = placement.partitions if self._tracker.is_member and placement.down_versions else []
+        partner_ids = {node for item in partitions if own_id in item.holders for node in item.holders}
+        self.own_final_marks = [
+            FinalMark(node_id, own_id, version, self.partner_marks.get(node_id, (0, 0)))
+            for node_id, version in placement.down_versions.items()
+            if node_id in partner_ids - {own_id}
+        ]

@@ -106,7 +106,11 @@ class LmdbIndex:
             values = list(map(transaction.get, keys))
             if checks_misses and None in values:
                 cursor = transaction.cursor()
-                for key in itertools.compress(keys, map(operator.not_, values)):
+                missed_keys: Iterable[bytes] = itertools.compress(keys, map(operator.not_, values))
+                if self._checksums is not None:
+                    self._apply_staged_checksums(transaction.id())
+                    missed_keys = filter(self._checksums.is_range_occupied, missed_keys)
+                for key in missed_keys:
                     _verify_gap(cursor, key, key + b"\0")
                     self._verify_ranges(transaction, cursor, key, key)
         return [

@@ -46,6 +46,11 @@ class RangeChecksums:
         for range_number, crc in rows:
             self._get_space(range_number)[range_number % _RANGES_PER_SPACE] ^= crc
 
+    def is_range_occupied(self, key: bytes) -> bool:
+        """Return whether the range of `key` has any row. Otherwise no damage can hide one."""
+        range_number = get_range_number(key)
+        return self._get_space(range_number)[range_number % _RANGES_PER_SPACE] != 0
+
     def has_rows(self, ranges: range, rows: Iterable[tuple[bytes, bytes]]) -> bool:
         """Return whether the sorted `rows` begin with exactly the rows of `ranges`, of one key space."""
         offset = ranges.start % _RANGES_PER_SPACE

@@ -35,15 +35,16 @@ A partner that fails its probes is not asked; the first miss after its silent fa
 
 ## Cost
 
-CPU time for an index of 500,000 rows, on a shared machine, in three alternating runs. The last column is one run, after the scan's generators were merged into one loop.
+CPU time for an index of 500,000 rows, on a shared machine, in three alternating runs. The last column has two runs, after the scan's generators were merged into one loop.
 
 | Operation | Before | First version | Final |
 | --- | --- | --- | --- |
-| Write all rows | 1.07 to 1.19 s | 1.49 to 1.74 s | 1.44 s |
-| The walk at the start | 0.21 to 0.25 s | 0.52 to 0.65 s | 0.49 s |
-| Scan all rows | 0.28 to 0.32 s | 0.87 to 1.11 s | 0.57 s |
-| One checked miss | 3.7 to 4.2 µs | 7.2 to 11.1 µs | 7.0 µs |
+| Write all rows | 1.07 to 1.19 s | 1.49 to 1.74 s | 1.44, 1.99 s |
+| The walk at the start | 0.21 to 0.25 s | 0.52 to 0.65 s | 0.49, 0.55 s |
+| Scan all rows | 0.28 to 0.32 s | 0.87 to 1.11 s | 0.57, 0.84 s |
+| One checked miss | 3.7 to 4.2 µs | 7.2 to 11.1 µs | 7.0 µs; 5.4 µs once empty ranges were skipped |
 
+A miss in a range without rows reads nothing. Before that shortcut, publishing into an empty store took 12 µs of CPU for each entry instead of 9; with it, 9.4 to 10.2 against 8.8 to 9.9.
 Hits, and the provisional lookups of a map, cost nothing more. Each key space in use takes up to 4 MiB. A miss reads one more row for each million rows
 of its key space (extrapolated). While a node is evicted, a read that misses waits for its answer.
 

@@ -94,10 +94,11 @@ This recognizes snapshots of a block device as well as copies of files.
 | No marks | 1.59, 1.65 ms | Loses writes |
 | Marks in memory, saved with the next generation (17779a7e) | 1.83, 1.82 ms | Loses writes if both replicas crash within a second of the write, and the partner fails again during the recovery |
 | Marks in the log before the confirmation | 2.71, 2.64 ms | Loses nothing. A lone write takes two blocks of the log instead of one, and `test_eviction_fills_no_disk` filled its disks. Never committed. |
-| Marks in a file that is overwritten in place (chosen) | REGISTER_LATENCY | Loses nothing, and takes no space |
+| Marks in a file that is overwritten in place (chosen) | 2.54, 2.41 ms | Loses nothing, and takes no space |
 
 These are single writes to three real store nodes on one shared machine (`python -m benchmarks.store_throughput --latency`, two alternating runs of the first three rows).
-THROUGHPUT
+The last row alternated with runs without marks of 1.90 and 1.65 ms. Publishing 160,000 entries in batches gave 215,000 and 195,000 a second against 252,000 and 168,000,
+which is within the noise; that includes the [range checksums](hidden-blob-row.md).
 
 **Why the second round of fsyncs is necessary.** Suppose that a write is confirmed after one round, in which both replicas fsync at once, and power fails. A copy of A from before the write,
 beside B's disk, is then exactly the pair of disks that a power loss during A's fsync leaves. In the first case A must not count without B. In the second it must, or every power loss makes partitions depend on B,

@@ -6,6 +6,7 @@ from unittest import mock
 
 import pytest
 
+from recell.fingerprint.addresses import HAS_VERSION_TAGS
 from recell.notebook.cell_index import create_unindexed_cell
 from recell.notebook.cell_sequence import Step
 from recell.notebook.cell_source import CellSource
@@ -79,6 +80,7 @@ def test_walk_is_linear_after_a_cell_has_run_out_of_order(saved_count):
     assert 0 < select_execution.call_count <= len(steps)
 
 
+@pytest.mark.skipif(not HAS_VERSION_TAGS, reason="without version tags, the log always gives up")
 def test_write_log_lists_every_rebound_name_in_order_or_gives_up():
     generator, values, complete_count = random.Random(0), {}, 0
     log = WriteLog(values)

@@ -56,3 +56,5 @@ A second independent test compared four notebooks with plain Python. Two printed
   The running cell's close now counts only if one of the variables that it read has the file open. The price, by reasoning: a cell that closes
   two datasets of one file, rewrites it and reads it in tasks goes back again.
 - A closed dataset was read again, which reopens its file in plain Python, and the file was replaced afterwards. This is open: no record says that a read reopened it.
+  Ignoring a close once a later cell used the dataset and read the opened version fixed that case. It was dropped, because close, read, close, replace
+  then failed with `DatasetVersionError`. Recording second closes by path did not repair that, and the cause was not found.

@@ -22,4 +22,11 @@ The first version made a cell volatile that only called Click's `get_text_stream
 - A second execution would find the input consumed, so a run stops instead of going back over such a cell. If it needs a new process, it also stops
   for such a cell above the target.
 - Each line read passes through a Python function. That was not timed.
-- A subprocess or native code that reads the inherited descriptor is still not observed, and has an expected failure.
+
+## Subprocesses and native code
+
+`StandardInputWatch` checks after each statement whether bytes were consumed. The subclasses still cover Python's buffer. A file shows it by its offset,
+which subprocesses share. A pipe shows it by inotify's `IN_ACCESS`, which unlike a byte count does not race with the writer. `!true` keeps its reuse. It was not timed.
+
+Open, with an expected failure: a read of empty input consumes nothing, so that cell is restored when text is piped in later. Terminals, sockets and libc's
+buffer are not covered either (by reasoning). Whether input is present could become an observation of cells that start programs; that was not built.

@@ -577,6 +577,20 @@ for column in columns:
     assert project.run_python("-c", PRINT_TOTALS + reader).stdout.split() == ["refused", "2"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the opens of user functions are not checked")
+def test_unread_file_that_only_a_user_function_opens_is_checked(project):
+    project.write_file("count.txt", "1")
+    project.run(["import dask", "count = dask.delayed(lambda: open('count.txt').read())()"])
+    project.write_file("count.txt", "7")
+    reader = f"""
+try:
+    print(recell.load_checkpoint({project.name!r})['count'].compute(scheduler='sync'))
+except InputChangedError:
+    print('refused')
+"""
+    assert project.run_python("-c", PRINT_TOTALS + reader).stdout.split() == ["refused"]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its times and size are those of a `cp -a`")
 def test_unread_partition_that_an_older_file_replaced_is_refused(project):
     for name, value in [("parts/a", 1), ("parts/b", 1), ("backup", 7)]:

@@ -239,9 +239,34 @@ def test_cells_that_leave_standard_input_unread_are_restored(project):
             assert run.list_statuses() == [status] * len(cells)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="native reads of descriptor 0 are not observed")
-def test_program_that_inherits_standard_input_gets_new_input(project):
-    for text in ("first", "second"):
+@pytest.mark.parametrize("redirection", ['exec "$@" <"$0"', 'cat "$0" | "$@"'])
+@pytest.mark.parametrize(
+    "source",
+    [
+        "import subprocess\nsubprocess.run(['cat']);",
+        "import ctypes\nprint(chr(ctypes.CDLL(None).getchar()), end='')",
+    ],
+)
+def test_only_the_cell_whose_native_code_reads_standard_input_executes(project, redirection, source):
+    path = project.log_directory / "input.txt"
+    for text, status in [("a", "executed"), ("b", "restored")]:
+        path.write_text(text)
+        with start_run(project, ["!true", source, "!true again"], ["sh", "-c", redirection, path]) as run:
+            assert run.process.communicate(timeout=60)[0] == text
+            assert run.list_statuses() == [status, "executed", status]
+
+
+@pytest.mark.parametrize(
+    "first_text",
+    [
+        "first",
+        pytest.param(
+            "", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no byte was consumed")
+        ),
+    ],
+)
+def test_program_that_inherits_standard_input_gets_new_input(project, first_text):
+    for text in (first_text, "second"):
         with start_run(
             project, ["import subprocess\nsubprocess.run(['cat']);"], stdin=subprocess.PIPE
         ) as run:

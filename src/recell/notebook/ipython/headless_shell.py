@@ -14,7 +14,7 @@ from IPython.core.displaypub import DisplayPublisher
 from traitlets.config import Config
 
 from recell.fingerprint.shell_streams import shell_streams
-from recell.notebook.ipython.standard_input import observe_standard_input
+from recell.notebook.ipython.standard_input import StandardInputWatch, observe_standard_input
 from recell.notebook.ipython.tracked_shell import TrackedShell
 from recell.notebook.outputs import convert_to_json
 from recell.notebook.spools import Spool
@@ -49,7 +49,14 @@ class HeadlessShell(TrackedShell):
             _CapturedStream(self, "stderr", 2, spools[1]),
         ]
         shell_streams.update((stream.name, stream) for stream in self._streams)
+        self._standard_input_watch = StandardInputWatch()
         super().__init__(**options)
+
+    async def run_code(self, *arguments: Any, **options: Any) -> Any:
+        try:
+            return await super().run_code(*arguments, **options)
+        finally:
+            self._standard_input_watch.record_reads()
 
     @contextlib.contextmanager
     def capture_streams(self) -> Iterator[None]:

@@ -3,10 +3,14 @@
 The input is consumed, so the reason has the kind that keeps a run from rolling back over the cell.
 """
 
+import contextlib
 import io
+import os
+import stat
 import sys
 from typing import Any
 
+from recell.formats.system_calls import check_result, libc
 from recell.formats.volatility import VolatileKind
 from recell.libraries.patching import Function
 from recell.tracing.hooks.audit_events import set_audit_handler
@@ -14,6 +18,32 @@ from recell.tracing.hooks.patching import wrap_function
 from recell.tracing.scope import mark_volatile
 
 _STANDARD_INPUT_FILES = frozenset({0, "/dev/stdin", "/dev/fd/0", "/proc/self/fd/0"})
+_IN_ACCESS = 0x1
+
+
+class StandardInputWatch:
+    """Detects that native code or any process consumed bytes of a redirected file or a pipe."""
+
+    def __init__(self) -> None:
+        self._offset: int | None = None
+        self._inotify_descriptor: int | None = None
+        mode = os.fstat(0).st_mode
+        if stat.S_ISREG(mode):
+            self._offset = os.lseek(0, 0, os.SEEK_CUR)
+        elif stat.S_ISFIFO(mode):
+            with contextlib.suppress(AttributeError, OSError):  # No inotify, or no instance is left.
+                self._inotify_descriptor = check_result(libc.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC))
+                libc.inotify_add_watch(self._inotify_descriptor, b"/proc/self/fd/0", _IN_ACCESS)
+
+    def record_reads(self) -> None:
+        """Make the work in progress volatile if bytes were consumed since the previous call."""
+        with contextlib.suppress(OSError):  # No event is queued, or the cell closed the descriptor.
+            if self._inotify_descriptor is not None:
+                os.read(self._inotify_descriptor, 4096)  # Equal events are merged, so one read drains them.
+                _record_access()
+            elif self._offset is not None and (offset := os.lseek(0, 0, os.SEEK_CUR)) != self._offset:
+                self._offset = offset
+                _record_access()
 
 
 def observe_standard_input() -> None:

@@ -32,5 +32,20 @@ whether the file says `today` or `2000-01-01`. An entry has no time of its own e
 | Change both versions | Chosen. |
 
 Checkpoints open as before, and the saved Dask blocks of their arrays are found through the checkpoint, not by fingerprint. Saved digests of input files stay valid. A replay under `--from-cell`
-executes its tasks again and compares their results, as for 0.2.0. A partner who lacks the inputs of a 0.3.0 bundle needs `--from-cell`, or a new export.
+executes its tasks again and compares their results, as for 0.2.0.
 With real bundles of 0.3.0 and no inputs, `--from-cell` worked for a lazy array and a persisted dataframe. It failed for a lazy `read_csv` dataframe, naming the file, where 0.3.0 had reused the tasks.
+
+## Partners who cannot recompute
+
+An independent test took up that failure. At a partner without the inputs, "execute once more" means that the bundle no longer runs.
+The guess above that the encoding of functions had changed was wrong: only the versions in the hash differ, so the old fingerprint costs one more hash.
+
+| Option | Outcome |
+| --- | --- |
+| Use all entries of such an import | Not built. A cell that prints today's date would stay stale although it can execute. |
+| Publish the old entries under the new fingerprints | Not built. Library versions were in the old fingerprint and are observations now, so a copied entry would depend on none. |
+| After a miss, use an old entry that holds only through an assumed input, or whose argument the store lacks | Chosen. |
+
+The rule is applied at each lookup, so the work executes once its inputs arrive. With real bundles of 0.3.0 and no inputs, three notebooks (a lazy `read_csv` dataframe,
+two chained maps, a lazy netCDF dataset) gave 0.3.0's outputs unedited and after two edits, with and without `--from-cell`. In the first run, 3 of 5, 4 of 6 and 4 of 6 cells executed,
+against 2 under 0.3.0. Under an import with assumed inputs, each miss costs one more lookup; I did not time it.

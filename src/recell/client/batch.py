@@ -30,12 +30,14 @@ class TaskDefinition(msgspec.Struct, frozen=True):
     """A function with its options. `identity` covers all of a fingerprint except the arguments.
 
     `worker_versions` select the workers, besides the group's `environment`. They are no part of `identity`.
+    `legacy_identity` is the one that release 0.3.0 computed. It is set only under an import.
     """
 
     identity: Digest
     group: TaskGroup
     components: dict[str, Digest]
     worker_versions: dict[str, str] = {}
+    legacy_identity: Digest = b""
 
 
 class Batch(ResultColumn):
@@ -44,6 +46,7 @@ class Batch(ResultColumn):
     `is_logged` means that a TaskLog has the batch, and that its owner reports the failures.
     `written_files` are those of that log. `subtrees` are the task trees of the calls that submitted tasks.
     `withdrawn_indices` are calls that the submitter then made itself.
+    `legacy_indices` are calls that were offered an imported result of 0.3.0.
     With `samples`, equal calls that draw unseeded random numbers do not share a result.
     """
 
@@ -85,6 +88,7 @@ class Batch(ResultColumn):
         self.volatile_reasons: dict[int, list[VolatileReason]] = {}
         self.updated_files: list[UpdatedFile] = []
         self.withdrawn_indices: set[int] = set()
+        self.legacy_indices: set[int] = set()
         self.retry_counts: dict[int, int] = collections.defaultdict(int)
         self._group: TaskGroup | None = None
         self._prefix = b""
@@ -93,6 +97,10 @@ class Batch(ResultColumn):
         if self.on_results and indices:
             self.on_results(indices, results)
         super().set_results(indices, results)
+
+    @property
+    def has_legacy_fingerprints(self) -> bool:
+        return bool(self.namespace and self.definition.legacy_identity)
 
     def has_run_program(self) -> bool:
         return any(item.kind is ObservationKind.PROGRAM for item in self.observations.copy())
@@ -112,7 +120,7 @@ class Batch(ResultColumn):
                 group = msgspec.structs.replace(group, environment=versions | group.environment)
             if self.force_id:
                 group = msgspec.structs.replace(group, force_id=self.force_id)
-            self._prefix = hash_parts(self.definition.identity, msgspec.msgpack.encode(keywords))
+            self._prefix = _hash_prefix(self.definition.identity, keywords)
             self._group = group
         return self._group
 
@@ -134,14 +142,25 @@ class Batch(ResultColumn):
 
     def compute_fingerprints(self, indices: Sequence[int]) -> list[Digest]:
         self.get_group()
-        columns = [_resolve_column(column, indices, is_for_identity=True) for column in self.arguments]
-        rows = map(msgspec.msgpack.Encoder().encode, _iterate_rows(columns, len(indices)))
-        fingerprints = list(map(blake3.digest, map(blake3, map(self._prefix.__add__, rows))))
-        if self.samples and self.samples.has_samples:
-            fingerprints = list(map(self.samples.add_rank, indices, fingerprints))
+        fingerprints = self._hash_calls(self._prefix, indices)
         for index, fingerprint in zip(indices, fingerprints, strict=True):
             self.fingerprints[index] = fingerprint
         return fingerprints
+
+    def compute_legacy_fingerprints(self, indices: Sequence[int]) -> list[Digest]:
+        return self._hash_calls(_hash_prefix(self.definition.legacy_identity, self.get_keywords()), indices)
+
+    def _hash_calls(self, prefix: Digest, indices: Sequence[int]) -> list[Digest]:
+        columns = [_resolve_column(column, indices, is_for_identity=True) for column in self.arguments]
+        rows = map(msgspec.msgpack.Encoder().encode, _iterate_rows(columns, len(indices)))
+        fingerprints = list(map(blake3.digest, map(blake3, map(prefix.__add__, rows))))
+        if self.samples and self.samples.has_samples:
+            fingerprints = list(map(self.samples.add_rank, indices, fingerprints))
+        return fingerprints
+
+
+def _hash_prefix(identity: Digest, keywords: dict[str, Argument]) -> Digest:
+    return hash_parts(identity, msgspec.msgpack.encode(keywords))
 
 
 def are_contents(arguments: Iterable[CapturedArgument]) -> bool:

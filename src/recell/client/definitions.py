@@ -105,10 +105,13 @@ class DefinitionCache:
             library_settings=snapshot.settings,
             needs_fresh_imports=not all(map(is_session_variable, snapshot.assigned_variables)),
         )
-        identity = hash_parts(snapshot.identity, task.version.encode(), hash_settings(view))
+        options = (task.version.encode(), hash_settings(view))
+        identity, legacy_identity = hash_parts(snapshot.identity, *options), b""
         with suspend_tracing():
             worker_versions = get_worker_environment(snapshot.modules)
-        definition = TaskDefinition(identity, group, snapshot.components, worker_versions)
+            if self._file_view.assumptions and group.cache:
+                legacy_identity = hash_parts(snapshot.compute_legacy_identity(), *options)
+        definition = TaskDefinition(identity, group, snapshot.components, worker_versions, legacy_identity)
         captured = CapturedDefinition(definition, capture.trees, snapshot, settings)
         self._definitions[task.name] = captured
         return captured

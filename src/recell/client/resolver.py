@@ -14,6 +14,7 @@ from recell.client.batch_workers import BatchWorkers
 from recell.client.definitions import DefinitionCache
 from recell.client.failures import DeferredFailure, InputMismatchError, TaskError, add_argument_reprs
 from recell.client.file_view import FileView
+from recell.client.legacy_results import find_legacy_candidates
 from recell.client.lineage import Lineage
 from recell.client.lost_results import flag_entries
 from recell.client.matching import Candidate, match_candidates
@@ -159,7 +160,28 @@ class Resolver:
         self._start_matching()
         await self._enqueue_misses(misses)
 
+    async def _offer_legacy_results(
+        self, batch: Batch, indices: list[int], lacks_arguments: bool = False
+    ) -> list[int]:
+        """Match imported results of 0.3.0 with the calls that cannot execute. Return the other `indices`."""
+        batch.compute_fingerprints([index for index in indices if index in batch.legacy_indices])
+        new_indices = [index for index in indices if index not in batch.legacy_indices]
+        if not new_indices or batch.discard_results:
+            return indices
+        candidates = await asyncio.wrap_future(
+            self._matching_thread.submit(
+                find_legacy_candidates, batch, new_indices, self._file_view, lacks_arguments
+            )
+        )
+        self._candidates += candidates
+        self._start_matching()
+        offered_indices = {candidate.index for candidate in candidates}
+        return [index for index in indices if index not in offered_indices]
+
     async def _enqueue_misses(self, misses: Misses) -> None:
+        for batch in [batch for batch in misses if batch.has_legacy_fingerprints]:
+            indices = await self._offer_legacy_results(batch, list(misses[batch]))
+            misses[batch] = {index: misses[batch][index] for index in indices}
         if new_batches := [batch for batch in misses if batch.upload is None]:
             upload = asyncio.create_task(self._upload_arguments(new_batches))
             for batch in new_batches:
@@ -308,6 +330,10 @@ class Resolver:
         self._start_matching()
 
     async def _recover_inputs(self, batch: Batch, indices: list[int], error: ContentMissingError) -> None:
+        if batch.has_legacy_fingerprints and not (
+            indices := await self._offer_legacy_results(batch, indices, lacks_arguments=True)
+        ):
+            return
         self._definitions.clear()  # The next submit uploads its function again.
         if not all([_count_retry(batch, index) for index in indices]):  # noqa: C419
             raise error

@@ -85,6 +85,11 @@ def get_direct_environment(module_names: Iterable[str]) -> dict[str, str]:
     return dict(_compute_environment(frozenset(map(get_package, module_names)), follows_requirements=False))
 
 
+def get_declared_environment(module_names: Iterable[str]) -> dict[str, str]:
+    """As `get_environment`, with the incidental requirements."""
+    return _collect_versions(module_names, _read_declared_requirements)
+
+
 def get_worker_environment(module_names: Iterable[str]) -> dict[str, str]:
     """As `get_environment`, without the requirements that a library has not imported in this process."""
     return select_environment(
@@ -96,6 +101,14 @@ def select_environment(
     module_names: Iterable[str], is_selected: Callable[[str, str], bool]
 ) -> dict[str, str]:
     """As `get_environment`, with the requirements for which `is_selected(distribution, requirement)`."""
+    return _collect_versions(
+        module_names, lambda name: [item for item in _read_requirements(name) if is_selected(name, item)]
+    )
+
+
+def _collect_versions(
+    module_names: Iterable[str], list_requirements: Callable[[str], list[str]]
+) -> dict[str, str]:
     packages = set(map(get_package, module_names)) - _UNVERSIONED_PACKAGES
     pending = [name for package in packages - sys.stdlib_module_names for name in get_providers(package)]
     roots = [name for package, name in STANDARD_LIBRARY_PACKAGES.items() if package in packages]
@@ -105,7 +118,7 @@ def select_environment(
         if name not in names:
             names.add(name)
             names.update(find_native_packages(name))
-            pending += [item for item in _read_requirements(name) if is_selected(name, item)]
+            pending += list_requirements(name)
     return {name: str(get_version(name)) for name in sorted(names)}
 
 
@@ -323,6 +336,7 @@ def refresh_environment() -> None:
     get_providers.cache_clear()
     get_packages.cache_clear()
     _compute_environment.cache_clear()
+    _read_declared_requirements.cache_clear()
     _read_requirements.cache_clear()
     _read_entry_points.cache_clear()
     join_distribution_names.cache_clear()
@@ -363,22 +377,24 @@ def find_native_packages(distribution_name: str) -> list[str]:
 
 
 @functools.cache
-def _read_requirements(distribution_name: str) -> list[str]:
-    """Return the installed distributions that `distribution_name` requires, except incidental ones.
-
-    Extras are left out.
-    """
+def _read_declared_requirements(distribution_name: str) -> list[str]:
+    """Return the installed distributions that `distribution_name` requires without extras."""
     distributions = _scan_distributions()
     distribution = distributions.get(distribution_name)
     metadata = _read_metadata(distribution, "METADATA") if distribution else ""
-    names = (
+    return [
         normalize_name(name)
         for name, marker in parse_requirements(metadata)
         if normalize_name(name) in distributions and name != "recell" and evaluate_marker(marker)
-    )
+    ]
+
+
+@functools.cache
+def _read_requirements(distribution_name: str) -> list[str]:
+    """As `_read_declared_requirements`, without the incidental ones."""
     return [
         name
-        for name in names
+        for name in _read_declared_requirements(distribution_name)
         if not any(
             is_incidental_import(*pair)
             for pair in itertools.product(get_packages(distribution_name), get_packages(name))

@@ -19,7 +19,12 @@ from recell.fingerprint.custom_serializers import get_custom_serializers, instal
 from recell.fingerprint.definitions import clear_definitions
 from recell.fingerprint.edited_packages import hash_environment_edits
 from recell.fingerprint.encoder import Encoder
-from recell.fingerprint.environment import PYTHON_VERSION, get_direct_environment, get_environment
+from recell.fingerprint.environment import (
+    PYTHON_VERSION,
+    get_declared_environment,
+    get_direct_environment,
+    get_environment,
+)
 from recell.fingerprint.library_objects import list_settings
 from recell.fingerprint.locators import Locator
 from recell.fingerprint.mapped_copies import reset_mapped_copies
@@ -54,6 +59,7 @@ from recell.libraries.formulas import list_fallback_names
 
 # Part of every function's identity. Increment it when equal encodings stop meaning equal behaviour.
 FINGERPRINT_VERSION = 3
+_LEGACY_FINGERPRINT_VERSION = 2
 
 _MIN_MAPPED_SIZE = 1024 * 1024
 
@@ -68,6 +74,7 @@ class FunctionSnapshot(msgspec.Struct, frozen=True):
     `modules` are the libraries that the callable uses, and `scopes` the live globals of its user code.
     `assigned_variables` are those of CodeReferences, if the code also has an import statement.
     `settings` is the group's part from `split_settings`. It is not in `payload`, as it may be a secret.
+    `digest_parts` are what `digest` covers besides the versions.
     """
 
     identity: Digest
@@ -80,6 +87,12 @@ class FunctionSnapshot(msgspec.Struct, frozen=True):
     scopes: list[dict[str, Any]]
     assigned_variables: set[str]
     settings: bytes
+    digest_parts: list[bytes]
+
+    def compute_legacy_identity(self) -> Digest:
+        """Return the identity under release 0.3.0, which covered whole values and all requirements."""
+        versions = (_LEGACY_FINGERPRINT_VERSION, get_declared_environment(self.modules))
+        return hash_parts(msgspec.msgpack.encode(versions), *self.digest_parts)
 
 
 class _Trailer(msgspec.Struct, array_like=True):
@@ -111,15 +124,10 @@ def snapshot_function(
     modules = sorted(name for name in findings.modules if not is_user_module(name))
     environment, requirements = get_direct_environment(modules), get_environment(modules)
     settings, setting_digests = pack_settings(list_settings(modules, requirements), findings)
-
-    def hash_encoding(source: Encoder) -> Digest:
-        return hash_parts(
-            msgspec.msgpack.encode((FINGERPRINT_VERSION, PYTHON_VERSION)),
-            source.compute_digest(),
-            *(name.encode() + digest for name, digest in setting_digests.items()),
-        )
-
-    digest = hash_encoding(encoder)
+    versions = msgspec.msgpack.encode((FINGERPRINT_VERSION, PYTHON_VERSION))
+    setting_parts = [name.encode() + digest for name, digest in setting_digests.items()]
+    digest_parts = [encoder.compute_digest(), *setting_parts]
+    digest = hash_parts(versions, *digest_parts)
     is_stateful = bool(findings.objects or findings.borrowed or findings.has_mutable_code_state)
     has_plain_state = MUTABLE_CONTAINER_TYPES.issuperset(map(type, findings.objects.values())) and not (
         findings.borrowed
@@ -150,7 +158,7 @@ def snapshot_function(
     has_imports = any(item.imports for item in references)
     assigned_variables = {name for item in references if has_imports for name in item.assigned_variables}
     return FunctionSnapshot(
-        hash_encoding(parts_encoder) if parts_encoder else digest,
+        hash_parts(versions, parts_encoder.compute_digest(), *setting_parts) if parts_encoder else digest,
         digest,
         payload,
         environment,
@@ -160,6 +168,7 @@ def snapshot_function(
         list_scopes(encoder),
         assigned_variables,
         settings,
+        digest_parts,
     )
 
 

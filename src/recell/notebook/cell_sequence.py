@@ -25,7 +25,7 @@ from recell.formats.volatility import VolatileReason, format_reasons
 from recell.notebook.acceptance import find_acceptance, select_acceptance
 from recell.notebook.cell_files import CellFiles
 from recell.notebook.cell_index import LOST_RESULTS, CellIndex, Lookup, Miss, SavedCell
-from recell.notebook.cell_source import CellSource
+from recell.notebook.cell_source import CELL_VERSION, CellSource
 from recell.notebook.checkpoints import (
     StoredCheckpoint,
     find_previous_run,
@@ -102,7 +102,7 @@ class CellSequence:
         self.steps: list[Step] = []
         self.required_executions: dict[bytes, str] = {}
         self.completed_work = CompletedWork()
-        self._has_temporary_directories = False
+        self._has_temporary_directories = self._has_legacy_cells = False
         self._steps_by_code: dict[bytes, list[Step]] = {}
         namespace = resolve_namespace(session, namespace)
         head = find_previous_run(session, name, namespace)
@@ -149,14 +149,30 @@ class CellSequence:
             item for item in candidates if item.is_empty or not any(map(is_rival, self.list_steps(item)))
         )
 
+    def find_cell(self, source: CellSource) -> SavedCell | Miss:
+        """Return the saved execution of `source` that matches the state.
+
+        An imported one of 0.3.0 may be stale, so it counts only if it used an input that this site lacks.
+        """
+        outcome = self.index.find_cell(source.digest, self.state)
+        if not (isinstance(outcome, Miss) and self.session.file_view.assumptions) or outcome.rebase_candidate:
+            return outcome
+        legacy_outcome = self.index.find_cell(source.compute_legacy_digest(), self.state)
+        cell = legacy_outcome.rebase_candidate if isinstance(legacy_outcome, Miss) else legacy_outcome
+        if cell is None:
+            return outcome
+        validator = self.session.file_view.create_validator()
+        validator.find_changes(self.index.load_observations(cell.entry))
+        return legacy_outcome if validator.used_assumptions else outcome
+
     def restore_cell(self, index: int, source: CellSource, cell_id: str = "") -> Step | Miss:
         """Append the saved execution of `source` that matches the state, if there is one."""
         self._prefetcher = self._prefetcher or _prefetch_imports(self.session, source)
         follow_installations()
         source_paths.add_source(source.text)
-        outcome = self.index.find_cell(source.digest, self.state)
+        outcome = self.find_cell(source)
         if self.files.apply_deletions_seen_by(outcome) or self._refresh_acceptance(outcome):
-            outcome = self.index.find_cell(source.digest, self.state)
+            outcome = self.find_cell(source)
         if cell_id and isinstance(outcome, Miss):
             outcome = self._find_cell_before_own_patches(source, cell_id) or outcome
         cell = outcome.rebase_candidate if isinstance(outcome, Miss) else outcome
@@ -188,6 +204,12 @@ class CellSequence:
                 outcome, f"its output {error.args[0]} has another type or is not writable"
             )
         self.files.restore_logs(outcome)
+        if outcome.record.cell_version < CELL_VERSION and not self._has_legacy_cells:
+            self._has_legacy_cells = True
+            self.emit_notice(
+                "Cells that lack their inputs here have the results of recell 0.3.0, which predate this "
+                "release's fixes of wrong and stale answers. A new export by the author replaces them"
+            )
         self.restored_readings.add_cell(index, self.index.date_readings.get(outcome.entry.observations, ()))
         return step
 
@@ -291,7 +313,8 @@ class CellSequence:
         return CellPublication(self.session, self.index, self.process_settings, cell, lookup)
 
     def list_steps(self, source: CellSource) -> list[Step]:
-        return self._steps_by_code.get(source.digest, [])
+        steps = self._steps_by_code
+        return steps.get(source.digest) or steps.get(source.compute_legacy_digest(), [])
 
     def list_saved_steps(self) -> list[Step]:
         """Return the steps before the first one that is still being saved."""

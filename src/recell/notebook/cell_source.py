@@ -12,7 +12,7 @@ from recell.formats.digest import Digest, hash_parts
 from recell.formats.module_names import get_package
 
 CELL_VERSION = 4
-_KEY_VERSION = b"cell-%d" % CELL_VERSION
+_LEGACY_CELL_VERSION = 3
 # Cell magics whose body is Python.
 _PYTHON_CELL_MAGIC = re.compile(r"\s*(%%(?:time|timeit|capture|prun)\b.*)\n?")
 _FORCE_MAGIC = re.compile(r"\A(\s*)%%recell +force *$", re.MULTILINE)
@@ -43,17 +43,23 @@ class CellSource:
         else:
             normalized = repr((headers, ast.dump(self._tree), _suppresses_output(body)))
         self.is_empty = self._tree is not None and not self._tree.body and not headers
-        python_version = "{}.{}".format(*sys.version_info).encode()
-        self.digest: Digest = hash_parts(_KEY_VERSION, python_version, normalized.encode())
+        self._digest_parts = ("{}.{}".format(*sys.version_info).encode(), normalized.encode())
+        self.digest: Digest = self._compute_digest(CELL_VERSION, 0)
         self.syntax_digest, self.occurrence = self.digest, 0
 
     def with_occurrence(self, occurrence: int) -> "CellSource":
         source = copy.copy(self)
         source.occurrence = occurrence
-        source.digest = (
-            hash_parts(self.syntax_digest, b"%d" % occurrence) if occurrence else self.syntax_digest
-        )
+        source.digest = self._compute_digest(CELL_VERSION, occurrence)
         return source
+
+    def compute_legacy_digest(self) -> Digest:
+        """Return `digest` as release 0.3.0 computed it."""
+        return self._compute_digest(_LEGACY_CELL_VERSION, self.occurrence)
+
+    def _compute_digest(self, version: int, occurrence: int) -> Digest:
+        digest = hash_parts(b"cell-%d" % version, *self._digest_parts)
+        return hash_parts(digest, b"%d" % occurrence) if occurrence else digest
 
     def predict_names(self) -> tuple[set[str], set[str]]:
         """Return the names that the cell loads and those that it binds, outside function bodies."""

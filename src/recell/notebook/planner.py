@@ -58,7 +58,7 @@ def plan_cells(sequence: CellSequence, texts: list[str]) -> list[PlannedCell]:
     plan = []
     for index, source in enumerate(map(sequence.identify_source, sources), 1):
         cell = create_unindexed_cell(CellRecord(source.digest))
-        outcome = cell if source.is_empty else sequence.index.find_cell(source.digest, sequence.state)
+        outcome = cell if source.is_empty else sequence.find_cell(source)
         if source.is_forced and not source.is_empty:
             outcome = Miss(reason="forced")
         elif isinstance(outcome, Miss) and outcome.rebase_candidate:

@@ -15,24 +15,43 @@ the process has another descriptor of it, the descriptor is retained and reused.
 
 **Cost.** One `F_OFD_GETLK` for each file read, which is a request to the server on NFS.
 
-**A lock between that query and the close.** A SQLite database counts as locked whenever the process has another descriptor of it, since a
-connection on another thread locks it for each statement. So does every file on a system without `F_OFD_GETLK`.
+**A lock between that query and the close.** At first, a SQLite database counted as locked whenever the process has another descriptor of it, since a
+connection on another thread locks it for each statement. So did every file on a system without `F_OFD_GETLK`.
 The first version read the 16 bytes of the header before each close. On the test mount, which has no cache, that was one more read and about one more `getattr`
-for each input (4,445 for 300 inputs, against a limit of 4,210). Hashing now reuses the header from the bytes that it has read. Later ranges of a large file,
-and readers that use `open_preserving_locks`, still read it separately.
+for each input (4,445 for 300 inputs, against a limit of 4,210). Hashing then reused the header from the bytes that it had read.
 
 **Rejected.** Treating every file that is open for update as locked needs a scan of the process's descriptors. With 103 open files, and each scan reused for 20 times its
 duration, hashing a file of 1 kB took 68, 48 and 76 µs against 48, 45 and 54 µs (medians of three alternating runs, shared machine). It also only narrows the window:
 a thread can open the file and lock it between the scan and the close. A fresh scan for each file took 111–114 µs with 30 open files and 815–907 µs with 300 (three runs, shared machine).
 
-**Locks of Python code.** In cells and tasks, the audit events of `fcntl.lockf`, `fcntl.fcntl` and `os.lockf` precede the call. The handler records the inode, and waits
-for the closes in progress. A later close finds the inode, and retains its descriptor. So either the close precedes the lock, or it does not happen.
+Audit events that announced Python's own locks (3b0f9612) left those of native code and of a script's threads.
 
-**Open.** A lock that native code other than SQLite, or a script's own thread, takes at that instant. The unannounced case of
-`test_hashing_keeps_a_lock_that_no_query_reports` is expected to fail.
+## A thread with its own descriptor table
 
-Locks belong to the descriptor table, so a thread with its own table closes that window. A prototype called `close_range(0, ~0, CLOSE_RANGE_UNSHARE)` on a thread, which
-then opened, read and closed a locked file, and the lock stayed (Linux 7.3). A file of 1 kB took 21 to 25 µs in one batch and 37 to 57 µs call by call, against 2 to 3 µs
-(three alternating runs, shared machine). That thread must run no bytecode, because the garbage collector would finalize the user's files in the wrong table. The prototype
-therefore chained C iterators: `deque(map(responses.put, map(operator.call, iter(requests.get, None))), 0)`. It is not integrated: the thread's opens need the caller's tracing mode
-and staged files, each hashing thread needs its own, and a kernel without `close_range` still needs the present mechanism.
+Locks belong to the descriptor table. A process with more than one thread therefore opens, reads and closes on a thread that has called
+`close_range(3, ~0, CLOSE_RANGE_UNSHARE)`, or `unshare(CLONE_FILES)` before Linux 5.9 (`formats/isolated_threads.py`). That replaced the announcements and the
+SQLite header. A process with one thread keeps the query, which is exact there. Threads of BLAS cannot be told from other native threads, so they count.
+
+A finalizer on that thread would flush a user's file to an invalid descriptor.
+
+| Option | Result |
+| --- | --- |
+| Chain C iterators, so that the thread runs no bytecode | 21 to 57 µs per file. Unsafe: Python 3.14 raises an audit event for each ctypes call, and the hook is bytecode. |
+| Disable the collector meanwhile | Reasoned only. Tasks compare `gc.isenabled()`, and the user may change it on another thread. |
+| A helper process | Reasoned only. It would be a child of the user's process, and could not open staged files as its caller. |
+| **A collector callback that references all objects during a collection on that thread** | Chosen. It is installed only while such a thread exists. Signals are blocked there. |
+
+A thread lasts for one stream or one call of `hash_ranges`, so it always has its creator's seccomp filter and tracing mode.
+
+| Process with two threads (three alternating runs, shared machine) | Before | After |
+| --- | --- | --- |
+| `hash_ranges`, per file of 1 kB | 32–38 µs | 64–69 µs |
+| `hash_ranges`, 256 MB | 33–71 ms | 38–42 ms |
+| A stream, per file of 1 kB | 48–66 µs | 337–361 µs |
+| A stream of 256 MB | 108–119 ms | 183–192 ms |
+
+A small stream first took 770 to 1,030 µs, with a round trip for each read. A file under 64 kB is now read and closed in one.
+A thread that outlived its stream would save its start, 170 µs, but could lack a filter that its creator installed later.
+
+Where the system gives no such thread (not Linux, both calls refused, or no thread can start), a descriptor is retained whenever the process has another
+one of that file. A lock can then still be lost if another thread opens the file and locks it between that scan and the close.

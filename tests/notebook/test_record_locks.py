@@ -2,15 +2,21 @@
 
 import contextlib
 import fcntl
+import gc
 import os
+import random
 import sqlite3
 import subprocess
 import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
 import pytest
 
 from recell.formats.file_content import hash_file
+from recell.formats.file_locks import open_preserving_locks
+from recell.formats.isolated_threads import start_isolated_thread
 from recell.tracing.outputs.backups import Backups
 from tests.support.notebooks import Project
 
@@ -66,73 +72,90 @@ def test_wal_database_keeps_the_commits_of_other_processes(cluster, tmp_path, ex
         assert connection.execute("select x from t").fetchall() == [(1,), (2,), (1,), (2,)]
 
 
-@pytest.mark.parametrize(
-    ("has_query", "content"),
-    [
-        pytest.param(False, "content", id="no F_OFD_GETLK"),
-        pytest.param(True, "SQLite format 3\0", id="lock on a database after the query"),
-        pytest.param(
-            True,
-            "content",
-            id="unannounced lock on another file after the query",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the close follows the query"),
-        ),
-    ],
-)
-def test_hashing_keeps_a_lock_that_no_query_reports(tmp_path, monkeypatch, has_query, content):
-    (path := tmp_path / "locked").write_text(content)
-    hash_file(str(path))  # Closes the descriptors that other tests left retained.
-    with open(path, "r+") as file:
-
-        def lock_after_query(*arguments, query=fcntl.fcntl):
-            result = query(*arguments)
-            fcntl.lockf(file, fcntl.LOCK_EX)
-            return result
-
-        with monkeypatch.context() as patch:
-            if has_query:
-                patch.setattr(fcntl, "fcntl", lock_after_query)
-            else:
-                patch.delattr(fcntl, "F_OFD_GETLK")
-                fcntl.lockf(file, fcntl.LOCK_EX)
-            hash_file(str(path))
-        process = subprocess.run([sys.executable, "-c", TRY_LOCK, path], capture_output=True, text=True)
-        assert "BlockingIOError" in process.stderr
-
-
-LOCK_DURING_HASHING = """import fcntl, os, subprocess, sys, threading
-from recell.formats import file_locks
+LOCK_BEFORE_CLOSE = """import ctypes, fcntl, os, posix, subprocess, sys, threading
+from concurrent.futures import ThreadPoolExecutor
+from recell.formats import isolated_threads
 from recell.formats.file_content import hash_file
-from recell.tracing.tracer import install_hooks
+from recell.tracing.files.hashing import FileRange, hash_ranges
+from recell.tracing.files.signatures import get_signature
 
 def take_lock():
-    global file
-    file = open('locked', 'r+')
-    %s
+    assert ctypes.CDLL(None).lockf(os.open(path, os.O_RDWR), os.F_LOCK, ctypes.c_long(0)) == 0
 
-def lock_after_query(descriptor, query=file_locks._may_be_locked):
-    result = query(descriptor)
-    thread.start()
-    thread.join(0.2)  # It is expected to wait for the close.
-    return result
+def lock_and_close(descriptor, close=os.close):
+    if os.path.samestat(os.fstat(descriptor), os.stat(path)):
+        executor.submit(take_lock).result()
+    close(descriptor)
 
-install_hooks()
-thread, file_locks._may_be_locked = threading.Thread(target=take_lock), lock_after_query
+path, executor = os.path.abspath('locked'), ThreadPoolExecutor(1)
+executor.submit(int).result()
+os.close = posix.close = lock_and_close
+%s
+os.close = posix.close = lock_and_close.__defaults__[0]
+subprocess.run([sys.executable, '-c', sys.argv[1], path])
+"""
+WITHOUT_LOCK_QUERY = """import fcntl, subprocess, sys
+from recell.formats.file_content import hash_file
+del fcntl.F_OFD_GETLK
+fcntl.lockf(file := open('locked', 'r+'), fcntl.LOCK_EX)
 hash_file('locked')
-thread.join()
 subprocess.run([sys.executable, '-c', sys.argv[1], 'locked'])
 """
 
 
 @pytest.mark.parametrize(
-    "statement",
+    "script",
     [
-        "fcntl.lockf(file, fcntl.LOCK_EX)",
-        "os.lockf(file.fileno(), os.F_LOCK, 0)",
-        "fcntl.fcntl(file, fcntl.F_SETLK, file_locks.LOCK_STRUCT.pack(fcntl.F_RDLCK, 0, 0, 0, 0))",
+        pytest.param(LOCK_BEFORE_CLOSE % "hash_file(path)", id="stream"),
+        pytest.param(LOCK_BEFORE_CLOSE % "os.truncate(path, 1 << 21); hash_file(path)", id="long stream"),
+        pytest.param(
+            LOCK_BEFORE_CLOSE % "assert hash_ranges([FileRange(path, get_signature(os.stat(path)))], 0)[0]",
+            id="ranges",
+        ),
+        pytest.param(
+            LOCK_BEFORE_CLOSE % "isolated_threads._CLOSE_RANGE = 9999; hash_file(path)", id="no close_range"
+        ),
+        pytest.param(WITHOUT_LOCK_QUERY, id="one thread and no F_OFD_GETLK"),
+        pytest.param(WITHOUT_LOCK_QUERY.replace("del fcntl.F_OFD_GETLK", ""), id="one thread"),
     ],
 )
-def test_hashing_keeps_a_lock_that_another_thread_takes_before_the_close(tmp_path, statement):
+def test_hashing_keeps_a_lock_that_is_taken_before_the_close(tmp_path, script):
     (tmp_path / "locked").write_text("content")
-    command = [sys.executable, "-c", LOCK_DURING_HASHING % statement, TRY_LOCK]
+    command = [sys.executable, "-c", script, TRY_LOCK]
     assert "BlockingIOError" in subprocess.run(command, cwd=tmp_path, capture_output=True, text=True).stderr
+
+
+@pytest.mark.parametrize("generation", [0, 2])
+def test_isolated_thread_runs_no_finalizer(generation):
+    class Cycle:
+        def __init__(self):
+            self.reference = self
+
+        def __del__(self):
+            thread_ids.append(threading.get_ident())
+
+    thread_ids = []
+    with (
+        ThreadPoolExecutor(1) as pool,
+        contextlib.closing(pool.submit(start_isolated_thread).result()) as thread,
+    ):
+        gc.collect()
+        Cycle()
+        thread.call_function(gc.collect, generation)
+        isolated_id = thread.call_function(threading.get_ident)
+    gc.collect()
+    assert thread_ids and isolated_id not in thread_ids
+
+
+@pytest.mark.parametrize("size", [0, 65535, 65536, 3_000_000])
+def test_isolated_file_has_the_content(tmp_path, size):
+    (path := tmp_path / "input").write_bytes(content := random.Random(0).randbytes(size))
+
+    def read_parts():
+        with open_preserving_locks(str(path)) as file:
+            head, rest = file.read(10), file.read()
+            file.seek(size // 2)
+            return head + rest, file.read(100_000)
+
+    with ThreadPoolExecutor(1) as pool:
+        assert pool.submit(read_parts).result() == (content, content[size // 2 :][:100_000])

@@ -1,93 +1,124 @@
 """Reading a user's file without releasing the user's locks on it.
 
 Closing any descriptor of a file releases all POSIX record locks of the process on that file, such as those of
-a SQLite connection. So a descriptor of a locked file is retained, and reused, until the file has no lock.
-A connection on another thread can take a lock at any moment, so an open database always counts as locked.
-So does a file for which Python code has called `announce_lock`.
+a SQLite connection. Another thread can take a lock at any moment, so a process with several threads reads on
+an isolated thread. Any other process retains the descriptor of a locked file, and reuses it, until the file
+has no lock.
 """
 
 import contextlib
 import errno
 import fcntl
+import io
 import os
 import posix
 import shutil
 import struct
-import threading
-import time
 from collections.abc import Iterator
-from typing import BinaryIO
+from typing import Any, BinaryIO
 
+from recell.formats.isolated_threads import (
+    IsolatedThread,
+    has_other_threads,
+    is_isolated_thread,
+    start_isolated_thread,
+)
 from recell.formats.untraced_files import UNTRACED_DESCRIPTOR
 
 LOCK_STRUCT = struct.Struct("hhqqi4x")  # struct flock
-_SQLITE_HEADER = b"SQLite format 3\0"
+_READ_FLAGS = os.O_RDONLY | os.O_NONBLOCK
+_COPY_BLOCK_SIZE, _SMALL_FILE_SIZE = 1 << 20, 1 << 16
 
 # The status of each retained descriptor. A thread owns a descriptor once it has popped it.
 _retained_statuses: dict[int, os.stat_result] = {}
 os.register_at_fork(after_in_child=_retained_statuses.clear)  # A child would share their offsets.
-# The device and inode numbers of the announced files.
-_lockable_files: set[tuple[int, int]] = set()
-# A token and the thread id of each release in progress, which may have missed an announcement.
-_releases: set[tuple[object, int]] = set()
-os.register_at_fork(after_in_child=_releases.clear)
 
 
-class DescriptorReader:
-    """Reads through `descriptor`, and keeps the file's header to save a request on a shared file system."""
+class _IsolatedFile(io.RawIOBase):
+    """Reads through `descriptor`, which is valid only on `thread`."""
 
-    def __init__(self, descriptor: int) -> None:
-        self.descriptor = descriptor
-        self.header: bytes | None = None
+    def __init__(self, thread: IsolatedThread, descriptor: int) -> None:
+        self._call_function, self._descriptor, self._offset = thread.call_function, descriptor, 0
 
-    def read_range(self, offset: int, size: int) -> bytes:
-        """Return `size` bytes at `offset`, or raise EOFError."""
-        data = b""
-        while len(data) < size:
-            if not (block := os.pread(self.descriptor, size - len(data), offset + len(data))):
-                raise EOFError
-            data += block
-        if offset == 0:
-            self.header = data[: len(_SQLITE_HEADER)]
+    def readable(self) -> bool:
+        return True
+
+    def seekable(self) -> bool:
+        return True
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
+        if whence == os.SEEK_END:
+            offset = self._call_function(os.lseek, self._descriptor, offset, whence)
+        self._offset = offset + (self._offset if whence == os.SEEK_CUR else 0)
+        return self._offset
+
+    def readinto(self, buffer: Any) -> int:
+        # After an interrupt, the thread would write to `buffer` when its owner has freed it.
+        data = self._call_function(os.pread, self._descriptor, len(buffer), self._offset)
+        buffer[: len(data)] = data
+        self._offset += len(data)
+        return len(data)
+
+    def readall(self) -> bytes:
+        data = self._call_function(_read_to_end, self._descriptor, self._offset)
+        self._offset += len(data)
         return data
 
 
 @contextlib.contextmanager
-def open_descriptor(path: str, is_untraced: bool = False) -> Iterator[DescriptorReader]:
-    """Yield a reader with a read-only descriptor at offset 0. If `is_untraced`, `path` must be absolute."""
-    dir_fd = UNTRACED_DESCRIPTOR if is_untraced else None
-    if (descriptor := _take_retained_descriptor(path, dir_fd)) is None:
-        descriptor = posix.open(path, os.O_RDONLY | os.O_NONBLOCK, dir_fd=dir_fd)
-    reader = DescriptorReader(descriptor)
+def open_descriptor(path: str, is_untraced: bool = False) -> Iterator[int]:
+    """Yield a read-only descriptor at offset 0. If `is_untraced`, `path` must be absolute.
+
+    Call it through an IsolatedThreadPool.
+    """
+    dir_fd, is_isolated = UNTRACED_DESCRIPTOR if is_untraced else None, is_isolated_thread()
+    if is_isolated or (descriptor := _take_retained_descriptor(path, dir_fd)) is None:
+        descriptor = posix.open(path, _READ_FLAGS, dir_fd=dir_fd)
     try:
-        yield reader
+        yield descriptor
     finally:
-        _release_descriptor(descriptor, reader.header)
+        (posix.close if is_isolated else _release_descriptor)(descriptor)
 
 
 @contextlib.contextmanager
 def open_preserving_locks(path: str) -> Iterator[BinaryIO]:
-    """As `open(path, "rb")`, for a regular file."""
-    with open_descriptor(path) as reader, open(reader.descriptor, "rb", closefd=False) as file:
-        yield file
+    """As `open(path, "rb")`, for a regular file. The result may have no descriptor."""
+    with contextlib.ExitStack() as stack:
+        if thread := start_isolated_thread():
+            stack.callback(thread.close)
+            if isinstance(result := thread.call_function(_read_or_open_file, path), bytes):
+                yield io.BytesIO(result)
+            else:
+                stack.callback(thread.call_function, posix.close, result)
+                yield stack.enter_context(io.BufferedReader(_IsolatedFile(thread, result)))
+        else:
+            with open_descriptor(path) as descriptor, open(descriptor, "rb", closefd=False) as file:
+                yield file
 
 
 def copy_file(source: str, destination: str) -> str:
     """As `shutil.copy2`, but this process keeps its POSIX locks on `source`."""
     with open_preserving_locks(source) as source_file, open(destination, "wb") as destination_file:
-        shutil.copyfileobj(source_file, destination_file)
+        shutil.copyfileobj(source_file, destination_file, _COPY_BLOCK_SIZE)
     shutil.copystat(source, destination)
     return destination
 
 
-def announce_lock(descriptor: int) -> None:
-    """Return once no reader can release a lock that this thread then takes through `descriptor`."""
-    with contextlib.suppress(OSError):
-        status = os.fstat(descriptor)
-        _lockable_files.add((status.st_dev, status.st_ino))
-    releases = {item for item in _releases.copy() if item[1] != threading.get_ident()}
-    while not releases.isdisjoint(_releases):
-        time.sleep(1e-4)
+def _read_or_open_file(path: str) -> bytes | int:
+    """Return the content of a small file, which saves round trips, and a descriptor of any other."""
+    with contextlib.ExitStack() as stack:
+        stack.callback(posix.close, descriptor := posix.open(path, _READ_FLAGS))
+        data = os.pread(descriptor, _SMALL_FILE_SIZE, 0)
+        if len(data) < _SMALL_FILE_SIZE and not os.pread(descriptor, 1, len(data)):
+            return data
+        stack.pop_all()
+        return descriptor
+
+
+def _read_to_end(descriptor: int, offset: int) -> bytes:
+    with io.FileIO(descriptor, closefd=False) as file:
+        file.seek(offset)
+        return file.readall()
 
 
 def _take_retained_descriptor(path: str, dir_fd: int | None) -> int | None:
@@ -106,35 +137,20 @@ def _take_retained_descriptor(path: str, dir_fd: int | None) -> int | None:
     return result
 
 
-def _release_descriptor(descriptor: int, header: bytes | None = None) -> None:
-    release = object(), threading.get_ident()
-    try:
-        _releases.add(release)
-        if _may_hold_lock(descriptor, header):
-            _retained_statuses[descriptor] = os.fstat(descriptor)
-        else:
-            os.close(descriptor)
-    finally:
-        _releases.discard(release)
+def _release_descriptor(descriptor: int) -> None:
+    if _may_hold_lock(descriptor):
+        _retained_statuses[descriptor] = os.fstat(descriptor)
+    else:
+        os.close(descriptor)
 
 
-def _may_hold_lock(descriptor: int, header: bytes | None) -> bool:
+def _may_hold_lock(descriptor: int) -> bool:
     with contextlib.suppress(OSError):
-        if _is_announced(descriptor) or _may_be_locked(descriptor) or _is_sqlite_database(descriptor, header):
+        if has_other_threads() or _may_be_locked(descriptor):
             status = os.fstat(descriptor)
             others = set(map(int, os.listdir("/dev/fd"))) - {descriptor, *_retained_statuses.copy()}
             return any(_refers_to_file(item, status) for item in others)
     return False
-
-
-def _is_announced(descriptor: int) -> bool:
-    return (
-        bool(_lockable_files) and ((status := os.fstat(descriptor)).st_dev, status.st_ino) in _lockable_files
-    )
-
-
-def _is_sqlite_database(descriptor: int, header: bytes | None) -> bool:
-    return (os.pread(descriptor, len(_SQLITE_HEADER), 0) if header is None else header) == _SQLITE_HEADER
 
 
 def _may_be_locked(descriptor: int) -> bool:

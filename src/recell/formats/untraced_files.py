@@ -1,11 +1,15 @@
 """Access to the installation's own files, which are never inputs, without waiting for the supervisor."""
 
+import contextlib
 import errno
 import os
 import posix
+from collections.abc import Callable
 
 # The filter passes a call with this directory descriptor. No process can have it, so the path is absolute.
 UNTRACED_DESCRIPTOR = 0x7FFFFFF1
+# Returns a context that gives the calling thread the mode of a native thread id. tracing/scope.py sets it.
+inherit_tracing_mode: Callable[[int], contextlib.AbstractContextManager[object]] = contextlib.nullcontext
 
 
 # A path, and whether it is read instead of examined.

@@ -9,6 +9,7 @@ import weakref
 from collections.abc import Callable, Iterator
 from typing import Protocol
 
+from recell.formats import untraced_files
 from recell.formats.trace import AbandonedFile, Sandbox, UrlContext, View
 from recell.formats.volatility import VolatileKind
 from recell.tracing.recording.access_log import Note, NoteKind
@@ -101,6 +102,13 @@ class ThreadMode:
     def __exit__(self, *exception_info: object) -> None:
         if self._modes is not None:
             self._modes[self._thread_id] = self._previous_mode
+
+
+def _inherit_mode(thread_id: int) -> ThreadMode:
+    return ThreadMode(Mode.RECORD if state.thread_modes is None else Mode(state.thread_modes[thread_id]))
+
+
+untraced_files.inherit_tracing_mode = _inherit_mode
 
 
 def suspend_tracing() -> ThreadMode:

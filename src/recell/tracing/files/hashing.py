@@ -1,5 +1,7 @@
 """Hashing files on this machine. A large file is hashed in ranges, which threads or machines can share."""
 
+import contextlib
+import functools
 import os
 import time
 from collections.abc import Iterable, Sequence
@@ -10,7 +12,8 @@ import msgspec
 from recell.formats.blob import hash_node
 from recell.formats.content import Payload, get_digest
 from recell.formats.digest import Digest
-from recell.formats.file_locks import DescriptorReader, open_descriptor
+from recell.formats.file_locks import open_descriptor
+from recell.formats.isolated_threads import IsolatedThreadPool
 from recell.formats.merkle import CHUNK_SIZE, build_stream_root, build_tree
 from recell.tracing.files.signatures import get_file_size, get_signature, get_version_signature, is_verifiable
 from recell.tracing.files.status import StatusReader, fetch_status
@@ -63,25 +66,27 @@ def hash_ranges(ranges: Sequence[FileRange], max_delay: float) -> list[FileVersi
 
     def hash_range(item: FileRange) -> FileVersion | None:
         try:
-            with open_descriptor(item.path, is_untraced=True) as file:
-                status = os.fstat(file.descriptor)
+            with open_descriptor(item.path, is_untraced=True) as descriptor:
+                status = os.fstat(descriptor)
                 if not item.signature.startswith(get_signature(status)):
-                    status = fetch_status(file.descriptor)  # The cached attributes may be the older ones.
+                    status = fetch_status(descriptor)  # The cached attributes may be the older ones.
                 if not item.signature.startswith(get_signature(status)):
                     return None
                 is_settled = wait_until_settled(item.path, status, max_delay, seen_time_ns)
-                digests = _hash_chunks(file, item)
-                if get_signature(fetch_status(file.descriptor)) != get_signature(status):
+                digests = _hash_chunks(descriptor, item)
+                if get_signature(fetch_status(descriptor)) != get_signature(status):
                     return None
         except (OSError, EOFError):
             return None
         signature = get_version_signature(item.path, status, reader)
         return FileVersion(digests, signature, is_settled and is_verifiable(signature))
 
-    # On small files, threads mostly contend for the GIL.
-    if sum(item.size for item in ranges) > max(RANGE_SIZE, len(ranges) * OPEN_COST):
-        return map_on_threads(hash_range, ranges, MAX_HASH_THREADS)
-    return map_file_operation(hash_range, ranges)
+    with contextlib.closing(IsolatedThreadPool()) as pool:
+        function = functools.partial(pool.call_function, hash_range)
+        # On small files, threads mostly contend for the GIL.
+        if sum(item.size for item in ranges) > max(RANGE_SIZE, len(ranges) * OPEN_COST):
+            return map_on_threads(function, ranges, MAX_HASH_THREADS)
+        return map_file_operation(function, ranges)
 
 
 def join_ranges(parts: Sequence[FileVersion | None]) -> FileVersion | None:
@@ -95,12 +100,22 @@ def join_ranges(parts: Sequence[FileVersion | None]) -> FileVersion | None:
     return FileVersion(digest, signature, all(part.is_settled for part in present))
 
 
-def _hash_chunks(file: DescriptorReader, item: FileRange) -> bytes:
+def _hash_chunks(descriptor: int, item: FileRange) -> bytes:
     """Return the concatenated digests of the chunks, or the file's digest if it is smaller than a chunk."""
     if get_file_size(item.signature) < CHUNK_SIZE:
-        return get_digest(build_tree(Payload([file.read_range(0, item.size)])).content)
+        return get_digest(build_tree(Payload([_read_range(descriptor, 0, item.size)])).content)
     end = item.offset + item.size
     return b"".join(
-        hash_node(b"", file.read_range(offset, min(CHUNK_SIZE, end - offset)))
+        hash_node(b"", _read_range(descriptor, offset, min(CHUNK_SIZE, end - offset)))
         for offset in range(item.offset, end, CHUNK_SIZE)
     )
+
+
+def _read_range(descriptor: int, offset: int, size: int) -> bytes:
+    """Return `size` bytes at `offset`, or raise EOFError."""
+    data = b""
+    while len(data) < size:
+        if not (block := os.pread(descriptor, size - len(data), offset + len(data))):
+            raise EOFError
+        data += block
+    return data

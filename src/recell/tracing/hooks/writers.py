@@ -1,15 +1,12 @@
 """Adapters for libraries that write files in ways that would look like a dependency."""
 
 import contextlib
-import fcntl
 import os
 import shutil
 from collections.abc import Iterator
 from typing import Any
 
 from recell.fingerprint.files import PortablePath
-from recell.formats.file_locks import announce_lock
-from recell.tracing.hooks.audit_events import set_audit_handler
 from recell.tracing.hooks.patching import Function, call_untraced, wrap_function, wrap_permanently
 from recell.tracing.outputs.log_files import emit_log_record
 from recell.tracing.recording.access_log import Note, NoteKind
@@ -29,9 +26,6 @@ MIN_PARALLEL_REMOVAL_COUNT = 16
 
 def install_writer_hooks() -> None:
     wrap_permanently("logging", "FileHandler.emit", emit_log_record)
-    for event in ("fcntl.lockf", "os.lockf"):
-        set_audit_handler(event, lambda descriptor, *_: announce_lock(descriptor))
-    set_audit_handler("fcntl.fcntl", _announce_record_lock)
     wrap_function("shutil", "rmtree", _empty_tree_first)
     wrap_function("h5netcdf.core", "File.__init__", _open_h5netcdf_file)
     wrap_function("zarr.storage._fsspec", "FsspecStore.delete_dir", _clear_fsspec_store)
@@ -40,11 +34,6 @@ def install_writer_hooks() -> None:
     wrap_function(
         "dask.dataframe.io.parquet.core", "ToParquetFunctionWrapper.__init__", _create_parquet_writer
     )
-
-
-def _announce_record_lock(descriptor: int, command: int, argument: object) -> None:
-    if command in (fcntl.F_SETLK, fcntl.F_SETLKW):
-        announce_lock(descriptor)
 
 
 def _empty_tree_first(original: Function, path: Any, *args: Any, **kwargs: Any) -> Any:

@@ -38,9 +38,9 @@ class BatchedFiles:
         self._lock = threading.RLock()
 
     def put_file(self, path: str) -> Content:
+        if os.path.getsize(path) > MAX_BATCHED_FILE_SIZE:
+            return self._store.put_file(path)
         with open_preserving_locks(path) as file:
-            if os.fstat(file.fileno()).st_size > MAX_BATCHED_FILE_SIZE:
-                return self._store.put_file(path)
             tree = build_tree(Payload([file.read()]))
         with self._lock:
             self._trees.append(tree)

@@ -109,6 +109,32 @@ def test_unix_time_minus_an_attribute_or_item_is_an_input_only_for_an_age(projec
     assert project.run().executed == [2, 3, 4]
 
 
+@pytest.mark.parametrize(
+    ("reading", "use", "is_input"),
+    [
+        ("cutoff = time.time() - get_age()", "", True),
+        ("cutoff = time.time() - options.limit", "", True),
+        ("now = time.time()", "cutoff = now - options.age", True),
+        ("times = {'now': time.time()}", "cutoff = times['now'] - 3600", True),
+        ("times = [time.time()]", "cutoff = times[0] - 24 * 3600", True),
+        ("options.now = time.time()", "cutoff = options.now - 3600", True),
+        ("times = {'start': time.time()}", "end = time.time()\nprint(end - times['start'])", False),
+        (
+            "options.start = time.time()",
+            "print(time.time() - options.start, time.time() - float(options.start))",
+            False,
+        ),
+        ("times = []\ntimes.append(time.time())", "print(time.time() - times[0])", False),
+    ],
+)
+def test_stored_unix_time_is_an_input_if_an_age_is_subtracted(project, reading, use, is_input):
+    definitions = "class Options:\n    age = 600\n    limit = property(lambda self: 600)\noptions = Options()"
+    project.run([f"import time\ndef get_age(): return 600\n{definitions}", reading, use or "1"])
+    set_local_date(project, is_next_day=True)
+    executed = project.run().executed
+    assert 2 in executed if is_input else executed == []
+
+
 def test_unix_time_is_an_input_only_if_a_later_cell_computes_a_date(project):
     cells = [
         "import datetime, time",

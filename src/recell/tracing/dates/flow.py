@@ -242,6 +242,14 @@ class _Flow:
                 self.follow_value(parent, Form.TIMER)
             case ast.BinOp(left, ast.Sub(), right) if left is node and self._is_age_or_file_time(right):
                 raise _ComputationFound
+            case ast.keyword(key):
+                self._follow_stored_timer(key)
+            case ast.Dict(keys, values) if node in values:
+                self._follow_stored_timer(getattr(keys[values.index(node)], "value", None))
+            case ast.Call(ast.Attribute(owner, "append")):
+                self._follow_stored_timer(None, owner)
+            case ast.List() | ast.Tuple() if isinstance(statement := self._index.parents[parent], ast.Assign):
+                self._follow_stored_timer(None, statement.targets[0])
 
     def _follow_return(self, function: ast.AST, form: Form) -> None:
         if form is Form.TIMESTAMP and self._kind is TreeKind.NOTEBOOK and timestamps.is_task(function):
@@ -311,8 +319,26 @@ class _Flow:
             case ast.Subscript(ast.Name() as owner, key) if form.is_text:
                 self._add_key(key)
                 self._follow_container(owner, form)
+            case ast.Attribute(attr=key) | ast.Subscript(slice=ast.Constant(key)) if form is Form.TIMER:
+                self._follow_stored_timer(key)
+            case ast.Subscript(owner) if form is Form.TIMER:
+                self._follow_stored_timer(None, owner)
             case _:
                 self._follow_uses(None, form)
+
+    def _follow_stored_timer(self, key: object, owner: ast.AST | None = None) -> None:
+        """Follow a Unix time to every attribute or item named `key`, and to every item of `owner`."""
+        self.has_global = True
+        for node in self._index.parents:
+            match node:
+                case ast.Attribute(_, name, ast.Load()) | ast.Subscript(
+                    _, ast.Constant(name), ast.Load()
+                ) if name == key:
+                    self.follow_value(node, Form.TIMER)
+                case ast.Subscript(value, _, ast.Load()) if owner and ast.unparse(value) == ast.unparse(
+                    owner
+                ):
+                    self.follow_value(node, Form.TIMER)
 
     def _follow_container(self, owner: ast.Name, form: Form) -> None:
         """Follow a value that was inserted into the list or dictionary `owner`."""
@@ -400,7 +426,34 @@ class _Flow:
                 return name in self._age_names or all(map(_is_age_expression, self._list_values(node)))
             case ast.Attribute() | ast.Subscript() if ast.unparse(node) in self._age_names:
                 return True
+            case ast.Attribute(attr=key) | ast.Subscript(slice=ast.Constant(str(key))) if (
+                self._kind is TreeKind.NOTEBOOK
+            ):
+                return not self._is_stored_timer(key)  # No frame has its value.
+            case ast.Call(args=[argument]) if get_callee_name(node) in _CONVERTERS:
+                return self._is_age_or_file_time(argument)
+            case ast.Call():
+                return get_callee_name(node) not in {*_TIMER_FUNCTIONS, "timestamp"}
         return isinstance(node, ast.Constant) or _is_age_expression(node)
+
+    def _is_stored_timer(self, key: str) -> bool:
+        """Return whether the tree stores a reading of the clock in an attribute or item named `key`."""
+        values: list[ast.AST] = []
+        for node in self._index.parents:
+            match node:
+                case ast.keyword(name, value) | ast.Assign(
+                    [ast.Attribute(attr=name) | ast.Subscript(slice=ast.Constant(name))], value
+                ) if name == key:
+                    values.append(value)
+                case ast.Dict(keys, items):
+                    values += (
+                        b for a, b in zip(keys, items, strict=True) if getattr(a, "value", None) == key
+                    )
+        return any(
+            _is_call_of(item, *_TIMER_FUNCTIONS)
+            for value in values
+            for item in (value, *self._list_values(value))
+        )
 
 
 def _is_age_expression(node: ast.AST | None) -> bool:

@@ -68,6 +68,8 @@ class _VariablesWithAges:
 
     def __contains__(self, expression: object) -> bool:
         value = self._get_value(ast.parse(str(expression), mode="eval").body)
+        if isinstance(value, property):  # Its result is unknown.
+            return True
         return isinstance(value, numbers.Real) and MIN_AGE <= float(value) < _MIN_UNIX_TIME
 
     def _get_value(self, node: ast.expr) -> object:

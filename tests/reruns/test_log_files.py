@@ -45,9 +45,32 @@ def test_log_that_replaces_a_device_gets_the_lines(tmp_path):
     assert (project.directory / "run.log").read_text() == "ERROR:root:line\n"
 
 
-def test_cell_that_reads_the_path_of_a_handler_gets_the_new_name(tmp_path, request):
-    project, reader = Project(tmp_path), "print(logging.root.handlers[0].baseFilename[-5:])"
+@pytest.mark.parametrize(
+    "reader",
+    [
+        "print(logging.root.handlers[0].baseFilename[-5:])",
+        "print(repr(logging.root.handlers[0]).split()[1][-5:])",
+    ],
+)
+@pytest.mark.parametrize("delay", [False, True])
+def test_only_the_cell_that_reads_the_path_of_a_handler_executes_after_a_rename(tmp_path, reader, delay):
+    project = Project(tmp_path)
     for name in ("a.log", "b.log"):
-        result = project.run([IMPORTS, f"logging.basicConfig(filename={name!r})", reader])
-    request.applymarker(pytest.mark.xfail(strict=True, reason="a handler's path is no input"))
-    assert result.texts[-1] == "b.log\n"
+        setup = f"logging.basicConfig(handlers=[logging.FileHandler({name!r}, delay={delay})])"
+        result = project.run([IMPORTS, setup, reader, "logging.info('line')\ntotal = sum(range(9))"])
+    assert (result.texts[2], result.executed) == ("b.log\n", [2, 3])
+
+
+def test_colleague_restores_the_callers_of_a_function_that_compares_the_path(tmp_path):
+    project = Project(tmp_path)
+    setup = (
+        "def get_logger():\n"
+        "    logger = logging.getLogger('analysis')\n"
+        "    if not any(item.baseFilename.endswith('run.log') for item in logger.handlers):\n"
+        "        logger.addHandler(logging.FileHandler('run.log'))\n"
+        "    return logger\n"
+        "get_logger().error('start')"
+    )
+    project.run([IMPORTS, setup, "get_logger().error('line')\ntotal = sum(range(9))"])
+    assert project.run().executed == [2]
+    assert project.copy_for_colleague().run().executed == [2]

@@ -33,6 +33,7 @@ from recell.notebook.libraries.shell_settings import read_interpreter_settings, 
 from recell.notebook.libraries.tracker import LibraryTracker, RepeatedImports
 from recell.notebook.process.background_work import BackgroundWork
 from recell.notebook.process.library_options import LibraryOptions
+from recell.notebook.process.log_paths import LogPaths
 from recell.notebook.process.plot_backend import PlotBackend
 from recell.notebook.process.random_state import create_random_states
 from recell.notebook.process.settings import ProcessSettings
@@ -124,6 +125,7 @@ class InterpreterState:
         self.accumulated_states: list[AccumulatedState] = [
             *self._random_states,
             WarningFilters(shell.namespace.globals),
+            LogPaths(directory),
         ]
         self.assigned_environment: dict[str, bool] = {}
         self.on_assignment: Callable[[str], None] = lambda name: None

@@ -99,6 +99,11 @@ class Encoder(PickleWriter):
         self.encode(value)
         self._output += pickle.POP
 
+    @property
+    def is_binding_globals(self) -> bool:
+        """Whether a deferred statement is being encoded. Those that it defers run only after it."""
+        return self._is_flushing
+
     def defer_statement(self, key: object, statement: Reduction, subject: str = "") -> None:
         """Run `statement` once per `key`, as soon as no class is partly built.
 

@@ -179,6 +179,7 @@ def _create_instance_reducer(cls: Any, context: EncodingContext) -> Reducer:
     needs_test_load = not is_familiar and _has_custom_pickling(cls)
     is_listed = has_trusted_pickle(cls)
     needs_check = not (is_listed or _is_saved_whole(cls))
+    is_named_tuple = is_user_class and issubclass(cls, tuple) and _is_saved_whole(cls)
     has_finalizer = hasattr(cls, "__del__") and not is_listed
 
     if is_user_class and sharing and has_default_state and not needs_check:
@@ -192,6 +193,8 @@ def _create_instance_reducer(cls: Any, context: EncodingContext) -> Reducer:
         reduction = reduce_by_protocol(value, sharing)
         if isinstance(reduction, Reference):
             return _check_reference(value, reduction)
+        if is_named_tuple and encoder.is_binding_globals:  # The globals of its `__new__` may be unbound.
+            reduction = reduction._replace(function=tuple.__new__, arguments=(cls, tuple(value)))
         if is_set:
             reduction = reduction._replace(arguments=(encoder.sort_items(value),))
         elif can_be_record and _is_value_record(value):

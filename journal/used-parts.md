@@ -25,7 +25,7 @@ encodes as it would without a docstring, byte for byte, so adding one costs noth
 Nothing is omitted if:
 
 - the task also reaches the dictionary whole, since `alias["scale"] = 5` changes `config["scale"]` only if both are one object;
-- its code can evaluate a string or a formula, reads `globals()`, or imports a module at run time, all of which run code that was not analyzed.
+- its code can evaluate a computed string or a formula, reads `globals()`, or imports a module at run time, all of which run code that was not analyzed.
 
 A Dask task's function counts as only called if it is the task's one opaque function. With two, one may be the other's argument.
 
@@ -49,6 +49,21 @@ CPU time of `snapshot_function` for an unchanged function, as in a loop of `subm
 
 The last column was measured at a higher load, and its calls run no new code. My first version copied and compiled a module once for each
 function with a docstring. It now does so once for the module.
+
+## What independent testing found
+
+About 70 functions were compared with plain Python before and after an edit, and 17 notebooks ran for an author and then for a colleague or a Jupyter kernel:
+maps, nested tasks, returned closures, delayed calls, array and dataframe blocks, a Client and local modules. No ordinary one was stale.
+
+| Finding | Rule |
+| --- | --- |
+| Regression: with a docstring on `lab.reading.read`, the task depended on all of `lab.figures`, of which it called one function | A submodule of a stand-in gets a stand-in too. |
+| `class CFG: threshold = 28`, and instances of plain classes, counted whole | They are records like dataclasses. |
+| Any `frame.query("a > 0")` or `model.eval()` disabled the selection | A literal expression only makes its own words whole. |
+| Stale: a function in a class body shadowed the global that the analysis followed | Such definitions count as bound names. |
+| A named tuple among the globals failed with `NameError`, also in 0.3.0 | It is built with `tuple.__new__`, since the globals of its `__new__` are bound later. |
+
+A function that reads its own docstring through `co_consts` stays stale. Methods, defaults, closures and local aliases still count whole.
 
 ## Not covered
 

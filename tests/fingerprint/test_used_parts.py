@@ -22,6 +22,20 @@ class Config:
     def double(self): return 2 * self.limit
 config = Config(2, EDIT)
 """
+CLASS = """\
+class Config:
+    scale = 2
+    limit = EDIT
+    @classmethod
+    def get_limit(cls): return cls.limit
+"""
+INSTANCE = """\
+class Config:
+    def __init__(self, limit): self.scale, self.limit = 2, limit
+    def get_limit(self): return self.limit
+config = Config(EDIT)
+"""
+FRAME = CONFIG + "import pandas\nframe = pandas.DataFrame({'a': [15]})\n"
 # In each source, EDIT becomes 10 and then 20.
 UNOBSERVED_EDITS = {
     "item": CONFIG + "def run(): return config['scale']",
@@ -40,6 +54,11 @@ UNOBSERVED_EDITS = {
     "namespace": "import types\nconfig = types.SimpleNamespace(scale=2, limit=EDIT)\n"
     "def run(): return config.scale",
     "dataclass": DATACLASS + "def run(): return config.scale",
+    "class attribute": CLASS + "def run(): return Config.scale",
+    "instance attribute": INSTANCE + "def run(): return config.scale",
+    "literal query": FRAME + "def run(): return len(frame.query('a > 0')) * config['scale']",
+    "eval without an expression": CONFIG + "class Model:\n def eval(self): return 1\n"
+    "def run(): return Model().eval() * config['scale']",
     "own docstring": "def run(): 'EDIT'; return 1",
     "helper's docstring": DOCUMENTED + "def run(): return helper()",
     "recursive function's docstring": "def run(n=2): 'EDIT'; return n and run(n - 1)",
@@ -71,6 +90,21 @@ OBSERVED_EDITS = {
     "def run(): alias['scale'] = 5; return config['scale']",
     "method": DATACLASS + "def run(): return config.scale, config.get_limit()",
     "property": DATACLASS + "def run(): return config.scale, config.double",
+    "class attribute": CLASS + "def run(): return Config.limit",
+    "class method": CLASS + "def run(): return Config.scale, Config.get_limit()",
+    "subclass": CLASS + "class Other(Config): pass\ndef run(): return Config.scale, Other.limit",
+    "write to a class's alias": "class Config: scale = 2\nclass Other: scale = 2\n"
+    "Other.__name__ = Other.__qualname__ = 'Config'\nalias = Config if EDIT == 10 else Other\n"
+    "def run(): alias.scale = 5; return Config.scale",
+    "instance method": INSTANCE + "def run(): return config.scale, config.get_limit()",
+    "named tuple": "import typing\nclass Config(typing.NamedTuple): limit: int\nconfig = Config(EDIT)\n"
+    "def run(): return config.limit",
+    "literal query": FRAME + "def get(c): return c['limit']\n"
+    "def run(): return config['scale'], len(frame.query('a > @get(@config)'))",
+    "computed query": FRAME + "text = 'a > @config' + str(['limit'])\n"
+    "def run(): return config['scale'], len(frame.query(text))",
+    "callee of a class body": CONFIG + "def get(c): return c['scale']\n"
+    "def run():\n class Inner:\n  def get(c): return c['limit']\n  value = get(config)\n return Inner.value",
     "attribute __doc__": DOCUMENTED + "def run(): return helper(), helper.__doc__",
     "library reads docstring": DOCUMENTED
     + "import pydoc\ndef run(): return helper(), pydoc.render_doc(helper)",
@@ -143,3 +177,23 @@ def test_local_module(tmp_path, monkeypatch, expression, identity_count):
         identities.add(snapshot_function(function).identity)
         del sys.modules["lab"]
     assert len(identities) == identity_count
+
+
+def test_docstring_in_one_submodule_does_not_add_the_unused_functions_of_another(tmp_path, monkeypatch):
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.setattr(sys, "dont_write_bytecode", True)
+    (package_directory := tmp_path / "lab").mkdir()
+    (package_directory / "__init__.py").write_text("from . import reading, figures")
+    (package_directory / "reading.py").write_text("def read(): 'A.'; return 1")
+    identities = []
+    for used_value, unused_value in ((1, 1), (1, 20), (300, 20)):
+        source = f"def scale(): return {used_value}\ndef plot(): return {unused_value}"
+        (package_directory / "figures.py").write_text(source)
+        linecache.checkcache()
+        function = execute_cell("import lab\ndef run(): return lab.reading.read() * lab.figures.scale()")[
+            "run"
+        ]
+        identities.append(snapshot_function(function).identity)
+        for name in ("lab", "lab.reading", "lab.figures"):
+            del sys.modules[name]
+    assert identities[0] == identities[1] != identities[2]

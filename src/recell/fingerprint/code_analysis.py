@@ -23,7 +23,7 @@ _ATTRIBUTE_LOADS = {"LOAD_ATTR", "LOAD_METHOD"}
 _DYNAMIC_BUILTINS = {"eval", "exec", "globals"}
 _DYNAMIC_ATTRIBUTES = {"f_globals", "__globals__"}
 # Functions that look up the names of an expression string in their caller's frame.
-_QUERY_FUNCTIONS = {"query", "eval"}
+QUERY_FUNCTIONS = {"query", "eval"}
 _FORMULA_FUNCTIONS = {"evaluate", "from_formula", "dmatrix", "dmatrices", "ols", "glm"}
 
 
@@ -58,7 +58,7 @@ class CodeReferences(msgspec.Struct):
         return SUBCLASSES in self.attribute_names or SUBCLASSES in strings
 
     def has_query(self) -> bool:
-        return not _QUERY_FUNCTIONS.isdisjoint(self.attribute_names)
+        return not QUERY_FUNCTIONS.isdisjoint(self.attribute_names)
 
 
 def iterate_code(code: types.CodeType) -> Iterator[types.CodeType]:
@@ -151,7 +151,7 @@ def _analyze_strings(code: types.CodeType, references: CodeReferences) -> None:
         references.reads_all_globals = True
     if _FORMULA_FUNCTIONS.intersection(code.co_names):
         pattern = r"[^\W\d]\w*"
-    elif _QUERY_FUNCTIONS.intersection(code.co_names):
+    elif QUERY_FUNCTIONS.intersection(code.co_names):
         pattern = r"@(\w*)"
     else:
         return

@@ -7,7 +7,7 @@ import re
 import types
 from typing import NamedTuple
 
-from recell.fingerprint.code_analysis import analyze_code, iterate_code
+from recell.fingerprint.code_analysis import QUERY_FUNCTIONS, analyze_code, iterate_code
 from recell.fingerprint.source_code import find_definition
 
 # With these, code gets at its variables without naming them.
@@ -37,11 +37,33 @@ def list_uses(code: types.CodeType, name: str) -> frozenset[Use]:
 
 
 @functools.lru_cache(maxsize=1024)
+def list_query_words(code: types.CodeType) -> frozenset[str] | None:
+    """Return the words of the expressions that `code` passes to `query` or `eval`, if all are literals."""
+    if not analyze_code(code).has_query():
+        return frozenset()
+    if (definition := find_definition(code)) is None:
+        return None
+    calls = {node.func: node for node in ast.walk(definition) if isinstance(node, ast.Call)}
+    words: set[str] = set()
+    for node in ast.walk(definition):
+        if isinstance(node, ast.Attribute) and node.attr in QUERY_FUNCTIONS:
+            match calls.get(node):
+                case ast.Call(_, [ast.Constant(str(expression))], []):
+                    words.update(re.findall(r"\w+", expression))
+                case ast.Call(_, [], []):
+                    pass
+                case _:
+                    return None
+    return frozenset(words)
+
+
+@functools.lru_cache(maxsize=1024)
 def _analyze_uses(code: types.CodeType) -> dict[str, frozenset[Use]]:
     """The uses of a variable that shadows a name count for that name too, which only adds uses."""
     references, definition = analyze_code(code), find_definition(code)
     names = references.global_names | references.attribute_names
-    if definition is None or references.reads_all_globals or references.has_query() or names & _FRAME_NAMES:
+    query_words = list_query_words(code)
+    if definition is None or references.reads_all_globals or query_words is None or names & _FRAME_NAMES:
         return {}
     body = [definition.body] if isinstance(definition, ast.Lambda) else definition.body
     nodes = [node for statement in body for node in ast.walk(statement)]
@@ -49,10 +71,11 @@ def _analyze_uses(code: types.CodeType) -> dict[str, frozenset[Use]]:
     bound_names = references.written_globals.union(
         *(item.co_varnames + item.co_cellvars + item.co_freevars for item in iterate_code(code)),
         (node.id for node in nodes if isinstance(node, ast.Name) and not isinstance(node.ctx, ast.Load)),
+        (node.name for node in nodes if isinstance(node, ast.FunctionDef | ast.ClassDef)),
     )
     # A library may evaluate a string, such as a formula, in this function's frame.
     strings = " ".join(item for item in references.constants if type(item) is str)
-    quoted_names = set(re.findall(r"(\w+)[\[.]\S", strings))
+    quoted_names = query_words.union(re.findall(r"(\w+)[\[.]\S", strings))
     uses: dict[str, set[Use]] = {}
     for node in nodes:
         # A class changes the names that start with two underscores.

@@ -206,7 +206,7 @@ def _encode_used_parts(function: Callable[..., Any], encoder: Encoder) -> Encode
         selector=selector,
     )
     parts_encoder = encode_value(selector.select_callee(function), context)
-    return parts_encoder if selector.containers.keys().isdisjoint(parts_encoder.findings.objects) else None
+    return parts_encoder if selector.is_valid(parts_encoder.findings) else None
 
 
 class LoadedFunction:

@@ -9,7 +9,7 @@ import dataclasses
 import functools
 import inspect
 import types
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import Any, NamedTuple
 
 from recell.fingerprint.attribute_names import find_attribute_names
@@ -17,7 +17,7 @@ from recell.fingerprint.code import encode_bare_code
 from recell.fingerprint.code_analysis import analyze_code
 from recell.fingerprint.context import Findings
 from recell.fingerprint.modules import is_local_module, is_user_module
-from recell.fingerprint.name_uses import Access, Step, Use, list_uses
+from recell.fingerprint.name_uses import Access, Step, Use, list_query_words, list_uses
 from recell.fingerprint.registry import make_call
 
 _RECORD_TYPES = (types.SimpleNamespace, argparse.Namespace)
@@ -56,6 +56,10 @@ class PartSelector:
         names = set[str]().union(*(find_attribute_names(code).accessed for code in codes))
         self._reads_docstrings = not names.isdisjoint({"__doc__", "getdoc"})
 
+    def is_valid(self, findings: Findings) -> bool:
+        """Return whether the encoding of the selection, which has `findings`, reached no container whole."""
+        return self.containers.keys().isdisjoint([*findings.objects, *map(id, findings.classes)])
+
     @property
     def has_omissions(self) -> bool:
         return bool(self.containers or self._callees)
@@ -87,7 +91,8 @@ class PartSelector:
         is_documented = type(value) is types.FunctionType and value.__doc__ is not None
         return is_documented or _get_entries(value) is not None
 
-    def _select(self, value: object, uses: set[_ScopedUse]) -> object:
+    def _select(self, value: object, uses: set[_ScopedUse], is_submodule: bool = False) -> object:
+        """A submodule of a stand-in needs one too, since a module object encodes with all its globals."""
         if (entries := _get_entries(value)) is None:
             return self.select_callee(value) if all(use.steps == _CALL_USE for use in uses) else value
         access, uses_by_key = Access.ITEM if type(value) is dict else Access.ATTRIBUTE, {}  # type: ignore[var-annotated]
@@ -100,8 +105,12 @@ class PartSelector:
         keys = sorted(entries.keys() & uses_by_key, key=repr)
         parts = [(key, self._select(entries[key], uses_by_key[key])) for key in keys]
         is_module = isinstance(value, types.ModuleType)  # Its unused attributes never count.
-        if (is_module or len(keys) == len(entries)) and all(part is entries[key] for key, part in parts):
+        is_complete = not is_submodule if is_module else len(keys) == len(entries)
+        if is_complete and all(part is entries[key] for key, part in parts):
             return value
+        for index, (key, part) in enumerate(parts):
+            if isinstance(part, types.ModuleType):
+                parts[index] = key, self._select(part, uses_by_key[key], is_submodule=True)
         if not is_module:
             self.containers[id(value)] = value
             self.containers[id(entries)] = entries
@@ -140,9 +149,10 @@ class PartSelector:
 def create_selector(function: object, findings: Findings) -> PartSelector | None:
     """Return a selector if it omits anything from the task `function`, whose payload has `findings`."""
     references = list(map(analyze_code, findings.code_objects))
-    if findings.complete_scope_ids or any(
-        item.has_query() or not _LOOKUP_NAMES.isdisjoint(item.global_names | item.attribute_names)
-        for item in references
+    if (
+        findings.complete_scope_ids
+        or None in map(list_query_words, findings.code_objects)
+        or any(not _LOOKUP_NAMES.isdisjoint(item.global_names | item.attribute_names) for item in references)
     ):
         return None
     selector = PartSelector(findings.code_objects)
@@ -157,18 +167,23 @@ def _is_user_function(function: types.FunctionType) -> bool:
     return is_user_module(function.__globals__.get("__name__"))
 
 
-def _get_entries(value: object) -> dict[Any, Any] | None:
-    """Return the dictionary that holds the entries of `value`, if reading one runs no code."""
+def _get_entries(value: object) -> Mapping[Any, Any] | None:
+    """Return the mapping that holds the entries of `value`, if reading one runs no code."""
     cls = type(value)
     if type(value) is dict:
         return value
     if isinstance(value, types.ModuleType):
         return vars(value) if is_local_module(value.__name__) and hasattr(value, "__file__") else None
-    is_plain_dataclass = dataclasses.is_dataclass(cls) and all(
+    if type(value) is type:
+        return vars(value) if is_user_module(value.__module__) else None
+    is_user_record = all(is_user_module(base.__module__) for base in cls.__mro__[:-1]) and cls is not object
+    is_plain_record = (is_user_record or dataclasses.is_dataclass(cls)) and all(
         getattr(cls, name, None) is getattr(object, name, None) for name in _CUSTOM_METHODS
     )
-    return getattr(value, "__dict__", None) if cls in _RECORD_TYPES or is_plain_dataclass else None
+    return getattr(value, "__dict__", None) if cls in _RECORD_TYPES or is_plain_record else None
 
 
 def _is_field(record: object, name: str) -> bool:
+    if type(record) is type:
+        return name in vars(record) and not hasattr(type(vars(record)[name]), "__get__")
     return name in vars(record) and not inspect.isdatadescriptor(getattr(type(record), name, None))

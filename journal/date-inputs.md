@@ -141,7 +141,13 @@ converts it to a date or subtracts an age. A kernel without a saved notebook the
 `time.time() - config.MAX_AGE` has the syntax of `time.time() - self.start`, so the syntax tree cannot decide it. The hook now resolves attributes and items
 in the calling frame, without executing user code, and applies the range of ages to the value. The test of the syntax tree alone was replaced by one that runs cells.
 
-Still stale: an age that a property or a call returns, an attribute or item that a *later* cell subtracts from the stored time, and a time that is stored in a container.
+That left an age from a property or a call, an attribute that a *later* cell subtracts, and a time in a container. An unknown subtrahend now counts as an age, unless
+the notebook stores a reading under that key. A stored time is followed to every item or attribute with its key. `time.time() - get_start()` thus executes once a day.
+
+**Readings by programs, native code and libraries are a limit.** Native code, such as `date` or numpy's parser of `"today"`, calls `time` in the vDSO, which makes no
+system call. Seeing it would not help: `cdo` reads the clock for its history attribute exactly as `date` does for its output, and a library for a timeout exactly as `arrow.now()`
+does. Only the use of the value tells them apart, and that is in code that cannot be followed. Counting them all is the first option above, which reran the main job.
+A search for the literal `"today"` or the program `date` would be a guess from names, and would not close the class.
 
 Considered for a handler's `baseFilename`, and not built: making its reader volatile. A `get_logger` function commonly compares that path to avoid a second handler,
 and each cell that calls it would execute in every run. The path has to become a dependency of its reader alone.

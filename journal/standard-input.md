@@ -30,3 +30,9 @@ which subprocesses share. A pipe shows it by inotify's `IN_ACCESS`, which unlike
 
 Open, with an expected failure: a read of empty input consumes nothing, so that cell is restored when text is piped in later. Terminals, sockets and libc's
 buffer are not covered either (by reasoning). Whether input is present could become an observation of cells that start programs; that was not built.
+
+## What remains a limit
+
+A read from libc's buffer moves its read pointer, which is now compared after each cell. A subprocess that read the end of an empty input consumed nothing, so
+it leaves the same state as one that never read. A terminal or a socket has no offset, and other processes read it too. Covering these would execute every cell that runs
+a program whenever the kind of standard input changes, as between a terminal and a batch job.

@@ -256,17 +256,15 @@ def test_only_the_cell_whose_native_code_reads_standard_input_executes(project, 
             assert run.list_statuses() == [status, "executed", status]
 
 
-@pytest.mark.parametrize(
-    "first_text",
-    [
-        "first",
-        pytest.param(
-            "", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no byte was consumed")
-        ),
-    ],
-)
-def test_program_that_inherits_standard_input_gets_new_input(project, first_text):
-    for text in (first_text, "second"):
+def test_cell_that_reads_from_the_buffer_of_libc_executes(project):
+    cells = [f"import ctypes\nprint(chr(ctypes.CDLL(None).getchar()), end={end!r})" for end in "-."]
+    for text in ("ab", "ac"):
+        with start_run(project, cells, stdin=subprocess.PIPE) as run:
+            assert run.process.communicate(text, timeout=60)[0] == f"{text[0]}-{text[1]}."
+
+
+def test_program_that_inherits_standard_input_gets_new_input(project):
+    for text in ("first", "second"):
         with start_run(
             project, ["import subprocess\nsubprocess.run(['cat']);"], stdin=subprocess.PIPE
         ) as run:

@@ -298,19 +298,3 @@ def test_time_machine_sets_the_clock(project):
     )
     result = project.run([IMPORTS, "import time_machine", travel, "print(time.time() > 10**9)"])
     assert result.texts[2:] == ["1000000000.0 2001 2001 2001\n", "True\n"]
-
-
-@pytest.mark.parametrize(
-    "reading",
-    [
-        "np.array(['today'], dtype='datetime64[D]')[0]",
-        "subprocess.check_output(['date', '+%F'], text=True)[:10]",
-    ],
-)
-def test_reading_by_a_library_or_program_is_an_input(project, request, reading):
-    cells = ["import subprocess\nimport numpy as np", f"print(max([{reading}]))"]
-    project.run(cells)
-    expected = set_local_date(project, is_next_day=True)
-    result = project.run()
-    request.applymarker(pytest.mark.xfail(strict=True, reason="the reading of the clock is not observed"))
-    assert result.texts[-1] == f"{expected}\n"

@@ -4,6 +4,7 @@ The input is consumed, so the reason has the kind that keeps a run from rolling 
 """
 
 import contextlib
+import ctypes
 import io
 import os
 import stat
@@ -27,6 +28,7 @@ class StandardInputWatch:
     def __init__(self) -> None:
         self._offset: int | None = None
         self._inotify_descriptor: int | None = None
+        self._buffer_position = _get_buffer_position()
         mode = os.fstat(0).st_mode
         if stat.S_ISREG(mode):
             self._offset = os.lseek(0, 0, os.SEEK_CUR)
@@ -37,6 +39,9 @@ class StandardInputWatch:
 
     def record_reads(self) -> None:
         """Make the work in progress volatile if bytes were consumed since the previous call."""
+        if (position := _get_buffer_position()) != self._buffer_position:
+            self._buffer_position = position
+            _record_access()
         with contextlib.suppress(OSError):  # No event is queued, or the cell closed the descriptor.
             if self._inotify_descriptor is not None:
                 os.read(self._inotify_descriptor, 4096)  # Equal events are merged, so one read drains them.
@@ -44,6 +49,13 @@ class StandardInputWatch:
             elif self._offset is not None and (offset := os.lseek(0, 0, os.SEEK_CUR)) != self._offset:
                 self._offset = offset
                 _record_access()
+
+
+def _get_buffer_position() -> bytes:
+    """Return the flags and the read pointer of libc's `stdin`, which reads ahead into a buffer."""
+    if sys.platform != "linux":
+        return b""
+    return ctypes.string_at(ctypes.c_void_p.in_dll(libc, "stdin"), 2 * ctypes.sizeof(ctypes.c_void_p))
 
 
 def observe_standard_input() -> None:

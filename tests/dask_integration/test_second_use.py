@@ -1,7 +1,5 @@
 """A user function's calls are reused when an edit adds a use of a block that precedes them."""
 
-import pytest
-
 SETUP = """import dask.array as da, numpy as np
 def roll_block(block):
     COUNT("call")
@@ -13,9 +11,8 @@ for _ in range(12):
 COUNTING_CELL = "print(((values + 1).map_blocks(roll_block, meta=np.empty(0)) > {}).sum().compute())"
 
 
-def test_second_use_of_an_inexact_block_repeats_no_call(project, request):
+def test_second_use_of_an_inexact_block_repeats_no_call(project):
     assert project.run([SETUP, COUNTING_CELL.format(0.5)]).counts["call"]
     assert not project.run([SETUP, COUNTING_CELL.format(0.6)]).counts["call"]
     result = project.run([SETUP, COUNTING_CELL.format("values")])
-    request.applymarker(pytest.mark.xfail(strict=True, reason="the call's operand becomes a digest"))
     assert not result.counts["call"]

@@ -37,6 +37,7 @@ class Submitter:
         self.task_output = TaskOutput()
         self._file_view, self._catalog, self._resume = file_view, catalog, resume
         self._log: TaskLog | None = None
+        self.cell_count = 0  # The number of calls of `record_tasks`.
         self._abandoned_writers = AbandonedWriters(self.store, file_view.directory, file_view.notify)
 
     @cached_property
@@ -57,6 +58,7 @@ class Submitter:
         """Collect the tasks that any thread submits in this context."""
         self.wait_for_abandoned_writers()
         outer_log, self._log = self._log, self._create_log()
+        self.cell_count += 1
         self.random_notices.begin_cell()
         self.library_notices.begin_cell()
         try:

@@ -14,7 +14,7 @@ from recell.client.dask.graph.source import GraphSource
 from recell.client.dask.graph.translation import translate_source
 from recell.client.dask.internals import DaskKey, PersistedTask, create_view_tasks, is_finalize_key
 from recell.client.dask.layers.packing import find_segments
-from recell.client.dask.layers.segments import list_closure
+from recell.client.dask.layers.segments import list_closure, list_variable_names
 from recell.client.dask.layers.writer import get_key_name
 from recell.client.dask.local.compilations import freeze_compiled_globals
 from recell.client.dask.local.fallback import describe_shared_process
@@ -112,14 +112,14 @@ def _evaluate_graph(
     """
     names, emulates_threads = set(map(get_key_name, keys)), source.is_threaded and not has_client()
     shared = describe_shared_process() if emulates_threads else None
-    segments = list_closure(
-        item for graph in source.high_level_graphs for item in find_segments(graph, names)
-    )
+    nearest = [item for graph in source.high_level_graphs for item in find_segments(graph, names)]
+    segments = list_closure(nearest)
     # A summary identifies a persisted block by its original content.
     can_summarize = segments and not persisted_blocks.has_modified_blocks()
     summaries = load_summaries(segments, emulates_threads) if can_summarize else []
     saved_blocks = SavedBlocks(summaries, shared)
     source.saved_blocks = saved_blocks if saved_blocks.layers else None
+    source.variable_names = list_variable_names(nearest)
     source.grids |= saved_blocks.grids
     while True:
         submission = Submission(source, saved_blocks, shared)

@@ -156,10 +156,12 @@ def _run_program(program: Program, functions: Sequence[Any], inputs: Sequence[An
 def _recompute_block(recipe: Recipe, expected: BlockDigest) -> Any:
     """Return the block that `recipe` computes. Its reads are not inputs, because its digest is one."""
     code, inputs = recipe
+    if not (program := _decode_program(code)).steps:  # The block is a saved result.
+        return inputs[0]
     with ignore_reads(), warnings.catch_warnings(action="ignore"):
         if (block := take_block(expected.digest)) is not None:
             return block
-        (block,) = _run_program(_decode_program(code), (), inputs)
+        (block,) = _run_program(program, (), inputs)
         if hash_value(block) != expected.digest:
             raise InputMismatchError(
                 f"An input block no longer has the digest {expected.digest.hex()[:12]}: "

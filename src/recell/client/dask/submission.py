@@ -81,8 +81,11 @@ class Submission:
         if errors := self._constants.capture_graph(window):
             report_local_fallback(errors[0])
             return False
-        plan_graph(window)
-        self._builder.add_tasks([[node] for node in window.nodes if node.is_saved])
+        slices = plan_graph(window)
+        if any(node.task_tile for node in window.nodes):
+            self._builder.add_tasks(group_saved_nodes(window, slices, set(self._builder.sources)))
+        else:
+            self._builder.add_tasks([[node] for node in window.nodes if node.is_saved])
         self._submit_stages()
         return True
 

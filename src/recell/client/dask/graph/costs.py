@@ -31,6 +31,12 @@ MAX_SERIAL_COST = 2_000_000_000
 # Tasks that slice a block of this size are merged, up to this cost, instead of saving the block.
 MIN_MERGED_BLOCK_SIZE = 2**20
 MAX_MERGED_COST = 2 * MAX_SERIAL_COST
+# A variable is saved if its steps make more than this many passes over their inputs (planning/variables.py).
+MIN_VARIABLE_PASS_COUNT = 2
+# Unless it has more than this many times their bytes.
+MAX_VARIABLE_EXPANSION = 2
+# The cheap blocks of a variable share tasks of up to this cost.
+VARIABLE_TASK_COST = 4 * MIN_TASK_COST
 # The broadcast blocks with one operation are saved by about this many tasks.
 PEER_TASK_COUNT = 8
 # A step with this many operands is a level of a reduction tree. Its operands are saved only once they are

@@ -48,13 +48,16 @@ class Node(msgspec.Struct, eq=False):
 
     `is_block` says that the value is part of an array or dataframe. `size` is its size in bytes, or 0.
     `container` is the value of a data node whose operation would build copies of its lists and dicts.
+    `is_variable` says that the value is a block of a lazy variable from an earlier cell. A PERSISTED node
+    `is_library_step` if it stands for the saved result of one.
 
     planning.py sets the other fields. To obtain the value a consumer pays `cost` and loads `loaded_size`,
     which is in `fetch_count` saved results, or 0 if any of it is read from a file.
     `is_exact` says that doing so twice gives equal bytes, and `is_saved` that the value is in the store,
     at the price of `task_cost`. Tasks whose roots have one `level` (grouping.py) are independent.
     `is_always_saved` says that the choice did not depend on how many steps of this graph use the node.
-    A node that is saved only for its several uses `is_recomputable` if it was exact before.
+    `work_cost` is the part of `cost` that is neither reading nor fetching.
+    A block of a variable with a `task_tile` shares a task with the others of that tile (variables.py).
     `tile` has most of the saved bytes that a consumer loads. A saved partial result with a `pack_tile` shares
     a task with the others of that tile that its consumer needs. Its `pack_depth` exceeds that of each such
     result that it is computed from.
@@ -78,7 +81,10 @@ class Node(msgspec.Struct, eq=False):
     tile: Tile | None = None
     pack_tile: Tile | None = None
     pack_depth: int = 0
-    is_recomputable: bool = False
+    is_variable: bool = False
+    is_library_step: bool = False
+    work_cost: int = 0
+    task_tile: Tile | None = None
 
     def __repr__(self) -> str:
         return f"<Node {self.key!r}>"

@@ -9,6 +9,7 @@ from recell.client.dask.graph.costs import Kind
 from recell.client.dask.graph.nodes import Graph, Node, Operation
 from recell.client.dask.graph.source import GraphSource
 from recell.client.dask.internals import DaskKey, optimize_collection
+from recell.client.dask.layers.writer import get_key_name
 from recell.formats.cyclic_gc import pause_cyclic_gc
 
 _UNFINISHED: Any = object()
@@ -33,7 +34,7 @@ def translate_source(
     """
     window_start: int | None = 0
     window_end = window_length = costs.WINDOW_LENGTH
-    saved_blocks = source.saved_blocks
+    saved_blocks, variable_names = source.saved_blocks, source.variable_names
     translated: dict[DaskKey, Node] = {}
     nodes: list[Node] = []
     # The key being translated, its operation, its remaining operand keys and its operands so far.
@@ -69,6 +70,9 @@ def translate_source(
                 nodes.append(node := create_node(key, operation, tuple(operands), size))
                 if operation.is_data:
                     node.container = source.containers.get(key)
+            if size and get_key_name(key) in variable_names and not node.is_variable:
+                # A summary cannot name the target of an alias, if no layer has that name.
+                node.is_variable, node.key = True, key if node.kind < Kind.PERSISTED else node.key
             translated[key] = node
             key, operation, operand_keys, operands = stack.pop()
             operands.append(node)

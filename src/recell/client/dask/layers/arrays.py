@@ -50,6 +50,7 @@ class _Manifest(msgspec.Struct, array_like=True):
     is_stored: bool
     # The encoder memoizes only long atoms, so the rest of the pickle would depend on the manifest's length.
     padding: bytes = bytes(MAX_REPEATED_SIZE)
+    same_cell_parents: dict[Digest, list[int]] = {}
 
 
 @register_reducer(ExposedObjects)
@@ -72,7 +73,15 @@ def reduce_array(array: Any, encoder: Encoder) -> Reduction | Reference:
     indexes = [member.index for member in new_members]
     findings.modules.update(module for index in indexes for module in index.modules)
     manifest = msgspec.msgpack.encode(
-        _Manifest([member.index.digest for member in members], indexes, list(objects), segment.is_stored)
+        _Manifest(
+            [member.index.digest for member in members],
+            indexes,
+            list(objects),
+            segment.is_stored,
+            same_cell_parents={
+                item.index.digest: item.same_cell_parents for item in members if item.same_cell_parents
+            },
+        )
     )
     if session:
         links = [content for index in indexes for content in (index.inner_records, *index.packs)]
@@ -102,9 +111,16 @@ def _create_segment(graph: Any, output: str, session: Session | None) -> Segment
         raise UnsupportedGraphError
     if session is None:
         return packer.create_inline_segment(output)
-    return packer.create_stored_segment(
-        output, list(PathMapper(session.file_view.get_view()).root_directories.values())
-    )
+    directories = list(PathMapper(session.file_view.get_view()).root_directories.values())
+    segment = packer.create_stored_segment(output, directories)
+    if segment.cell_number is None:
+        segment.cell_number = session.submitter.cell_count
+        segment.same_cell_parents = [
+            position
+            for position, item in enumerate(segment.parents)
+            if item.cell_number == segment.cell_number
+        ]
+    return segment
 
 
 def _upload_segments(findings: Findings) -> None:
@@ -140,6 +156,7 @@ def restore_array(
         own_objects = {name: objects[name] for name in index.exposing_layers}
         parents = [segments[parent] for parent in index.parents]
         segment = segments[digest] = Segment(index, parents, own_objects, manifest.is_stored)
+        segment.same_cell_parents, segment.cell_number = manifest.same_cell_parents.get(digest, []), -1
         if isinstance(segment.binding, CheckpointInputs):
             substitute_saved_blocks(segment)
     return array_type(build_graph(segment), segment.index.output, *arguments)

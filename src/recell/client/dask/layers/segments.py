@@ -121,6 +121,8 @@ class Segment:
     `substitute_tasks` then adapts the tasks of each layer for schedulers that know no summaries, and
     `check_layer` raises if those tasks may not run. `changed_paths` is its cache for `substitute_tasks`, and
     stays empty unless a loaded layer may read files by path.
+    `same_cell_parents` has the positions of the `parents` that were saved by the same cell as this segment.
+    `cell_number` is that of the cell that saved it in this process, or -1 if it was loaded.
     """
 
     def __init__(
@@ -131,7 +133,9 @@ class Segment:
         is_stored: bool,
     ) -> None:
         self.index, self.objects, self.is_stored = index, objects, is_stored
-        self.ancestors = list_closure(parents)
+        self.parents, self.ancestors = parents, list_closure(parents)
+        self.same_cell_parents: list[int] = []
+        self.cell_number: int | None = None
         self.trees: list[ContentTree] = []
         self.binding = get_binding()
         self.substitute_tasks: Callable[[SavedLayer, Any], Any] | None = None
@@ -157,6 +161,16 @@ def list_closure(segments: Iterable[Segment]) -> list[Segment]:
             for member in (*segment.ancestors, segment):
                 closure.setdefault(member.index.digest, member)
     return list(closure.values())
+
+
+def list_variable_names(nearest: Sequence[Segment]) -> set[str]:
+    """Return the arrays, of the segments `nearest` and their ancestors, that a later cell uses."""
+    return {segment.index.output for segment in nearest} | {
+        parent.index.output
+        for segment in list_closure(nearest)
+        for position, parent in enumerate(segment.parents)
+        if position not in segment.same_cell_parents
+    }
 
 
 def fetch_packs(packs: Iterable[tuple[SegmentIndex, int]]) -> None:

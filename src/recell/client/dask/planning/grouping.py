@@ -14,6 +14,7 @@ from recell.client.dask.graph import costs
 from recell.client.dask.graph.costs import Kind
 from recell.client.dask.graph.nodes import Graph, Node
 from recell.client.dask.planning.saved_nodes import estimate_save_cost, mark_saved
+from recell.client.dask.planning.variables import merge_variable_tasks
 
 
 def group_saved_nodes(
@@ -48,7 +49,7 @@ def group_saved_nodes(
                     and task_roots.setdefault(operand, roots) is not roots
                 ):
                     task_roots[operand] |= roots
-    return grouping.list_tasks(graph)
+    return merge_variable_tasks(grouping.list_tasks(graph))
 
 
 @dataclass(eq=False)
@@ -122,11 +123,13 @@ class _Grouping:
 
     def _limit_repetition(self, node: Node, tasks: set[_Task], save_cost: int) -> bool:
         """Merge `tasks` until recomputing `node` in each costs at most `save_cost`, or return False."""
-        merged_tasks: dict[int, _Task] = {}
-        gains: defaultdict[int, int] = defaultdict(lambda: -node.cost)
+        # The task of a variable must not also compute a step that an edit may change.
+        merged_tasks: dict[tuple[int, bool], _Task] = {}
+        gains: defaultdict[tuple[int, bool], int] = defaultdict(lambda: -node.cost)
         for task in tasks:
             if all(map(self._can_merge_root, task.roots)):
-                merged = merged_tasks.setdefault(level := task.roots[0].level, _Task([], 0))
+                level = task.roots[0].level, task.roots[0].is_variable
+                merged = merged_tasks.setdefault(level, _Task([], 0))
                 merged.roots += task.roots
                 merged.cost += task.cost
                 gains[level] += node.cost

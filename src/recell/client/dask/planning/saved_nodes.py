@@ -12,7 +12,9 @@ from collections.abc import Iterable
 from recell.client.dask.graph import costs
 from recell.client.dask.graph.costs import Kind
 from recell.client.dask.graph.nodes import Graph, Node
+from recell.client.dask.layers.writer import get_key_name
 from recell.client.dask.planning.tiles import find_tile, is_reduced
+from recell.client.dask.planning.variables import find_task_tile, is_faster_to_load
 
 # On Python 3.11, reading a member from its enum class takes 70 ns.
 _SLICE, _READ, _INEXACT = Kind.SLICE, Kind.READ, Kind.INEXACT
@@ -71,6 +73,10 @@ def plan_graph(graph: Graph, combined_nodes: Iterable[Node] = ()) -> dict[Node, 
             _plan_slice(node, len(slices[node.operands[0]]))
         else:
             _plan_step(node, graph)
+        if node.is_variable and is_faster_to_load(node):
+            node.task_tile = find_task_tile(node, graph)
+            mark_always_saved(node, graph)
+            continue
         if node in partial_results and not is_reduced(node):
             continue
         # The levels of a tree are narrow at its edges, and where an axis has few blocks.
@@ -84,7 +90,6 @@ def plan_graph(graph: Graph, combined_nodes: Iterable[Node] = ()) -> dict[Node, 
         if gain_per_use > (save_cost := estimate_save_cost(node.size)):
             mark_always_saved(node, graph)
         elif gain_per_use * use_counts.get(node, 1) > save_cost:
-            node.is_recomputable = node.is_exact
             mark_saved(node)
     return slices
 
@@ -105,7 +110,7 @@ def mark_saved(node: Node) -> None:
     node.fetch_count = 1
     node.task_cost = node.task_cost or node.cost
     node.is_saved = node.is_exact = True
-    node.loaded_size = node.size
+    node.loaded_size, node.work_cost = node.size, 0
     node.cost = node.size * costs.FETCH_COST_PER_BYTE
     if not node.is_always_saved:
         node.tile = None
@@ -129,6 +134,9 @@ def _plan_slice(node: Node, sibling_count: int) -> None:
     source = node.operands[0]
     node.size = node.size or source.size // sibling_count + 1
     node.cost = source.cost // sibling_count + costs.STEP_COST
+    node.work_cost = source.work_cost * min(node.size, source.size) // max(source.size, 1)
+    if node.size * costs.MIN_TREE_WIDTH <= source.size:  # Obtaining a small part costs at least a transfer.
+        node.work_cost += node.size * costs.FETCH_COST_PER_BYTE
     node.is_exact = source.is_exact
     node.fetch_count, node.tile, node.pack_depth = source.fetch_count, source.tile, source.pack_depth
     node.loaded_size = source.loaded_size // sibling_count
@@ -189,13 +197,33 @@ def _plan_step(node: Node, graph: Graph) -> None:
             node.fetch_count += operand.fetch_count
     if node.size == costs.UNKNOWN_SIZE:
         node.size = min(input_size or costs.DEFAULT_BLOCK_SIZE, costs.DEFAULT_BLOCK_SIZE)
+    if 0 < node.size * costs.MIN_REDUCTION_RATIO * len(operands) < input_size and _combines_one_layer(
+        node, operands
+    ):
+        node.size = input_size // len(
+            operands
+        )  # The layer's annotation omits an axis, such as flox's groups.
     node.size = math.ceil((node.size or input_size) * profile.size_factor)
     node.is_exact = is_exact
     node.loaded_size = loaded_size or max(input_size, node.size)
     if node.kind is _READ:
         node.cost = input_cost + costs.FILE_OPEN_COST + node.size
-    else:
-        node.cost = input_cost + costs.STEP_COST + profile.pass_count * max(input_size, node.size)
+        return
+    step_cost = costs.STEP_COST + profile.pass_count * max(input_size, node.size)
     if profile.is_matrix_product:
         size_product = math.prod(item.size for item in (node, *node.operands) if item.size)
-        node.cost += int(math.sqrt(size_product) * costs.MATRIX_PRODUCT_COST)
+        step_cost += int(math.sqrt(size_product) * costs.MATRIX_PRODUCT_COST)
+    node.cost = input_cost + step_cost
+    node.work_cost = step_cost + sum([operand.work_cost for operand in operands])
+    if len(operands) >= costs.MIN_TREE_WIDTH and all(operand.kind is _SLICE for operand in operands):
+        node.work_cost += node.size * costs.FETCH_COST_PER_BYTE  # The slices come from other tasks.
+
+
+def _combines_one_layer(node: Node, operands: set[Node]) -> bool:
+    """Return whether `node` combines several partial results, as opposed to the blocks of two arrays."""
+    names = {
+        get_key_name(operand.key) if operand.kind is _INEXACT else None
+        for operand in operands
+        if operand.kind
+    }
+    return node.kind is _INEXACT and len(operands) > 1 and len(names) == 1 and None not in names

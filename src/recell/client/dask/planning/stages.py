@@ -47,8 +47,6 @@ class Stage:
                 continue
             stage = source if isinstance(source, Stage) else source.stage
             self.depth = max(self.depth, stage.depth + 1)
-            if stage.mode is ResultMode.DIGEST:
-                packages |= stage.packages
         self.packages = frozenset(packages)
 
 
@@ -157,11 +155,14 @@ class StageBuilder:
         return stage
 
     def _get_operand_source(self, operand: Node) -> Source:
-        # The identity of a call must not depend on whether other steps use its block too.
-        is_recomputed = operand.is_recomputable if operand.is_saved else operand.is_exact
-        if is_recomputed and operand.size >= costs.MIN_DIGEST_ONLY_SIZE:
+        """A large block counts by its digest even if it is saved, so that no boundary affects a call."""
+        is_library_step = operand.kind < Kind.PERSISTED or operand.is_library_step
+        if not is_library_step or operand.size < costs.MIN_DIGEST_ONLY_SIZE:
+            return self.get_source(operand)
+        if operand.is_exact and not operand.is_saved:
             return self._build_pure_stage([operand], ResultMode.DIGEST)
-        return self.get_source(operand)
+        code = msgspec.msgpack.encode(Program([], [], [~0], ResultMode.DIGEST, {}))
+        return self._add_pure_stage(operand, code, ResultMode.DIGEST, 1, (), (self.get_source(operand),))
 
     def _get_packed_items(self, saved_nodes: list[Node]) -> dict[Node, Node]:
         """Return the steps that read the partial results among `saved_nodes`, adding their tiles' stages."""

@@ -42,9 +42,9 @@ def extend_summaries(
     grids: Mapping[str, Grid],
 ) -> None:
     """Publish the blocks among `sources`. `refs` has the finished task of each stage."""
-    layers: defaultdict[str, list[tuple[Node, Stage]]] = defaultdict(list)
+    layers: defaultdict[str, list[tuple[Node, Stage | Part]]] = defaultdict(list)
     for node, source in sources.items():
-        if node.is_always_saved and node.kind is not Kind.LOCAL and type(source) is Stage:
+        if node.is_always_saved and node.kind is not Kind.LOCAL and isinstance(source, Stage | Part):
             name, indices = split_key(node.key)
             if {int}.issuperset(map(type, indices)):
                 layers[name].append((node, source))
@@ -57,13 +57,26 @@ def extend_summaries(
             new_blocks[summary] = blocks
     if not new_blocks:
         return
-    stages = [stage for blocks in new_blocks.values() for pairs in blocks.values() for _, stage in pairs]
+    stages = [
+        _get_stage(item) for blocks in new_blocks.values() for pairs in blocks.values() for _, item in pairs
+    ]
     try:
         builder = _TableBuilder(stages, refs, saved_blocks.list_tasks(), grids)
     except ContentMissingError:
         return
     if extended := [summary for summary, blocks in new_blocks.items() if builder.add_table(summary, blocks)]:
         publish_summaries(extended, builder.trees)
+
+
+def _get_stage(source: Stage | Part) -> Stage:
+    return source.stage if isinstance(source, Part) else source
+
+
+def _create_block(node: Node, source: Stage | Part, row: int) -> Block:
+    block = Block(row, node.size, node.is_block, node.level, node.kind < Kind.PERSISTED)
+    if isinstance(source, Part):
+        block.part_count, block.position = source.stage.part_count, source.position
+    return block
 
 
 class _TableBuilder:
@@ -110,18 +123,17 @@ class _TableBuilder:
         self._observations = dict(zip(contents, records, strict=True))
         self._groups: dict[Batch, RowGroup] = {}
 
-    def add_table(self, summary: Summary, layers: dict[Digest, list[tuple[Node, Stage]]]) -> bool:
+    def add_table(self, summary: Summary, layers: dict[Digest, list[tuple[Node, Stage | Part]]]) -> bool:
         """Add the reusable blocks of `layers` to `summary`. Return whether there are any."""
-        numbers = self._number_tasks(
-            [stage for pairs in layers.values() for _, stage in pairs if stage in self._entries]
-        )
+        stages = (_get_stage(source) for pairs in layers.values() for _, source in pairs)
+        numbers = self._number_tasks([stage for stage in stages if stage in self._entries])
         if not numbers:
             return False
         blocks = {
             digest: {
-                split_key(node.key)[1]: Block(numbers[stage], node.size, node.is_block, node.level)
-                for node, stage in pairs
-                if stage in numbers
+                split_key(node.key)[1]: _create_block(node, source, numbers[stage])
+                for node, source in pairs
+                if (stage := _get_stage(source)) in numbers
             }
             for digest, pairs in layers.items()
         }
@@ -145,7 +157,7 @@ class _TableBuilder:
             return
         for source in task.inputs:
             if isinstance(source, Stage | Part):
-                yield source if isinstance(source, Stage) else source.stage
+                yield _get_stage(source)
             elif source in self._saved_tasks:
                 yield self._saved_tasks[source]
 

@@ -51,12 +51,18 @@ class Page(msgspec.Struct, array_like=True, eq=False):
 
 
 class Block(msgspec.Struct, array_like=True, gc=False):
-    """The `row` whose result is the block, and the fields of its node that planning uses."""
+    """The `row` whose result is the block, and the fields of its node that planning uses.
+
+    If `part_count` is not 0, the result is a list of that many Refs, and the block is at `position`.
+    """
 
     row: int
     size: int
     is_block: bool
     level: int
+    is_library_step: bool = False
+    part_count: int = 0
+    position: int = 0
 
 
 class Table(msgspec.Struct, array_like=True):

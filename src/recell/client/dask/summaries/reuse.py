@@ -49,8 +49,8 @@ class SavedBlocks:
         self.batches: list[Batch] = []
         self.sources: defaultdict[Any, CapturedConstant] = defaultdict(CapturedConstant)
         self._shared = shared
-        # The row of each key that awaits confirmation, and the result of each confirmed row.
-        self._used_rows: defaultdict[TableReader, dict[Any, int]] = defaultdict(dict)
+        # The block of each key that awaits confirmation, and the result of each confirmed row.
+        self._used_rows: defaultdict[TableReader, dict[Any, Block]] = defaultdict(dict)
         self._row_results: defaultdict[TableReader, dict[int, Content]] = defaultdict(dict)
         self._recorded_fingerprints: set[Digest] = set()
         self._unchanged: set[Observation] = set()
@@ -89,14 +89,16 @@ class SavedBlocks:
             return None
         if (block := self.use_block(key)) is None:
             return None
-        return Node(key, _LOAD_RESULT, (), Kind.PERSISTED, block.size, block.is_block, level=block.level)
+        node = Node(key, _LOAD_RESULT, (), Kind.PERSISTED, block.size, block.is_block, level=block.level)
+        node.is_library_step = block.is_library_step
+        return node
 
     def use_block(self, key: Any) -> Block | None:
         """Return the block for `key`, if a summary has it, and include it in the next confirmation."""
         if (found := self._find_block(key)) is None or (self._rejected_keys and key in self._rejected_keys):
             return None
         reader, block = found
-        self._used_rows[reader][key] = block.row
+        self._used_rows[reader][key] = block
         return block
 
     def list_tasks(self) -> dict[CapturedConstant, SavedTask]:
@@ -111,7 +113,7 @@ class SavedBlocks:
         results: dict[Any, Ref] = {}
         while self._used_rows:
             reader, rows = self._used_rows.popitem()
-            row_sets = list(reader.load_rows(rows.values(), self._row_results[reader]))
+            row_sets = list(reader.load_rows(list_column(rows.values(), "row"), self._row_results[reader]))
             if not find_invalid_tasks(row_sets, self._unchanged):
                 results.update(self._collect_results({reader: rows}, row_sets))
         return results
@@ -138,12 +140,12 @@ class SavedBlocks:
         self._row_results.clear()
         self._is_outdated = False
 
-    def _confirm_tasks(self, graph: Graph, used_rows: dict[TableReader, dict[Any, int]]) -> list[Any]:
+    def _confirm_tasks(self, graph: Graph, used_rows: dict[TableReader, dict[Any, Block]]) -> list[Any]:
         """Return the keys that cannot be used. If there are none, record the tasks as reused."""
         row_sets = [
             item
             for reader, rows in used_rows.items()
-            for item in reader.load_rows(rows.values(), self._row_results[reader])
+            for item in reader.load_rows(list_column(rows.values(), "row"), self._row_results[reader])
         ]
         if self._shared and (watched := _list_watched_keys(graph)):
             return watched
@@ -169,7 +171,10 @@ class SavedBlocks:
         if invalid:
             add_dependent_tasks(invalid, row_sets)
             return [
-                key for reader, rows in used_rows.items() for key in rows if (reader, rows[key]) in invalid
+                key
+                for reader, rows in used_rows.items()
+                for key in rows
+                if (reader, rows[key].row) in invalid
             ]
         self._record_tasks(row_sets, effects)
         for key, ref in self._collect_results(used_rows, row_sets):
@@ -177,7 +182,7 @@ class SavedBlocks:
         return []
 
     def _collect_results(
-        self, used_rows: dict[TableReader, dict[Any, int]], row_sets: list[RowSet]
+        self, used_rows: dict[TableReader, dict[Any, Block]], row_sets: list[RowSet]
     ) -> Iterable[tuple[Any, Ref]]:
         """Remember that `row_sets` are confirmed, and return the result of each key of `used_rows`."""
         for item in row_sets:
@@ -186,8 +191,15 @@ class SavedBlocks:
             )
         contents: list[Content] = []
         for reader, rows in used_rows.items():
-            contents += map(self._row_results[reader].__getitem__, rows.values())
-        return zip(itertools.chain(*used_rows.values()), RefList.from_contents(contents), strict=True)
+            contents += map(self._row_results[reader].__getitem__, list_column(rows.values(), "row"))
+        refs = list(RefList.from_contents(contents))
+        parts: dict[Content, list[Ref]] = {}
+        for index, block in enumerate(itertools.chain(*map(dict.values, used_rows.values()))):
+            if block.part_count:
+                if contents[index] not in parts:
+                    parts[contents[index]] = refs[index].split(block.part_count)
+                refs[index] = parts[contents[index]][block.position]
+        return zip(itertools.chain(*used_rows.values()), refs, strict=True)
 
     def _record_tasks(self, row_sets: list[RowSet], effects: dict[Content, Effects]) -> None:
         """Do for each task what a hit does: log it with its inputs, and replay its files and output."""

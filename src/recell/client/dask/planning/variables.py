@@ -1,0 +1,46 @@
+"""Saves the blocks of the notebook's lazy variables, so that an edit below one starts at its blocks.
+
+The choice for a block depends only on the steps that compute it. See journal/dask-variable-boundaries.md.
+"""
+
+from collections import defaultdict
+
+from recell.client.dask.graph import costs
+from recell.client.dask.graph.nodes import Graph, Node, Tile
+from recell.client.dask.planning.tiles import find_tile, is_reduced
+from recell.execution.protocol import MIN_CACHED_SIZE
+
+
+def is_faster_to_load(node: Node) -> bool:
+    """Return whether loading the planned `node` clearly beats computing it from saved or stored blocks.
+
+    A comparison or a change of units does not qualify: it takes less time than loading its own input.
+    """
+    load_cost = node.size * costs.FETCH_COST_PER_BYTE + costs.PART_COST
+    if is_reduced(node):
+        return node.cost > load_cost
+    if node.size > costs.MAX_VARIABLE_EXPANSION * node.loaded_size:  # As for the windows of a rolling mean.
+        return False
+    return node.work_cost > max(load_cost, node.loaded_size * costs.MIN_VARIABLE_PASS_COUNT)
+
+
+def find_task_tile(node: Node, graph: Graph) -> Tile | None:
+    """Return what the block `node` of a variable has in common with the blocks that share its task.
+
+    A reduced block goes with the tile of its inputs, and any other with enough neighbours to justify a task.
+    """
+    if node.tile and is_reduced(node):
+        return node.tile
+    cost = node.cost + node.size * costs.SAVE_COST_PER_BYTE
+    equivalent_size = max(cost * costs.MAX_TILE_SIZE // costs.VARIABLE_TASK_COST, MIN_CACHED_SIZE)
+    tile = find_tile(node.key, rounded_size := 1 << equivalent_size.bit_length(), graph.grids)
+    return tile and (*tile, rounded_size)
+
+
+def merge_variable_tasks(tasks: list[list[Node]]) -> list[list[Node]]:
+    """Return `tasks`, which are sorted by level, with those of one level and task tile merged."""
+    merged: defaultdict[object, list[Node]] = defaultdict(list)
+    for index, nodes in enumerate(tasks):
+        is_mergeable = len(nodes) == 1 and nodes[0].task_tile
+        merged[(nodes[0].level, nodes[0].task_tile) if is_mergeable else index] += nodes
+    return sorted(merged.values(), key=lambda nodes: nodes[-1].level)

@@ -3,7 +3,9 @@
 import contextlib
 import os
 import re
+import shutil
 import sqlite3
+import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -11,6 +13,7 @@ import nbformat
 import pytest
 
 from recell.tracing.hooks.writers import MIN_PARALLEL_REMOVAL_COUNT
+from recell.tracing.outputs.kept_files import MAX_PRECAUTIONARY_SIZE
 from tests.support.cluster import wait_until
 from tests.support.notebooks import Project
 
@@ -166,6 +169,67 @@ for name in ['restored', 'target', 'b']:
     assert read_kept_inputs(project, stderr) == {name: name for name in inputs}
     project.run([IMPORTS, SETUP, "prepend_digit()"])
     assert len(list(home.glob("backups/rewritten-*"))) == 1 and not list(home.glob("unfinished-runs/*/*"))
+
+
+LARGE_SIZE = MAX_PRECAUTIONARY_SIZE + 1
+LARGE_FILE_CHANGES = {
+    "removed": "os.remove('data/removed')",
+    "truncated": "Path('data/truncated').write_text('new')",
+    "renamed": "Path('data/new').write_text('new'), os.replace('data/new', 'data/renamed')",
+    "published": "run_task(lambda: Path('data/published').write_text('new'))",
+    "unstaged": "run_task(lambda: Path('data/unstaged').write_text('new') and os.symlink('a', 'link'))",
+}
+LIST_KEPT_FILES = """import subprocess
+print(subprocess.getoutput('find -L $RECELL_HOME/unfinished-runs -path "*/data/*" -type f -printf %f'))"""
+
+
+@pytest.fixture
+def large_inputs(project):
+    """The inode numbers of sparse files, by name."""
+    project.environment["RECELL_HOME"] = str(project.root / "own-home")
+    paths = [project.directory / "data" / name for name in LARGE_FILE_CHANGES]
+    for path in paths:
+        path.write_text(path.name)
+        os.truncate(path, LARGE_SIZE)
+    return {path.name: path.stat().st_ino for path in paths}
+
+
+@pytest.mark.parametrize("is_home_local", [True, False])
+def test_stopped_run_keeps_large_inputs_without_copying_them(project, large_inputs, is_home_local):
+    readers = f"heads = [open(f'data/{{name}}').read(1) for name in {list(large_inputs)}]"
+    with tempfile.TemporaryDirectory(dir=project.root if is_home_local else "/dev/shm") as home:
+        project.environment["RECELL_HOME"] = home
+        sources = [readers, *LARGE_FILE_CHANGES.values(), CONSUMER]
+        stderr = run_after_unrepeatable_cell(project, sources, exit_code=1).process.stderr
+        root = re.search(r"replaced or removed is in (\S+),", stderr)[1]
+        kept_paths = list(Path(f"{root}{project.directory}/data").iterdir())
+        kept_files = {path.name: (path.stat().st_ino, path.stat().st_size) for path in kept_paths}
+        shutil.rmtree(root)
+    assert kept_files == {name: (inode, LARGE_SIZE) for name, inode in large_inputs.items()}
+    check_tree(project, dict.fromkeys(large_inputs.keys() - {"removed"}, "new"))
+
+
+@pytest.mark.parametrize("is_output", [False, True], ids=["no replay is possible", "the store has it"])
+def test_run_keeps_no_large_file_that_going_back_cannot_need(project, large_inputs, is_output):
+    cells = ["import os\nfrom pathlib import Path"]
+    if is_output:
+        cells += [UNREPEATABLE, f"size = Path('data/removed').write_bytes(bytes({LARGE_SIZE}))"]
+    project.run(cells)
+    source = "for name in ['removed', 'a']:\n    open(f'data/{name}').read(1), os.remove(f'data/{name}')"
+    assert project.run([*cells, source, LIST_KEPT_FILES]).texts[-1] == "a\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the task cannot read the run's log")
+def test_stopped_run_keeps_an_input_of_an_unstaged_task_without_the_home_directory(project):
+    """The log is out of reach while the task runs, as on a worker that does not mount RECELL_HOME."""
+    project.environment["RECELL_HOME"] = str(project.root / "own-home")
+    source = """runs = os.environ['RECELL_HOME'] + '/unfinished-runs'
+text = Path('data/a').read_text()
+os.rename(runs, runs + '.hidden')
+run_task(lambda: os.symlink('a', 'link') or Path('data/a').write_text('new'))
+os.rename(runs + '.hidden', runs)"""
+    stderr = run_after_unrepeatable_cell(project, [source, CONSUMER], exit_code=1).process.stderr
+    assert "replaced or removed is in" in stderr and read_kept_inputs(project, stderr) == {"a": "1"}
 
 
 def test_stopped_run_leaves_a_database_with_its_backup(project):

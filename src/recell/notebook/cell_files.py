@@ -37,7 +37,7 @@ class CellFiles:
     def install_effects(self, cells: Iterable[SavedCell]) -> None:
         """Bring the files to the state after `cells`, with nothing postponed."""
         self.apply_deletions()
-        if effects := self._load_effects(cells):
+        if effects := self.load_effects(cells):
             self._session.file_view.install_effects(effects)
 
     def reinstall_effects(self, cells: list[SavedCell]) -> None:
@@ -46,7 +46,7 @@ class CellFiles:
         mapper = self._create_mapper()
         subjects = {subject for cell in cells for subject in cell.record.logged_texts}
         paths = {resolve_log_path(mapper.require_path(subject)) for subject in subjects}
-        if effects := self._load_effects(cells):
+        if effects := self.load_effects(cells):
             self._session.file_view.install_effects([*effects, *self._save_files(paths)])
 
     def save_updated_outputs(
@@ -58,7 +58,7 @@ class CellFiles:
         """
         from recell.tracing.outputs.effects import collapse_effects
 
-        entries, trees = collapse_effects([*self._load_effects(cells), *effects], self._create_mapper())
+        entries, trees = collapse_effects([*self.load_effects(cells), *effects], self._create_mapper())
         files = {path: item for path, item in entries.items() if item.kind is EffectKind.WRITE}
         versions = zip(files, self._session.file_view.digests.get_versions(list(files)), strict=True)
         paths = {path for path, item in versions if item and item.digest != get_digest(files[path].content)}
@@ -88,7 +88,7 @@ class CellFiles:
         if not cell.entry.effects:
             return None
         return find_replaced_file(
-            self._load_effects([cell]), self._session.file_view.get_view(), self._session.file_view.digests
+            self.load_effects([cell]), self._session.file_view.get_view(), self._session.file_view.digests
         )
 
     def restore_files(self, cell: SavedCell) -> None:
@@ -105,7 +105,7 @@ class CellFiles:
         from recell.tracing.outputs.trees import list_kept_paths, list_removals
 
         mapper = self._create_mapper()
-        entries, deleted_trees = collapse_effects(check_deletions(self._load_effects([cell]), mapper), mapper)
+        entries, deleted_trees = collapse_effects(check_deletions(self.load_effects([cell]), mapper), mapper)
         kept_paths = list_kept_paths(entries)
         types = list_removals(deleted_trees, ())
         removals = types.keys() - kept_paths
@@ -140,7 +140,7 @@ class CellFiles:
         from recell.tracing.outputs.effects import collapse_effects
 
         try:
-            return collapse_effects(self._load_effects(cells), self._create_mapper())[0]
+            return collapse_effects(self.load_effects(cells), self._create_mapper())[0]
         except ContentMissingError:
             return {}
 
@@ -168,7 +168,7 @@ class CellFiles:
             map(os.path.realpath, listed_paths)
         ) or not self._obsolete_paths.isdisjoint(_resolve_links(paths | listed_paths))
 
-    def _load_effects(self, cells: Iterable[SavedCell]) -> list[FileEffect]:
+    def load_effects(self, cells: Iterable[SavedCell]) -> list[FileEffect]:
         store = self._session.store
         return [item for cell in cells for item in load_record(store, cell.entry.effects, Effects).files]
 

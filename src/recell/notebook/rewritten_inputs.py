@@ -9,16 +9,23 @@ import tempfile
 import msgspec
 
 from recell.cluster.embedded import get_home_directory
-from recell.formats.content import Content
+from recell.formats.content import get_size
 from recell.formats.errors import ContentMissingError
-from recell.formats.trace import View
+from recell.formats.trace import EffectKind, View
+from recell.notebook.cell_index import SavedCell
 from recell.notebook.cell_sequence import CellSequence, Step
+from recell.notebook.records import CellRecord, Group
 from recell.tracing.outputs.input_backups import (
-    COPIES_NAME,
     LOG_NAME,
     VIEW_NAME,
     InputBackups,
     get_runs_directory,
+)
+from recell.tracing.outputs.kept_files import (
+    COPIES_NAME,
+    OUTPUTS_NAME,
+    list_linked_trees,
+    remove_run_directory,
 )
 
 
@@ -28,25 +35,36 @@ class RewrittenInputs:
     def __init__(self, sequence: CellSequence) -> None:
         self._session = sequence.session
         self._home = get_home_directory()
-        self._restored_observations: list[Content] = []
+        self._files = sequence.files
+        self._restored_cells: list[SavedCell] = []
+        self._logged_cell_count = 0
 
     def add_restored_step(self, step: Step) -> None:
-        self._restored_observations += filter(None, [step.cell.entry.observations])
+        self._restored_cells.append(step.cell)
 
     def prepare_execution(self) -> None:
         """Log the inputs of the restored cells. The supervisor and the resolver log all others."""
         with contextlib.suppress(OSError, ContentMissingError):
             backups = InputBackups.current = InputBackups.current or self._create_backups()
-            contents, self._restored_observations = self._restored_observations, []
+            cells = self._restored_cells[self._logged_cell_count :]
+            self._logged_cell_count += len(cells)
+            contents = [cell.entry.observations for cell in cells if cell.entry.observations]
             for frames in self._session.store.get(contents) if contents else ():
                 backups.add_record(frames[0])
+            if cells and any(_may_be_replayed(cell.record) for cell in self._restored_cells):
+                self._write_outputs(backups.directory)
 
     def keep_copies(self) -> None:
-        """Move the copies to the backup directory, and tell the user."""
-        if (backups := InputBackups.current) and os.path.isdir(f"{backups.directory}/{COPIES_NAME}"):
-            directory = self._home / "backups" / f"rewritten-{os.urandom(4).hex()}"
-            directory.parent.mkdir(0o700, exist_ok=True)
-            os.chmod(shutil.move(f"{backups.directory}/{COPIES_NAME}", directory), 0o700)
+        """Move the copies to the backup directory, or to a visible one on their file system, and say so."""
+        if (backups := InputBackups.current) is None:
+            return
+        name = f"rewritten-{os.urandom(4).hex()}"
+        destinations = {f"{backups.directory}/{COPIES_NAME}": str(self._home / "backups" / name)}
+        for tree in list_linked_trees(backups.directory):
+            destinations[tree] = os.path.join(os.path.dirname(tree), f"recell-{name}")
+        for source in filter(os.path.isdir, destinations):
+            os.makedirs(os.path.dirname(directory := destinations[source]), 0o700, exist_ok=True)
+            os.chmod(shutil.move(source, directory), 0o700)
             self._session.notify(
                 f"The previous content of the inputs that this run replaced or removed is in {directory}, "
                 "under their absolute paths"
@@ -56,7 +74,15 @@ class RewrittenInputs:
         if backups := InputBackups.current:
             InputBackups.current = None
             backups.log.close()
-            shutil.rmtree(backups.directory, ignore_errors=True)
+            remove_run_directory(backups.directory)
+
+    def _write_outputs(self, directory: str) -> None:
+        """The store has the outputs of the restored cells, so large ones are not kept."""
+        effects = self._files.load_effects(self._restored_cells)
+        outputs = [(item.path, get_size(item.content)) for item in effects if item.kind is EffectKind.WRITE]
+        with open(partial_path := f"{directory}/{OUTPUTS_NAME}.partial", "wb") as file:
+            file.write(msgspec.msgpack.encode(outputs))
+        os.rename(partial_path, f"{directory}/{OUTPUTS_NAME}")
 
     def _create_backups(self) -> InputBackups:
         view = self._session.file_view.get_last_view()
@@ -66,7 +92,7 @@ class RewrittenInputs:
             with contextlib.suppress(OSError), open(f"{parent}/{name}/{LOG_NAME}", "rb+") as log:
                 if os.fstat(log.fileno()).st_size:  # A run locks its log before it writes to it.
                     fcntl.flock(log, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                    shutil.rmtree(f"{parent}/{name}")
+                    remove_run_directory(f"{parent}/{name}")
         directory = tempfile.mkdtemp(dir=parent)
         roots = View(view.directory, "", view.roots, environ={"HOME": view.environ.get("HOME", "/")})
         with open(f"{directory}/{VIEW_NAME}", "wb") as file:
@@ -76,3 +102,7 @@ class RewrittenInputs:
             fcntl.flock(backups.log, fcntl.LOCK_EX)
         backups.add_record(b"")
         return backups
+
+
+def _may_be_replayed(record: CellRecord) -> bool:
+    return bool(record.library_changes or record.library_objects or any(map(Group.has_errors, record.groups)))

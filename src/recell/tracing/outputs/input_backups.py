@@ -1,13 +1,12 @@
-"""Copies a file that a run has read, before that run replaces or removes it (journal/going-back.md).
+"""Keeps a file that a run has read, before that run replaces or removes it (journal/going-back.md).
 
 Each `recell run` that executes a cell has a directory with a log of the files that it has read. The client,
-the supervisor of its cells and those of its unstaged tasks all consult that log, and copy to that directory.
+the supervisor of its cells and those of its unstaged tasks all consult that log, and use kept_files.py.
 """
 
 import contextlib
 import os
 import posix
-import shutil
 import stat
 import struct
 import threading
@@ -19,14 +18,14 @@ import msgspec
 
 from recell.formats.digest import Buffer, hash_parts
 from recell.formats.errors import RecellError
-from recell.formats.file_locks import copy_file
 from recell.formats.records import decode_record, encode_record
 from recell.formats.trace import Observation, ObservationKind, View
 from recell.tracing.files.signatures import STATUS_SIGNATURE_SIZE, get_file_size, get_signature
 from recell.tracing.files.states import get_status
 from recell.tracing.locations.paths import PathMapper, is_utf8
+from recell.tracing.outputs.kept_files import Change, KeptFiles
 
-LOG_NAME, VIEW_NAME, COPIES_NAME = "log", "view", "files"
+LOG_NAME, VIEW_NAME = "log", "view"
 # Up to this many lookups search the encoded log, which is faster than decoding it.
 MAX_SEARCH_COUNT = 16
 _RECORD_SIZE = struct.Struct("<Q")
@@ -58,6 +57,7 @@ class InputBackups:
             self._mapper = PathMapper(msgspec.msgpack.decode(file.read(), type=View))
             self._start_time_ns = os.fstat(file.fileno()).st_mtime_ns
         self.log = open(f"{directory}/{LOG_NAME}", "ab+", buffering=0)  # noqa: SIM115
+        self._kept_files = KeptFiles(directory)
         self._lock = threading.Lock()
         self._encoded = b""  # The part of the log that is read, but not yet indexed.
         self._read_size = self._search_count = 0
@@ -77,19 +77,21 @@ class InputBackups:
         with contextlib.suppress(OSError, ValueError):  # The disk is full, or the run has ended.
             self.log.write(_RECORD_SIZE.pack(len(frame)) + frame)
 
-    def save_file(self, path: str, status: os.stat_result | None, is_read: bool = False) -> None:
-        """Copy the file `path` if it `is_read` or is in the log, unless it is newer than the run."""
+    def save_file(
+        self, path: str, status: os.stat_result | None, change: Change, is_read: bool = False
+    ) -> None:
+        """Keep the file `path` if it `is_read` or is in the log, unless it is newer than the run."""
         if status and stat.S_ISREG(status.st_mode) and status.st_mtime_ns <= self._start_time_ns:
             with contextlib.suppress(OSError, ValueError):
                 if is_read or self._is_input(path, status):
-                    self._copy_file(path, status)
+                    self._kept_files.keep_file(path, self._mapper.to_subject(path), status, change)
 
     def save_paths(self, paths: Iterable[str]) -> None:
-        """As `save_file`, but examine only those `paths` that have the name of an input."""
+        """As `save_file` before a removal, but examine only those `paths` that have the name of an input."""
         for path in paths:
             with contextlib.suppress(OSError, ValueError):
                 if self._find_inputs(os.path.basename(path)):
-                    self.save_file(path, get_status(path, follow_symlinks=False))
+                    self.save_file(path, get_status(path, follow_symlinks=False), Change.UNLINK)
 
     def save_tree(self, path: str) -> None:
         from recell.tracing.outputs.trees import list_removals
@@ -135,14 +137,3 @@ class InputBackups:
                         self._signatures.add(item.signature[:STATUS_SIGNATURE_SIZE])
                         self._inputs_by_name[item.subject.rpartition("/")[2]].add(item)
         self._encoded = bytes(data)
-
-    def _copy_file(self, path: str, status: os.stat_result) -> None:
-        """Take at most half of the free space, so that the run's own files still fit."""
-        destination = f"{self.directory}/{COPIES_NAME}{os.path.realpath(path)}"
-        if not os.path.lexists(destination) and 2 * status.st_size < shutil.disk_usage(self.directory).free:
-            os.makedirs(os.path.dirname(destination), exist_ok=True)
-            partial_path = f"{self.directory}/{os.urandom(8).hex()}"
-            try:
-                os.rename(copy_file(path, partial_path), destination)
-            except OSError:
-                os.unlink(partial_path)

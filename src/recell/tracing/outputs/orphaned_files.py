@@ -17,6 +17,7 @@ from collections.abc import Sequence
 from recell.formats.digest import hash_parts
 from recell.formats.trace import AbandonedFile
 from recell.tracing.files.states import get_status
+from recell.tracing.outputs.handoff import remove_entries
 
 ORPHAN_ATTRIBUTE = "user.recell.orphaned"
 
@@ -58,17 +59,30 @@ def detach_orphaned_writer(path: str, files: Sequence[AbandonedFile]) -> None:
             os.getxattr(path, ORPHAN_ATTRIBUTE)
         except AbandonedFileError:
             pass
-        path = os.path.realpath(path)
-        with open(path, "ab") as file:
-            status = os.fstat(file.fileno())
-            if status.st_nlink == 1 and stat.S_ISREG(status.st_mode):
-                for lock_file in (fcntl.flock, fcntl.lockf):
-                    lock_file(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                    lock_file(file, fcntl.LOCK_UN)
-                _replace_inode(path, status)
+        replace_unlocked_inode(os.path.realpath(path))
 
 
-def _replace_inode(path: str, status: os.stat_result) -> None:
+def replace_unlocked_inode(path: str, link_path: str = "") -> bool:
+    """Give `path` an empty inode unless it is locked or hard-linked. The old one moves to any `link_path`."""
+    with open(path, "ab") as file:
+        status = os.fstat(file.fileno())
+        if status.st_nlink > 1 or not stat.S_ISREG(status.st_mode) or _is_locked(file.fileno()):
+            return False
+        _replace_inode(path, status, link_path)
+        return True
+
+
+def _is_locked(descriptor: int) -> bool:
+    try:
+        for lock_file in (fcntl.flock, fcntl.lockf):
+            lock_file(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            lock_file(descriptor, fcntl.LOCK_UN)
+    except (BlockingIOError, PermissionError):
+        return True
+    return False
+
+
+def _replace_inode(path: str, status: os.stat_result, link_path: str) -> None:
     with tempfile.TemporaryDirectory(prefix=".recell-", dir=os.path.dirname(path)) as directory:
         replacement = os.path.join(directory, "empty")
         os.mknod(replacement)
@@ -76,4 +90,10 @@ def _replace_inode(path: str, status: os.stat_result) -> None:
         shutil.copystat(path, replacement)
         with contextlib.suppress(OSError):
             os.removexattr(replacement, ORPHAN_ATTRIBUTE)
-        os.rename(replacement, path)
+        if link_path:
+            os.link(path, link_path)
+        try:
+            os.rename(replacement, path)
+        except OSError:
+            remove_entries(filter(None, [link_path]))
+            raise

@@ -40,6 +40,7 @@ from recell.tracing.outputs.handoff import (
     remove_entries,
 )
 from recell.tracing.outputs.input_backups import InputBackups
+from recell.tracing.outputs.kept_files import get_publication_change
 from recell.tracing.outputs.orphaned_files import check_abandoned_files
 from recell.tracing.outputs.permissions import (
     EXACT_MODE,
@@ -165,7 +166,9 @@ class Publisher:
             self._announce_changes(replaced)
             if input_backups := InputBackups.current:
                 for path, status in replaced.items():
-                    input_backups.save_file(path, status, bool(effects[path].mode & REPLACES_INPUT))
+                    if status:
+                        is_read = bool(effects[path].mode & REPLACES_INPUT)
+                        input_backups.save_file(path, status, get_publication_change(path, status), is_read)
             directories = {path.rpartition("/")[0] or "/" for path in replaced}
             map_requests(_sweep_directory, list(directories - self._new_directories - _swept_directories))
             _swept_directories.update(directories)

@@ -30,6 +30,7 @@ from recell.tracing.outputs.close_watch import CloseWatch
 from recell.tracing.outputs.destination_space import DestinationSpace
 from recell.tracing.outputs.hidden_entries import remove_hidden_entries
 from recell.tracing.outputs.input_backups import InputBackups, get_runs_directory, open_input_backups
+from recell.tracing.outputs.kept_files import Change
 from recell.tracing.outputs.output_set import OutputSet
 from recell.tracing.outputs.overlay import Overlay
 from recell.tracing.outputs.permissions import REPLACES_ENTRY, WRITTEN_THROUGH
@@ -240,6 +241,8 @@ class Recorder:
         elif is_exclusive if status else not flags & os.O_CREAT:
             self.record_probe(path)
         elif self._check_writable(path if status else os.path.dirname(path)):
+            if flags & os.O_TRUNC:  # This may replace the inode, which the watch must not take for a write.
+                self._prepare_replacement(path, status, Change.TRUNCATION)
             if self._close_watch and flags & os.O_ACCMODE:
                 self._space.add_write(self.outputs.resolve_parents(path))
                 self._close_watch.add_open(self.outputs.resolve_parents(path))
@@ -255,7 +258,6 @@ class Recorder:
                 self.signatures_before_update.pop(path, None)
                 if not (is_exclusive or self.outputs.is_determined(path)):
                     self._written_through_paths.add(path)
-                self._prepare_replacement(path, status)
                 self.outputs.add_entry(path, is_new=status is None)
                 return path
             if not flags & os.O_APPEND or flags & os.O_ACCMODE != os.O_WRONLY:
@@ -305,7 +307,7 @@ class Recorder:
         elif status and not self._check_writable(os.path.dirname(path)):
             return
         elif not is_directory:
-            self._prepare_replacement(path, status)
+            self._prepare_replacement(path, status, Change.UNLINK)
             # Unlike `shutil.rmtree`, `rm -rf` removes an entry of any type.
             if is_recursive and self.inputs.caller not in LIBRARY_CALLERS.values():
                 self.inputs.weaken_probe(path, Tolerance.TREE, None)
@@ -365,7 +367,7 @@ class Recorder:
             if not self._check_rename_destination(destination, is_directory=tree[""]):
                 return
             if not tree[""]:
-                self._prepare_replacement(destination, self.inputs.get_status(destination))
+                self._prepare_replacement(destination, self.inputs.get_status(destination), Change.UNLINK)
                 self.inputs.weaken_probe(destination, Tolerance.FILE, ABSENT_OR_FILE)
             for suffix in tree:
                 self.outputs.add_entry(destination + suffix)
@@ -411,10 +413,10 @@ class Recorder:
             self.request_permission(UpdateRequest.IRREVERSIBLE_CHANGE)
             self.log.modified_in_place.append(path)
 
-    def back_up_input(self, path: str, status: os.stat_result | None) -> None:
+    def back_up_input(self, path: str, status: os.stat_result | None, change: Change) -> None:
         """The real file `path` is about to be replaced or removed."""
         for backups in self._input_backups if status else ():
-            backups.save_file(path, status, self.inputs.has_read(path))
+            backups.save_file(path, status, change, self.inputs.has_read(path))
 
     def record_transient_removal(self, path: str) -> None:
         """Record the unlink of a file that `is_created_in_place`. It is no output."""
@@ -541,9 +543,9 @@ class Recorder:
         for backups in self._input_backups:
             backups.add_inputs([observation])
 
-    def _prepare_replacement(self, path: str, status: os.stat_result | None) -> None:
+    def _prepare_replacement(self, path: str, status: os.stat_result | None, change: Change) -> None:
         if self.log.is_unstaged or not self.overlay.directory:
-            self.back_up_input(path, status)
+            self.back_up_input(path, status, change)
 
     def _is_covered_by_search(self, path: str) -> bool:
         """Return whether the PROGRAM input of its name checks `path`, though the work may have set PATH."""

@@ -16,8 +16,8 @@ from recell.formats.volatility import VolatileKind, VolatileReason
 from recell.tracing.files.states import ABSENT, get_signature, get_status
 from recell.tracing.outputs.accounts import AccountError, is_foreign
 from recell.tracing.outputs.hidden_entries import remove_directory
+from recell.tracing.outputs.kept_files import Change, get_publication_change
 from recell.tracing.outputs.orphaned_files import check_abandoned_files, detach_orphaned_writer
-from recell.tracing.outputs.permissions import must_overwrite_in_place
 from recell.tracing.outputs.update_gate import UpdateRequest, is_write_only_update
 from recell.tracing.recording.recorder import Recorder
 from recell.tracing.seccomp.kernel import read_process_fields
@@ -340,13 +340,11 @@ class StagingBoundary:
         else:
             recorder.request_permission(UpdateRequest.CHANGE)
         for path in recorder.outputs.change_times:
-            recorder.back_up_input(path, status := get_status(path, follow_symlinks=False))
-            if (
-                (files := recorder.policy.abandoned_files)
-                and status
-                and must_overwrite_in_place(path, status)
-            ):
-                check_abandoned_files(path, os.O_TRUNC, files)
+            if status := get_status(path, follow_symlinks=False):
+                if (change := get_publication_change(path, status)) is Change.OVERWRITE:
+                    check_abandoned_files(path, os.O_TRUNC, recorder.policy.abandoned_files)
+                if path not in kept_paths and recorder.outputs.is_determined(path):
+                    recorder.back_up_input(path, status, change)
         self._overlay.materialize_all(
             recorder.list_consumed_paths(), recorder.outputs.list_created_paths(), kept_paths
         )

@@ -1,0 +1,119 @@
+"""Keeps the content of a file until a run ends, by a hard link where possible (journal/going-back.md)."""
+
+import contextlib
+import enum
+import glob
+import os
+import shutil
+from pathlib import Path
+
+import msgspec
+
+from recell.formats.cached_property import cached_property
+from recell.formats.digest import hash_parts
+from recell.formats.file_locks import copy_file
+from recell.tracing.files.states import TEMPORARY_PREFIX, get_status
+from recell.tracing.outputs.orphaned_files import replace_unlocked_inode
+from recell.tracing.outputs.permissions import must_overwrite_in_place
+
+# OUTPUTS_NAME exists once the run has restored a cell that it may have to replay. It has the subjects and
+# sizes of the restored cells' outputs. USAGE_NAME has one byte for each BLOCK_SIZE that is kept.
+COPIES_NAME, OUTPUTS_NAME, USAGE_NAME = "files", "outputs", "usage"
+BLOCK_SIZE = 64 << 10
+# Without such a cell, only a lost value stops a run, and it keeps at most this many bytes.
+MAX_PRECAUTIONARY_SIZE = 64 << 20
+
+
+class Change(enum.Enum):
+    UNLINK = enum.auto()  # A removal, or a rename onto the path.
+    TRUNCATION = enum.auto()  # By an open that has yet to resolve the path.
+    OVERWRITE = enum.auto()  # The path must keep its inode.
+
+
+def get_publication_change(path: str, status: os.stat_result) -> Change:
+    return Change.OVERWRITE if must_overwrite_in_place(path, status) else Change.UNLINK
+
+
+class KeptFiles:
+    """Those of the run with `directory`. It has a symbolic link to each tree on another file system."""
+
+    def __init__(self, directory: str) -> None:
+        self._directory = directory
+
+    def keep_file(self, path: str, subject: str, status: os.stat_result, change: Change) -> None:
+        """Keep the regular file `path`, to which `change` is about to happen. Raises OSError."""
+        usage = get_status(usage_path := f"{self._directory}/{USAGE_NAME}")
+        total_size = (usage.st_size if usage else 0) * BLOCK_SIZE + max(status.st_size, 1)
+        if (is_large := total_size > MAX_PRECAUTIONARY_SIZE) and (
+            not os.path.exists(f"{self._directory}/{OUTPUTS_NAME}")
+            or (subject, status.st_size) in self._restored_outputs
+            or total_size > shutil.disk_usage(path).free  # The run's own files must still fit.
+        ):
+            return
+        if change is Change.UNLINK and os.path.islink(path):
+            return
+        path, root = os.path.realpath(path), f"{self._directory}/{COPIES_NAME}"
+        if kept_status := get_status(root + path):
+            if change is Change.UNLINK or not os.path.samestat(kept_status, status):
+                return
+            os.unlink(root + path)  # The removal for which it was linked has failed.
+        if not self._link_file(path, status, change, is_large):
+            self._copy_file(path, root + path, status.st_size)
+        with open(usage_path, "ab") as file:
+            file.write(bytes(-(-status.st_size // BLOCK_SIZE) or 1))
+
+    @cached_property
+    def _restored_outputs(self) -> set[tuple[str, int]]:
+        data = Path(self._directory, OUTPUTS_NAME).read_bytes()
+        return msgspec.msgpack.decode(data, type=set[tuple[str, int]])
+
+    def _link_file(self, path: str, status: os.stat_result, change: Change, is_large: bool) -> bool:
+        """Only if the total `is_large` is it worth another tree, or a new inode for a truncated file."""
+        is_local = status.st_dev == os.stat(self._directory).st_dev
+        if change is Change.OVERWRITE or not (is_large or (is_local and change is Change.UNLINK)):
+            return False
+        with contextlib.suppress(OSError):
+            root = f"{self._directory}/{COPIES_NAME}" if is_local else self._create_tree(path, status.st_dev)
+            if os.path.lexists(destination := root + path):
+                return True
+            os.makedirs(os.path.dirname(destination), exist_ok=True)
+            if change is Change.TRUNCATION:
+                return replace_unlocked_inode(path, destination)
+            os.link(path, destination)
+            return True
+        return False
+
+    def _create_tree(self, path: str, device: int) -> str:
+        """Return a hidden directory in the highest writable ancestor of `path`, which no work can remove."""
+        parent = os.path.dirname(path)
+        for ancestor in Path(path).parents:
+            if ancestor.stat().st_dev != device:
+                break
+            parent = str(ancestor) if os.access(ancestor, os.W_OK) else parent
+        name = hash_parts(os.fsencode(self._directory), os.fsencode(parent))[:8].hex()
+        root = os.path.join(parent, f"{TEMPORARY_PREFIX}inputs-{name}")
+        with contextlib.suppress(FileExistsError):
+            os.symlink(root, f"{self._directory}/{COPIES_NAME}-{name}")
+        os.makedirs(root, 0o700, exist_ok=True)
+        if os.lstat(root).st_uid != os.geteuid():
+            raise PermissionError(f"{root} belongs to another user")
+        return root
+
+    def _copy_file(self, path: str, destination: str, size: int) -> None:
+        if 2 * size < shutil.disk_usage(self._directory).free:
+            os.makedirs(os.path.dirname(destination), exist_ok=True)
+            partial_path = f"{self._directory}/{os.urandom(8).hex()}"
+            try:
+                os.rename(copy_file(path, partial_path), destination)
+            except OSError:
+                os.unlink(partial_path)
+
+
+def list_linked_trees(directory: str) -> list[str]:
+    """Return the trees of the run with `directory` that are on other file systems."""
+    return [os.readlink(path) for path in glob.glob(f"{glob.escape(directory)}/{COPIES_NAME}-*")]
+
+
+def remove_run_directory(directory: str) -> None:
+    for path in [*list_linked_trees(directory), directory]:
+        shutil.rmtree(path, ignore_errors=True)

@@ -55,6 +55,6 @@ A second independent test compared four notebooks with plain Python. Two printed
 - One cell closed a dataset, replaced its file through `mv`, and read a second dataset of that file. Closes are recorded by path, so both counted as closed.
   The running cell's close now counts only if one of the variables that it read has the file open. The price, by reasoning: a cell that closes
   two datasets of one file, rewrites it and reads it in tasks goes back again.
-- A closed dataset was read again, which reopens its file in plain Python, and the file was replaced afterwards. This is open: no record says that a read reopened it.
-  Ignoring a close once a later cell used the dataset and read the opened version fixed that case. It was dropped, because close, read, close, replace
-  then failed with `DatasetVersionError`. Recording second closes by path did not repair that, and the cause was not found.
+- A closed dataset was read again, which reopens its file in plain Python, and the file was replaced afterwards.
+  A close is now ignored once a later cell has used the dataset and read the opened version. That was first dropped, because close, read, close, replace
+  then failed with `DatasetVersionError`. The expectation was wrong: xarray ignores a second `close`, so plain Python keeps the old file there too, and prints 3.

@@ -190,7 +190,13 @@ def test_closing_one_dataset_does_not_let_another_read_a_replacing_file(project)
     assert "data/a.nc has changed since its dataset was opened" in result.process.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a read after the close is not recorded")
+def test_dataset_that_is_closed_at_the_replacement_reads_the_new_file(project):
+    project.run(cells := [*CHUNKED_CELLS[:2], "data.close()", "print(data.sizes)"])
+    result = project.run([*cells, REPLACEMENTS["shell"], "print(int((data.t + 0).sum()))"])
+    assert result.texts[-1] == "30\n"
+    assert 2 not in result.executed
+
+
 def test_dataset_that_a_read_reopened_does_not_read_a_replacing_file(project):
     project.run(cells := [*CHUNKED_CELLS[:2], "data.close()"])
     project.write_notebook([*cells, PRINT, REPLACEMENTS["shell"], "print(int((data.t + 0).sum()))"])

@@ -16,6 +16,7 @@ from recell.fingerprint.open_handles import (
     read_file_version,
 )
 from recell.formats.content import get_digest
+from recell.formats.entry import Entry
 from recell.formats.module_names import get_package
 from recell.formats.records import load_record
 from recell.formats.trace import EffectKind, Effects, ObservationKind
@@ -43,8 +44,7 @@ def find_version_error(
         return None
     read_bindings = dict.fromkeys(filter(None, map(sequence.state.bindings.get, read_names)))
     closed_bindings = _select_closed_bindings(sequence, read_bindings)
-    for step in sequence.steps:
-        closed_bindings += filter(None, map(step.origin.state.bindings.get, step.cell.record.closed_datasets))
+    closed_bindings += _list_earlier_closed_bindings(sequence)
     for binding in read_bindings:
         lineage = _list_lazy_lineage(binding)
         origins = list(dict.fromkeys(item.origin for item in lineage if item not in live_bindings))
@@ -102,6 +102,34 @@ def _select_closed_bindings(sequence: CellSequence, read_bindings: Iterable[Bind
         if all(holder_counts[subject] == 1 for subject in subjects)
         and _has_only_files(sequence, binding, changed_paths)
     ]
+
+
+def _list_earlier_closed_bindings(sequence: CellSequence) -> list[Binding]:
+    """Return the datasets that a cell of `sequence` closed, and that no later cell reopened by a read.
+
+    xarray ignores a second `close`, so a reopened file stays open.
+    """
+    closed_bindings: list[Binding] = []
+    for step in sequence.steps:
+        if closed_bindings and not step.is_unchecked:
+            lineage = {item for binding in step.origin.list_inputs() for item in _list_lazy_lineage(binding)}
+            closed_bindings = [
+                binding
+                for binding in closed_bindings
+                if not any(_is_version_of(binding, item) for item in lineage)
+                or not _has_read_opened_version(sequence, step.cell.entry, binding)
+            ]
+        closed_bindings += filter(None, map(step.origin.state.bindings.get, step.cell.record.closed_datasets))
+    return closed_bindings
+
+
+def _has_read_opened_version(sequence: CellSequence, entry: Entry, binding: Binding) -> bool:
+    """Return whether the cell of `entry` read a file of `binding` in the version that the dataset opened."""
+    digests = _load_opened_digests(sequence, _list_lazy_lineage(binding))
+    return any(
+        item.kind is ObservationKind.FILE and digests.get(item.subject) == item.state
+        for item in sequence.index.load_observations(entry)
+    )
 
 
 def _has_only_files(sequence: CellSequence, binding: Binding, paths: Container[str]) -> bool:

@@ -25,7 +25,16 @@ Two things had to be added. The outputs of the notebook's earlier runs have exac
 is checked as a selection of that directory in its parent.
 
 **Cost.** A bundle discloses the lengths and punctuation of those names. `*` fails wherever the author has any unused entry, also when GDAL lists a directory for a new cell. A pattern fails for an entry that
-only has the shape of a match. A test for one absent name is not checked: the guard of a new output would fail whenever an unused file has its shape.
+only has the shape of a match.
+
+**Tests for one name.** At first they were not checked, because the guard of a new output would fail whenever an unused file has its shape. So `os.path.exists("tas_2000.nc")` was false at the partner and true
+for the author. The check runs after the work, when a guarded output exists, and that separates the two. A name that is still absent fails if it, or its first absent ancestor, has a shape of which the site has
+too few entries. Names that the author's run found absent or wrote are known, and pass. A guard whose output only a later cell writes fails if its shape fits. Release 0.3.0 described an entry such as `docs/` by
+an empty prefix and no suffix, which also fits `matplotlibrc`; such a bundle has nothing that separates the two, so those entries do not count for tests.
+
+**Limit: own files of the same shape.** A partner who has the author's `tas_2000.nc` must pass, and one who has `own_2000.nc` instead must not. Any data that separates them by name lets the bundle's reader test
+guesses, and a shape has few enough names to try them all. A digest that includes the content would resist that, but an export would have to read every file beside an input, such as the rest of an archive, and would then confirm guesses of
+contents that nobody chose to share. Failing both partners would fail everybody who has the complete data.
 
 ## URLs
 
@@ -51,7 +60,10 @@ The bundle has the modification time of each included input, and the extraction 
 The extraction still sets no time beside other files. I wanted to delete that check, but the author's time makes a new input look older than any output of an earlier import, under any name.
 Comparing the two times within one cell would miss a guard that spans cells. With the check, that case is an error.
 
-**Cost.** A rebuild guard fails after an import into a used directory, where it used to be right by luck of order. `touch` on an included input reruns nothing until the input is accepted.
+**Cost.** A rebuild guard fails after an import into a used directory, where it used to be right by luck of order.
+
+**Limit: `touch`.** It reruns nothing until the input is accepted. `touch` and a copy of the imported directory with `cp -r` or `scp` both leave the author's content with a new time, and the copy must restore the author's work.
+The restored answer is the author's for that content, and work that executes and reads the time fails.
 
 ## Links and modes
 

@@ -9,6 +9,7 @@ import pytest
 
 from recell.formats.assumptions import FileLayout, PartialDirectory
 from recell.tracing.observations.unused_entries import count_shapes, select_shapes
+from tests.bundle.test_assumed_inputs import share_notebook
 
 CHARACTERS = "abZ019_-.!^]é٣"
 TOKENS = [*CHARACTERS, *"***??[", "[a-c]", "[0-5]", "[!0-9]", "[]a]", "[-1]", "[^a]", "[_-a]", "[é]", "[[]"]
@@ -49,3 +50,55 @@ def test_readme_in_a_bundle_of_release_0_3_0_is_not_selected_by_patterns_of_outp
     saved = msgspec.msgpack.encode({"unused_entries": [["./", "", "dh", ".md", False, False]]})
     (entries,) = msgspec.msgpack.decode(saved, type=FileLayout).partial_directories
     assert not entries.may_match(pattern)
+
+
+@pytest.mark.parametrize(
+    ("prefix", "entry_type", "name", "expected"),
+    [
+        ("tas_2", ".nc", "tas_2000.nc", True),
+        ("tas_2", ".nc", "tas_2000", False),
+        ("", "/", "matplotlibrc", False),
+    ],
+)
+def test_probe_fits_an_entry_that_release_0_3_0_described(prefix, entry_type, name, expected):
+    assert PartialDirectory("./", prefix, "", entry_type).may_have_name(name) == expected
+
+
+def test_probe_for_an_unused_entry_fails_until_it_is_provided_or_accepted(author, partner):
+    def build_cells(source):
+        return ["import os, recell\nopen('years/1990.txt').read(), os.path.exists('years/1980.txt');", source]
+
+    for name in ("years/1990.txt", "years/2000.txt", "years/old/1900.txt", "README.md"):
+        author.write_file(name, "1")
+    author.run(build_cells("print(1)"))
+    share_notebook(author, partner, "--with-inputs")
+    assert partner.run().executed == []
+    probe = "print(os.path.exists('years/2000.txt'))"
+    for source in (
+        "print(os.path.exists('years/old/1900.txt'))",
+        "print(recell.task(lambda: os.path.isfile('years/2000.txt')).submit().result())",
+        probe,
+    ):
+        assert "did not use" in partner.run(build_cells(source), exit_code=1).process.stderr
+    partner.environment["RECELL_ACCEPTED_INPUTS"] = "years"
+    assert partner.run().texts[-1] == "False\n"
+    del partner.environment["RECELL_ACCEPTED_INPUTS"]
+    partner.run(exit_code=1)
+    other_probes = "print(any(map(os.path.exists, ['years/1980.txt', 'years/2000.csv', 'years/old_1'])))"
+    assert partner.run(build_cells(other_probes)).texts[-1] == "False\n"
+    partner.write_file("years/2000.txt", "1")
+    assert partner.run(build_cells(f"{probe}\n{probe.replace('2000', '2001')}")).texts[-1] == "True\nFalse\n"
+
+
+@pytest.mark.parametrize("call", ["write_map(30)", "recell.task(write_map).submit(30).result()"])
+def test_guard_of_a_new_output_passes_beside_unused_entries_of_its_shape(author, partner, call):
+    setup = (
+        "import os, recell\ntext = open('input.csv').read()\ndef write_map(threshold):\n"
+        "    if not os.path.exists('maps'):\n        os.mkdir('maps')\n"
+        "    if not os.path.exists(path := f'map_{threshold}.svg'):\n        open(path, 'w').write(text)"
+    )
+    for name in ("input.csv", "old_10.svg", "docs/index.md"):
+        author.write_file(name, "1")
+    author.run([setup, "print(1)"])
+    share_notebook(author, partner, "--with-inputs")
+    assert partner.run([setup, f"{call}\nprint(open('map_30.svg').read())"]).texts[-1] == "1\n"

@@ -48,6 +48,11 @@ class PartialDirectory(msgspec.Struct, array_like=True):
         suffix = os.path.splitext(f"name{ending}")[1]
         return has_prefix and suffix in ("", self.entry_type.removesuffix("/"))
 
+    def may_have_name(self, name: str) -> bool:
+        """Entries without a prefix and a suffix fit every probe of a library, so they never count."""
+        suffix = self.entry_type.removesuffix("/")
+        return bool(self.prefix or suffix) and os.path.splitext(name)[1] == suffix and self.may_match(name)
+
 
 class FileLayout(msgspec.Struct, omit_defaults=True):
     """The paths are subjects.

@@ -213,6 +213,10 @@ class Assumptions:
                 path = paths.find_probed_input(mapper.to_path(item.subject))
                 if path and not self._is_moved_root(path, view):
                     return self.describe_absent_file(path)
+                if description := paths.describe_probed_entry(mapper.to_path(item.subject) or "", view):
+                    return (
+                        None if self._is_moved_root(mapper.require_path(item.subject), view) else description
+                    )
         elif item.kind is ObservationKind.LISTING and not self._is_assumed(item):
             for paths in input_paths:
                 if path := paths.find_unlisted_input(item, mapper, view):
@@ -332,6 +336,7 @@ class _InputPaths:
         self._subjects = {*subjects, *layout.listed_paths, *omitted}.difference(layout.output_paths)
         self._subjects.update(layout.updated_paths)
         self._absent_paths = set(map(mapper.to_path, layout.absent_paths))
+        self._output_paths = set(map(mapper.to_path, layout.output_paths))
         self._updated_paths = set(map(mapper.to_path, layout.updated_paths))
         self._empty_listings = (
             None
@@ -409,6 +414,31 @@ class _InputPaths:
         return (
             f"it lists {os.path.join(directory, pattern)}, and the author has {entries} that the exported "
             f"run did not use. Provide those, or narrow the pattern{_describe_acceptance(directory)}"
+        )
+
+    def describe_probed_entry(self, path: str, view: View) -> str | None:
+        """Describe the unused entry of the author's that may be or hold `path`, which work found absent.
+
+        A `path` that exists by now passes, so that the guard of a new output does.
+        """
+        entry = None
+        for item in (path, *iterate_ancestors(path)):
+            if os.path.lexists(item):
+                break
+            if item in self._absent_paths or item in self._output_paths:
+                return None
+            entry = item
+        if entry is None or _is_accepted(path, view):
+            return None
+        directory, name = os.path.split(entry)
+        if name in self._names.get(directory, ()) or not (
+            any(self._find_absent_shapes(directory, glob.escape(shape)) for shape in count_shapes([name]))
+            or any(path == directory and item.may_have_name(name) for path, item in self._partial_directories)
+        ):
+            return None
+        return (
+            f"it looks for {path}, and {name} may be one of the author's entries that the exported "
+            f"run did not use. Provide those{_describe_acceptance(directory)}"
         )
 
     def _find_absent_shapes(self, directory: str, pattern: str) -> list[str]:

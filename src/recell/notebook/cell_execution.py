@@ -13,6 +13,7 @@ from recell.client.dask.held_leases import held_leases
 from recell.fingerprint.files import get_file_states
 from recell.formats.context_variables import use_value
 from recell.formats.module_names import get_package
+from recell.formats.stopwatch import preparation_time
 from recell.formats.trace import FileEffect, Observation, ObservationKind, View, compute_variant
 from recell.formats.volatility import VolatileKind, VolatileReason, sort_reasons
 from recell.notebook.cell_source import CELL_VERSION, CellSource
@@ -32,7 +33,6 @@ from recell.notebook.records import STARTUP_CODE, CellRecord, Message, Read, Rea
 from recell.notebook.replay.interrupted_cell import InterruptedCell
 from recell.notebook.replay.lineage import MAX_CHEAP_DURATION
 from recell.notebook.replay.nested_reads import predict_nested_reads
-from recell.notebook.replay.stopwatch import preparation_time
 from recell.notebook.replay.temporary_names import take_drawn_names, take_kept_root
 from recell.notebook.state import State
 from recell.notebook.variables.access_tracker import AccessTracker

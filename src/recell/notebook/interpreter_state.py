@@ -14,6 +14,7 @@ from recell.fingerprint.variables import set_variable_resolver
 from recell.formats.content import ContentStore
 from recell.formats.errors import SerializationError
 from recell.formats.module_names import get_package
+from recell.formats.stopwatch import preparation_time
 from recell.libraries.core import is_core
 from recell.libraries.packages import ENGINE_PACKAGES
 from recell.libraries.patching import patch_function
@@ -44,7 +45,6 @@ from recell.notebook.replay.interrupted_cell import InterruptedCell
 from recell.notebook.replay.isolation import convert_failure, execute_in_isolation
 from recell.notebook.replay.lineage import get_use_setting
 from recell.notebook.replay.replayer import Replayer
-from recell.notebook.replay.stopwatch import preparation_time
 from recell.notebook.replay.temporary_names import install_name_hooks
 from recell.notebook.restored_datasets import unlink_listeners, write_listeners
 from recell.notebook.state import Binding, Origin, State

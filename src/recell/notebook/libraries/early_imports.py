@@ -11,10 +11,10 @@ import warnings
 from collections.abc import Callable, Iterator, Sequence
 
 from recell.client.callbacks import CALLBACK_THREAD_NAME
+from recell.formats.stopwatch import preparation_time
 from recell.notebook.cell_source import CellSource
 from recell.notebook.interpreter_state import InterpreterState
 from recell.notebook.libraries.tracker import RepeatedImports
-from recell.notebook.replay.stopwatch import preparation_time
 from recell.notebook.state import State
 from recell.tracing.environment.library_graph import pending_imports, take_imports
 from recell.tracing.options.monitor import ignore_accesses

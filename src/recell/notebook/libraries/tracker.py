@@ -16,6 +16,7 @@ from recell.fingerprint.attribute_names import find_attribute_names
 from recell.fingerprint.library_objects import set_object_directory
 from recell.fingerprint.modules import is_local_module, is_user_module
 from recell.formats.module_names import get_package
+from recell.formats.stopwatch import preparation_time
 from recell.libraries.core import is_core
 from recell.libraries.packages import (
     AUDITED_PACKAGES,
@@ -29,7 +30,6 @@ from recell.notebook.libraries.local_modules import expand_local_imports, list_i
 from recell.notebook.libraries.names import get_library, is_trusted
 from recell.notebook.libraries.objects import LibraryObjects
 from recell.notebook.replay.lineage import get_state_setting, get_use_setting
-from recell.notebook.replay.stopwatch import preparation_time
 from recell.tracing.environment.import_contexts import observe_imports
 from recell.tracing.environment.library_graph import find_usage
 from recell.tracing.hooks.entry_points import observe_entry_points

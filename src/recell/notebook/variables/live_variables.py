@@ -14,11 +14,11 @@ from typing import Any, Protocol
 from recell.fingerprint.context import copy_loaded_arrays
 from recell.formats.content import ContentStore, get_size
 from recell.formats.errors import SerializationError
+from recell.formats.stopwatch import preparation_time
 from recell.notebook.interrupts import defer_first_interrupt
 from recell.notebook.libraries.deferred_imports import DeferredImports
 from recell.notebook.records import Variable, get_owner_module
 from recell.notebook.replay.errors import record_engine_errors
-from recell.notebook.replay.stopwatch import preparation_time
 from recell.notebook.restored_datasets import (
     close_reopened_files,
     install_dataset_hooks,

@@ -10,6 +10,7 @@ from types import SimpleNamespace
 import pytest
 
 from recell.cluster.deployment.machine import measure_free_memory_fraction
+from recell.execution.protocol import WorkerInfo
 from recell.execution.worker import activity
 from recell.execution.worker.activity import Activity, ActivityProbe
 from recell.execution.worker.extra_slots import ExtraSlots
@@ -39,7 +40,7 @@ assert hold_memory.map([name], size=int(size), output_name=output_name).result()
 
 
 async def create_busy_slots(users):
-    slots = Slots(len(users), lambda: None)
+    slots = Slots(WorkerInfo("worker", len(users), {}), lambda: None)
     for index, user in enumerate(users):
         slots.add_lease(index, 0, user)
         assert await slots.acquire_slot(index, None, 0, 0.0)
@@ -48,7 +49,7 @@ async def create_busy_slots(users):
 
 @simulated
 async def test_no_extra_slot_is_offered_while_a_regular_one_is_free_or_about_to_be():
-    slots = Slots(1, lambda: None)
+    slots = Slots(WorkerInfo("worker", 1, {}), lambda: None)
     assert slots.create_extra_offer() is None
     slots.add_lease("lease", 0, "alice")
     await slots.acquire_slot("lease", 1.0, 0, 0.0)

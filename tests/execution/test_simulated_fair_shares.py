@@ -65,7 +65,7 @@ class SharedWorkload(Workload):
         def request_leases():
             links.request_leases(slots.free_count, 0.1)
 
-        slots = Slots(slot_count, request_leases)
+        slots = Slots(WorkerInfo("worker", slot_count, {}), request_leases)
         listener = QueueListener(
             start_lease,
             lambda task_ids: links.claims.release_claims(task_ids),

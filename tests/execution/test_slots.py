@@ -5,14 +5,14 @@ import asyncio
 import pytest
 import uvloop
 
-from recell.execution.protocol import LEASE_DURATION, MAX_LEASE_DURATION
+from recell.execution.protocol import LEASE_DURATION, MAX_LEASE_DURATION, WorkerInfo
 from recell.execution.worker.capacity import Capacity
 from recell.execution.worker.slots import STALL_DELAY, Slots
 from tests.support.simulation.loop import simulated
 
 
 def test_waiting_leases_start_in_order_once_an_oversubscription_has_ended():
-    capacity = Capacity(1)
+    capacity = Capacity(WorkerInfo("worker", 1, {}))
     assert list(map(capacity.request_slot, "abcd")) == [True, False, False, False]
     capacity.force_slot("resumed")
     assert list(map(capacity.release_slot, ["a", "b", "resumed", "c"])) == [[], [], ["c"], ["d"]]
@@ -20,7 +20,7 @@ def test_waiting_leases_start_in_order_once_an_oversubscription_has_ended():
 
 @simulated
 async def test_max_lease_duration_grows_until_leases_are_shortened():
-    slots = Slots(1, lambda: None)
+    slots = Slots(WorkerInfo("worker", 1, {}), lambda: None)
     await asyncio.sleep(1)
     assert slots.max_lease_duration == pytest.approx(1)
     await asyncio.sleep(60)
@@ -31,7 +31,7 @@ async def test_max_lease_duration_grows_until_leases_are_shortened():
 
 @simulated
 async def test_blocked_leases_raise_the_depth_until_the_worker_stalls():
-    slots = Slots(1, lambda: None)
+    slots = Slots(WorkerInfo("worker", 1, {}), lambda: None)
     for lease, depth, expected_min_depth in [("first", 0, 0), ("second", 3, 1), ("third", 4, 4)]:
         slots.add_lease(lease, depth)
         slots.block_lease(lease, depth)
@@ -47,7 +47,7 @@ async def test_blocked_leases_raise_the_depth_until_the_worker_stalls():
 
 @simulated
 async def test_stall_delay_does_not_grow_along_a_chain_of_calls():
-    slots = Slots(1, lambda: None)
+    slots = Slots(WorkerInfo("worker", 1, {}), lambda: None)
     for depth in [50, 51, *range(1, 40)]:
         assert slots.min_depth <= depth
         slots.add_lease(depth, depth)
@@ -57,7 +57,7 @@ async def test_stall_delay_does_not_grow_along_a_chain_of_calls():
 
 @simulated
 async def test_depth_bound_exempts_other_users_whose_leases_do_not_delay_a_stall():
-    slots = Slots(1, lambda: None)
+    slots = Slots(WorkerInfo("worker", 1, {}), lambda: None)
     for lease in ("first", "second"):
         assert slots.bounded_users == set()
         slots.add_lease(lease, 3, "alice")
@@ -72,7 +72,7 @@ async def test_depth_bound_exempts_other_users_whose_leases_do_not_delay_a_stall
 
 def test_extra_offer_beside_a_lease_without_prefetch_delay_under_uvloop():
     async def create_offer():
-        slots = Slots(1, lambda: None)
+        slots = Slots(WorkerInfo("worker", 1, {}), lambda: None)
         slots.add_lease("short", 0, "ada")
         assert await slots.acquire_slot("short", 0.001, 0, 0.0)
         await asyncio.sleep(0.01)

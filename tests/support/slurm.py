@@ -18,7 +18,7 @@ def is_slurm_available() -> bool:
 
 @contextlib.contextmanager
 def run_slurm() -> Iterator[Path]:
-    """Yield the value for SLURM_CONF. The node declares 2 CPUs and 8 GiB."""
+    """Yield the value for SLURM_CONF. The node declares 2 CPUs, 8 GiB and 2 mock GPUs."""
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(ignore_cleanup_errors=True)))
         config_path = _write_config(directory)
@@ -46,12 +46,15 @@ def run_slurm() -> Iterator[Path]:
         try:
             yield config_path
         finally:
-            run_client("scancel", "--partition=main")
+            run_client("scancel", f"--user={os.getuid()}")
             wait_until(lambda: not run_client("squeue", "--noheader"))
 
 
 def _write_config(directory: Path) -> Path:
     host, port = socket.gethostname().partition(".")[0], reserve_port()
+    for index in range(2):
+        (directory / f"gpu{index}").symlink_to("/dev/null")
+    (directory / "gres.conf").write_text(f"Name=gpu File={directory}/gpu[0-1]\n")
     path = directory / "slurm.conf"
     path.write_text(f"""
 ClusterName=test
@@ -69,7 +72,9 @@ SelectTypeParameters=CR_CPU_Memory
 SlurmdParameters=config_overrides
 SchedulerParameters=batch_sched_delay=0
 KillWait=5
-NodeName={host} NodeAddr=127.0.0.1 CPUs=2 RealMemory=8192
+GresTypes=gpu
+NodeName={host} NodeAddr=127.0.0.1 CPUs=2 RealMemory=8192 Gres=gpu:2
 PartitionName=main Nodes={host} Default=YES
+PartitionName=bigmem Nodes={host}
 """)
     return path

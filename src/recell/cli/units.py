@@ -1,9 +1,10 @@
 """Option types for durations and sizes."""
 
-import re
 from collections.abc import Callable, Mapping
 
 import click
+
+from recell.formats.resources import DURATION_FACTORS, SIZE_FACTORS, parse_named_resources, parse_quantity
 
 
 class _Quantity(click.ParamType):  # type: ignore[type-arg]  # Older click releases are not generic.
@@ -16,19 +17,29 @@ class _Quantity(click.ParamType):  # type: ignore[type-arg]  # Older click relea
         self._result_type = result_type
 
     def convert(self, value: object, param: click.Parameter | None, ctx: click.Context | None) -> float:
-        match = re.fullmatch(r"(\d{1,15}(?:\.\d+)?) *([a-z]+)", str(value).strip().lower())
-        if match is None or match[2] not in self._factors:
+        if (amount := parse_quantity(str(value), self._factors)) is None:
             self.fail(f"{value!r} is not a {self.name} such as {self._example}", param, ctx)
-        return self._result_type(float(match[1]) * self._factors[match[2]])
+        return self._result_type(amount)
 
 
-DURATION = _Quantity("duration", {"s": 1, "m": 60, "h": 3600, "d": 86_400}, "30s, 5m, 12h or 14d", float)
+class _NamedResource(click.ParamType):  # type: ignore[type-arg]
+    name = "name=amount"
+
+    def convert(
+        self, value: object, param: click.Parameter | None, ctx: click.Context | None
+    ) -> tuple[str, float]:
+        name, _, amount = str(value).partition("=")
+        try:
+            return parse_named_resources({name: float(amount)}).popitem()
+        except ValueError:
+            self.fail(f"{value!r} is not a resource such as license=2", param, ctx)
+
+
+RESOURCE = _NamedResource()
+
+
+DURATION = _Quantity("duration", DURATION_FACTORS, "30s, 5m, 12h or 14d", float)
 """Converts to seconds."""
 
-SIZE = _Quantity(
-    "size",
-    {prefix + suffix: 1024**power for power, prefix in enumerate("kmgt", 1) for suffix in ("", "b", "ib")},
-    "512M or 64G",
-    int,
-)
+SIZE = _Quantity("size", SIZE_FACTORS, "512M or 64G", int)
 """Converts to bytes. Prefixes are binary, as in batch systems."""

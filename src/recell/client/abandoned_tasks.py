@@ -1,4 +1,4 @@
-"""Remembers what the tasks whose attempts were abandoned need: another account, or other staging."""
+"""Remembers what the tasks of abandoned attempts need: another account, other staging or more memory."""
 
 import functools
 from typing import NamedTuple
@@ -9,6 +9,7 @@ from recell.client.batch import Batch
 from recell.client.private_worker import PrivateWorker, request_own_account
 from recell.execution.messages import Call, Failure, TaskGroup
 from recell.execution.task_context import get_task_context
+from recell.formats.resources import Resources, merge_resources
 
 
 class _Requirements(NamedTuple):
@@ -17,11 +18,12 @@ class _Requirements(NamedTuple):
     needs_own_account: bool = False
     staging_directory: str = ""
     needs_real_files: bool = False
+    retry_memory: int = 0
     needs_execution: bool = False
 
 
 class AbandonedTasks:
-    """A task's requirements only grow, so each makes it start again at most once."""
+    """A task's requirements only grow, so it starts again a bounded number of times."""
 
     def __init__(self, private_worker: PrivateWorker) -> None:
         self._private_worker = private_worker
@@ -36,6 +38,7 @@ class AbandonedTasks:
             previous.needs_own_account or failure.needs_own_account,
             previous.staging_directory or failure.staging_directory,
             previous.needs_real_files or failure.needs_real_files,
+            max(previous.retry_memory, failure.retry_memory),
             previous.needs_execution,
         )
         if requirements != previous:
@@ -68,12 +71,14 @@ class AbandonedTasks:
         ]
 
     def _adapt_group(self, group: TaskGroup, requirements: _Requirements) -> TaskGroup:
+        more_memory = Resources(memory=requirements.retry_memory) if requirements.retry_memory else None
         return replace(
             group,
             view=replace(group.view, staging_directory=requirements.staging_directory),
             worker_owner=self._private_worker.owner if requirements.needs_own_account else "",
             cache=group.cache and not requirements.needs_execution,
             is_unstaged=requirements.needs_real_files,
+            resources=merge_resources(group.resources, more_memory),
         )
 
     def _get_requirements(self, batch: Batch, index: int) -> _Requirements:

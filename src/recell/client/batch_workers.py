@@ -4,48 +4,50 @@ The request is an environment variable. It is thus process state that a restored
 that executes no task submits no job.
 """
 
-import asyncio
-import contextlib
 import json
 import subprocess
 import sys
 import threading
 from collections.abc import Callable
 
+from recell.formats.errors import RecellError
 from recell.formats.trace import View
-from recell.tracing.environment.job_variables import CLIENT_VARIABLES, REQUEST_VARIABLE, get_required_prologue
+from recell.tracing.environment.job_variables import CLIENT_VARIABLES, REQUEST_VARIABLE, get_job_cluster_id
 from recell.tracing.scope import suspend_thread
 
 WORKERS_COMMAND = (sys.executable, "-P", "-m", "recell", "workers")
 
 
 class BatchWorkers:
-    """The command ends when the request changes or this process exits.
+    """The command ends when the request changes or this process exits. A closed cluster's jobs drain."""
 
-    If it fails, `fail_tasks` is called on the event loop with the id of its prologue, if any, and the reason.
-    """
-
-    def __init__(self, notify: Callable[[str], None], fail_tasks: Callable[[str, str], None]) -> None:
+    def __init__(self, notify: Callable[[str], None]) -> None:
         self._notify = notify
-        self._fail_tasks = fail_tasks
+        self._failure = ""
+        self._needs_restart = False
         self._request = ""
         self._is_withdrawn = threading.Event()
 
     def follow_request(self, view: View) -> None:
-        if (request := view.environ.get(REQUEST_VARIABLE, "")) != self._request:
-            self._is_withdrawn.set()
-            self._request, self._is_withdrawn = request, threading.Event()
+        if (request := view.environ.get(REQUEST_VARIABLE, "")) != self._request or self._needs_restart:
+            is_withdrawn, self._is_withdrawn = self._is_withdrawn, threading.Event()
+            self._request, self._failure, self._needs_restart = request, "", False
+            is_withdrawn.set()
             if request:
-                arguments = json.loads(request), self._is_withdrawn, view, asyncio.get_running_loop()
+                arguments = request, self._is_withdrawn
                 threading.Thread(target=self._run_command, args=arguments, daemon=True).start()
 
-    def _run_command(
-        self, arguments: list[str], is_withdrawn: threading.Event, view: View, loop: asyncio.AbstractEventLoop
-    ) -> None:
+    def raise_failure(self) -> None:
+        """Call this for tasks that no connected worker can run. The next submission restarts the command."""
+        if self._failure:
+            self._needs_restart = True
+            raise RecellError(self._failure)
+
+    def _run_command(self, request: str, is_withdrawn: threading.Event) -> None:
         suspend_thread()
         # Without the variables, the jobs' own tasks ask for no further jobs.
         unset_options = [item for name in CLIENT_VARIABLES for item in ("-u", name)]
-        command = ["env", *unset_options, *WORKERS_COMMAND, *arguments, "--until-end-of-input"]
+        command = ["env", *unset_options, *WORKERS_COMMAND, *json.loads(request), "--until-end-of-input"]
         with subprocess.Popen(
             command,
             stdin=subprocess.PIPE,
@@ -56,16 +58,8 @@ class BatchWorkers:
         ) as process:
             while process.poll() is None and not is_withdrawn.wait(0.5):
                 continue
-            message = process.communicate()[1].strip()
-        if process.returncode:
-            reason = f"no batch workers can be started. {message[-500:]}"
-            with contextlib.suppress(RuntimeError):  # The loop is closed.
-                loop.call_soon_threadsafe(self._report_failure, view, reason)
-
-    def _report_failure(self, view: View, reason: str) -> None:
-        if not (prologue_id := get_required_prologue(view)):
-            self._notify(reason)
-            return
-        if self._request == view.environ[REQUEST_VARIABLE]:
-            self._request = ""  # The next submission runs the command again.
-        self._fail_tasks(prologue_id, reason)
+            is_closed = get_job_cluster_id(self._request) != get_job_cluster_id(request)
+            message = process.communicate("closed" if is_closed else None)[1].strip()
+        if process.returncode and not is_withdrawn.is_set():
+            self._failure = f"no batch workers can be started. {message[-500:]}"
+            self._notify(self._failure)

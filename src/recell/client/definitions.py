@@ -17,6 +17,7 @@ from recell.fingerprint.snapshot import FunctionSnapshot, snapshot_function
 from recell.formats.digest import hash_parts
 from recell.formats.errors import SerializationError
 from recell.formats.merkle import ContentTree
+from recell.formats.resources import Resources
 from recell.tracing.environment.variables import is_session_variable
 from recell.tracing.locations.path_literals import source_paths
 from recell.tracing.scope import suspend_tracing
@@ -32,6 +33,7 @@ class TaskSpecification(Protocol):
     timeout: float | None
     version: str
     cache: bool
+    resources: Resources | None
 
 
 class CapturedDefinition(msgspec.Struct, frozen=True):
@@ -85,7 +87,7 @@ class DefinitionCache:
         # An upload is protected from GC only for the registration that made it.
         settings: tuple[object, ...] = (view, task.version, task.retries, task.timeout, task.cache)
         requirements = get_environment(snapshot.modules)
-        settings += (self._catalog.session, requirements, join_distribution_names())
+        settings += (task.resources, self._catalog.session, requirements, join_distribution_names())
         if previous and previous.snapshot is snapshot and previous.settings == settings:
             return previous
         capture = Capture(self._file_view.store)
@@ -98,6 +100,7 @@ class DefinitionCache:
             snapshot.modules,
             retries=task.retries,
             timeout=task.timeout,
+            resources=task.resources,
             cache=task.cache and not view.sandbox,
             library_edits=hash_environment_edits(tuple(requirements)),
             installed_distributions=join_distribution_names(),

@@ -31,8 +31,7 @@ from recell.execution.task_context import list_ancestors
 from recell.formats.cached_property import cached_property
 from recell.formats.digest import hash_parts
 from recell.formats.entry import DIGEST_ONLY, NONDETERMINISTIC, SELECTOR, Entry, EntryKind, Key, make_key
-from recell.formats.errors import ContentMissingError, RecellError
-from recell.tracing.environment.job_variables import get_required_prologue
+from recell.formats.errors import ContentMissingError
 from recell.tracing.environment.library_inputs import find_required_versions
 from recell.tracing.locations.paths import format_subject
 from recell.tracing.observations.assumptions import AbsentInputError
@@ -63,7 +62,7 @@ class Resolver:
         self.private_worker = PrivateWorker(file_view.store.client.config, file_view.notify)
         self._abandoned = AbandonedTasks(self.private_worker)
         self._sick_workers = SickWorkers(file_view.store.client)
-        self._batch_workers = BatchWorkers(file_view.notify, self._fail_job_tasks)
+        self._batch_workers = BatchWorkers(file_view.notify)
         self._file_view, self._definitions = file_view, definitions
         self._task_output, self._random_notices = task_output, random_notices
         self._store = file_view.store
@@ -82,8 +81,7 @@ class Resolver:
 
     @cached_property
     def _queue(self) -> QueueClient:
-        restart_worker = functools.partial(restart_embedded_worker, self._store.client.config)
-        return QueueClient(self._store.client, provide_worker=restart_worker)
+        return QueueClient(self._store.client, provide_worker=self._provide_worker)
 
     def count_running_tasks(self, batches: list[Batch]) -> int:
         """Return how many tasks of `batches` are claimed, but at most one per slot: a lease runs serially."""
@@ -96,13 +94,9 @@ class Resolver:
             if submission.pending_count:
                 submission.cancel()
 
-    def _fail_job_tasks(self, prologue_id: str, reason: str) -> None:
-        """Fail the submitted tasks that only the jobs with `prologue_id` can run."""
-        for batch in list(self._submissions):
-            if get_required_prologue(batch.definition.group.view) == prologue_id:
-                self.cancel_submissions(batch)
-                error = RecellError(f"{batch.name} needs a job that runs job_script_prologue, but {reason}")
-                batch.set_error(range(len(batch.results)), error)
+    def _provide_worker(self) -> None:
+        self._batch_workers.raise_failure()
+        restart_embedded_worker(self._store.client.config)
 
     async def wait_for_cancellations(self) -> None:
         if "_queue" in vars(self):

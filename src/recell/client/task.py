@@ -4,7 +4,7 @@ import functools
 import itertools
 import sys
 import types
-from collections.abc import Callable, Iterable, Sequence, Sized
+from collections.abc import Callable, Iterable, Mapping, Sequence, Sized
 from typing import Any, Generic, ParamSpec, TypeVar, cast, overload
 
 from recell.client.batch import Batch
@@ -16,6 +16,7 @@ from recell.cluster.process_store import get_process_store
 from recell.execution.task_context import get_task_context
 from recell.fingerprint.values import serialize_many
 from recell.formats.content import Payload
+from recell.formats.resources import Resources, parse_resources
 from recell.tracing.library_state.owners import get_class_module
 from recell.tracing.locations.path_literals import source_paths
 from recell.tracing.scope import mark_volatile
@@ -27,6 +28,11 @@ R = TypeVar("R")
 class Task(Generic[P, R]):
     """A function whose calls can run on the cluster. Calling it directly is an ordinary local call."""
 
+    # The identity of a function that names this task omits these (fingerprint/snapshot.py).
+    __recell_scheduling_attributes__ = frozenset({"resources"})
+
+    resources: Resources | None = None
+
     def __init__(
         self,
         function: Callable[P, R],
@@ -36,6 +42,11 @@ class Task(Generic[P, R]):
         timeout: float | None = None,
         version: str = "",
         cache: bool = True,
+        cpus: int | None = None,
+        memory: int | str | None = None,
+        gpus: float | None = None,
+        resources: Mapping[str, float] | None = None,
+        walltime: float | str | None = None,
     ) -> None:
         if not callable(function):
             raise TypeError(f"function must be callable, not {function!r}; pass task options by keyword")
@@ -50,6 +61,8 @@ class Task(Generic[P, R]):
         self.timeout = timeout
         self.version = str(version)
         self.cache = bool(cache)
+        if declared := parse_resources(cpus, memory, gpus, resources, walltime):
+            self.resources = declared
 
     def __call__(self, /, *args: P.args, **kwargs: P.kwargs) -> R:
         return self.function(*args, **kwargs)
@@ -62,7 +75,8 @@ class Task(Generic[P, R]):
 
     def get_options(self) -> dict[str, Any]:
         """Return the keyword arguments that create a task like this one."""
-        return {name: getattr(self, name) for name in ("name", "retries", "timeout", "version", "cache")}
+        options = {name: getattr(self, name) for name in ("name", "retries", "timeout", "version", "cache")}
+        return options | (self.resources.get_options() if self.resources else {})
 
     def __repr__(self) -> str:
         return f"<recell task {self.name}>"
@@ -147,6 +161,8 @@ def task(function: Any = None, /, **options: Any) -> Any:
 
     `retries` is the number of further attempts after an exception, and `timeout` limits each attempt, in
     seconds. A new `version` discards saved results. With `cache=False` every call executes.
+    Each call reserves `cpus`, `memory`, `gpus` and the named `resources` of a worker, whose job has at least
+    `walltime` left. These five are no part of the task's identity.
     """
     return functools.partial(Task, **options) if function is None else Task(function, **options)
 

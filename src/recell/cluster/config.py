@@ -37,6 +37,12 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     """Bytes of local disk for a worker's cache of results."""
     owner: str | None = None
     """If set, a worker runs only this user's tasks."""
+    threads: Annotated[int, msgspec.Meta(ge=1)] = 1
+    """CPUs and library threads of each slot."""
+    resources: dict[str, Annotated[float, msgspec.Meta(ge=0)]] | None = None
+    """Amounts of named resources, including "GPU", that a worker divides among its tasks."""
+    time_limit: Annotated[float, msgspec.Meta(gt=0)] | None = None
+    """Seconds from a worker's start until its batch job is killed."""
 
     @property
     def host(self) -> str:

@@ -39,9 +39,13 @@ def load_default_config() -> ClusterConfig:
     return resolve_cluster()
 
 
+def is_embedded_cluster(config: ClusterConfig) -> bool:
+    return _get_worker_id() in [node.id for node in config.nodes]
+
+
 def restart_embedded_worker(config: ClusterConfig) -> None:
     """If `config` is the running embedded cluster, start this environment's worker unless it runs."""
-    if (worker_id := _get_worker_id()) not in [node.id for node in config.nodes]:
+    if not is_embedded_cluster(config):
         return
     directory = get_embedded_directory()
     if (
@@ -50,7 +54,7 @@ def restart_embedded_worker(config: ClusterConfig) -> None:
     ):
         with hold_lock(directory.lock_file):
             if get_node_pid(directory, STORE_ID):
-                start_nodes(directory, [worker_id], _list_node_options())
+                start_nodes(directory, [_get_worker_id()], _list_node_options())
 
 
 def find_cluster_directory(path: str | None = None) -> ClusterDirectory:

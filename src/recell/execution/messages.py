@@ -8,6 +8,7 @@ from recell.formats.arguments import Argument
 from recell.formats.content import NO_CONTENT, Content
 from recell.formats.digest import Digest
 from recell.formats.entry import Entry, Key
+from recell.formats.resources import Resources
 from recell.formats.trace import Observation, UpdatedFile, View
 from recell.formats.volatility import VolatileReason
 
@@ -46,6 +47,7 @@ class TaskGroup(msgspec.Struct, frozen=True, omit_defaults=True):
     library_edits: dict[str, bytes] = {}
     installed_distributions: str = ""
     force_id: bytes = b""
+    resources: Resources | None = None
 
 
 class Ancestor(msgspec.Struct, array_like=True, frozen=True, gc=False):
@@ -133,9 +135,9 @@ class Failure(msgspec.Struct, frozen=True, omit_defaults=True):
     `may_have_external_effect` says that the task opened a connection or was volatile.
     Under an import, `searches` has what the task and its failed nested tasks looked for.
     `system_error` names the kind of failure if the machine may have caused it, and the attempt may repeat.
-    The last three fields ask the client to submit the call again: to a worker under the user's own account
-    if it `needs_own_account`, with `View.staging_directory` set to `staging_directory`, and without staging
-    if it `needs_real_files`.
+    The last four fields ask the client to submit the call again: to a worker under the user's own account
+    if it `needs_own_account`, with `View.staging_directory` set to `staging_directory`, without staging
+    if it `needs_real_files`, and with `retry_memory` bytes reserved.
     """
 
     message: str
@@ -153,6 +155,7 @@ class Failure(msgspec.Struct, frozen=True, omit_defaults=True):
     needs_own_account: bool = False
     staging_directory: str = ""
     needs_real_files: bool = False
+    retry_memory: int = 0
 
 
 class Failed(msgspec.Struct, array_like=True):

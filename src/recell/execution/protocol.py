@@ -1,5 +1,6 @@
 """The RPC methods between clients, task queues and workers."""
 
+import math
 from collections.abc import Sequence
 from typing import TypeAlias
 
@@ -13,6 +14,7 @@ from recell.formats.content import Content
 from recell.formats.digest import Digest
 from recell.formats.entry import KEY_SIZE, Entry, Key
 from recell.formats.errors import ClusterError
+from recell.formats.resources import Resources
 from recell.formats.trace import AbandonedWriter, Observation, UpdatedFile
 from recell.formats.volatility import VolatileReason
 from recell.rpc.method import Method
@@ -21,6 +23,8 @@ from recell.rpc.method import Method
 TaskId: TypeAlias = bytes
 # A digest of the group's function, of FUNCTION_ID_SIZE bytes, followed by one of the whole group.
 GroupId: TypeAlias = bytes
+# Slots, bytes of memory and named resources (demand.py).
+Amounts: TypeAlias = dict[str, float]
 
 FUNCTION_ID_SIZE = 8
 HEARTBEAT_INTERVAL = 1.0
@@ -70,6 +74,8 @@ class EncodedGroup(msgspec.Struct, array_like=True, frozen=True):
     timeout: float | None = None
     is_forced: bool = False
     prologue_id: str = ""  # If set, only a worker with that `WorkerInfo.prologue_id` runs the group.
+    resources: Resources | None = None
+    job_cluster_id: str = ""
 
 
 class CallBatch(msgspec.Struct, array_like=True):
@@ -120,6 +126,7 @@ class BatchUpdate(msgspec.Struct, omit_defaults=True):
     slot_count: int = 0
     redirected_indexes: list[int] = []
     notice: str = ""  # For the user.
+    lacks_resources: bool = False  # The cause of `blocked_reason` is that all workers are too small.
 
 
 SUBMIT = Method("queue.submit", SubmitRequest, None)
@@ -138,6 +145,7 @@ class WorkerInfo(msgspec.Struct, frozen=True):
     """`owner`, if set, is the only user whose tasks the worker runs. `address` serves its cached blobs.
 
     A worker that `can_read_keys` runs only the tasks of clients that can too (cluster/key_access.py).
+    It has `memory` bytes and the named `resources` for tasks, and its job ends in `remaining_time` seconds.
     """
 
     node_id: str
@@ -148,6 +156,26 @@ class WorkerInfo(msgspec.Struct, frozen=True):
     can_read_keys: bool = False
     host: str = ""
     prologue_id: str = ""  # That of the `job_script_prologue` which its batch job has run.
+    cpus_per_slot: int = 1
+    memory: int = 0
+    resources: dict[str, float] = {}
+    remaining_time: float = math.inf
+    job_cluster_id: str = ""
+
+    def serves_cluster(self, job_cluster_id: str) -> bool:
+        """The job of one `SLURMCluster` runs no task that was submitted to another."""
+        return not (job_cluster_id and self.job_cluster_id) or job_cluster_id == self.job_cluster_id
+
+
+class JobReport(msgspec.Struct):
+    """For `lifetime` seconds, the sender starts workers like `shapes` for the tasks that need them.
+
+    `end_reasons` are the scheduler's, by node id, for the jobs that have ended abnormally since the last one.
+    """
+
+    shapes: list[WorkerInfo]
+    lifetime: float
+    end_reasons: dict[str, str] = {}
 
 
 class WorkerCondition(msgspec.Struct, frozen=True):
@@ -200,6 +228,20 @@ class ExtraSlotOffer(msgspec.Struct, array_like=True):
         return user not in self.excluded_users and depth >= self.min_depths.get(user, 0)
 
 
+class FreeResources(msgspec.Struct, array_like=True):
+    """A worker has `amounts` for tasks that declare resources, or else room for `default_count` others."""
+
+    amounts: Amounts
+    default_count: int
+
+
+class Reservation(msgspec.Struct, array_like=True):
+    """A queue asks a worker to save `demand` for a task, and to pull as soon as that much is free."""
+
+    demand: Amounts
+    is_nested: bool = False
+
+
 class PullRequest(msgspec.Struct, array_like=True):
     """Ask for up to `lease_count` leases. Zero declines a wake-up.
 
@@ -207,6 +249,7 @@ class PullRequest(msgspec.Struct, array_like=True):
     several tasks, in seconds. If there are `preferred_groups`, the long backlogs of other groups come last.
     Calls that are nested less deeply than `min_depth` are refused.
     If there are `bounded_users`, that applies only to theirs.
+    The leases must fit into `free`, or into `nested_free` if there is one and they are nested.
     """
 
     lease_count: int
@@ -215,6 +258,9 @@ class PullRequest(msgspec.Struct, array_like=True):
     preferred_groups: Sequence[GroupId] = ()
     min_depth: int = 0
     bounded_users: frozenset[str] = frozenset()
+    free: FreeResources | None = None
+    nested_free: FreeResources | None = None
+    remaining_time: float = math.inf
 
 
 class Lease(msgspec.Struct, array_like=True):
@@ -241,6 +287,7 @@ class Lease(msgspec.Struct, array_like=True):
     task_cost: float = 0.0
     user: str = ""
     is_extra: bool = False
+    resources: Resources | None = None
 
     def remove_tasks(self, task_ids: set[TaskId]) -> None:
         self.calls = [
@@ -253,13 +300,15 @@ class Grant(msgspec.Struct, array_like=True):
     """The answer to a PullRequest. Unless `has_more`, the queue sends WAKE when it has work again.
 
     The next lease would be of `local_group` if this worker holds its inputs, and of `foreign_group` if
-    another worker does.
+    another worker does. If it `has_oversized_tasks`, they did not fit, and cause no WAKE until the next pull.
     """
 
     leases: list[Lease]
     has_more: bool
     local_group: GroupId | None = None
     foreign_group: GroupId | None = None
+    has_oversized_tasks: bool = False
+    reservation: Reservation | None = None
 
 
 class CacheUpdate(msgspec.Struct, array_like=True):
@@ -295,6 +344,7 @@ class TaskFailure(msgspec.Struct, array_like=True):
     crashed: bool = False
     can_retry: bool = True
     call_id: int | None = None  # As in VolatileResult.
+    used_memory: int = 0  # If the task was killed for lack of memory, the bytes that it had.
 
 
 class MissingInput(msgspec.Struct, array_like=True):
@@ -362,6 +412,7 @@ class FindSourcesRequest(msgspec.Struct, array_like=True):
 
 
 REGISTER_WORKER = Method("queue.register_worker", WorkerInfo, None)
+REPORT_JOBS = Method("queue.report_jobs", JobReport, None)
 UPDATE_CONDITION = Method("queue.update_condition", WorkerCondition, None)
 HEARTBEAT = Method("queue.heartbeat", None, None)
 UPDATE_CACHE = Method("queue.update_cache", CacheUpdate, None)
@@ -436,6 +487,8 @@ class GroupStatus(msgspec.Struct):
     environment: dict[str, str]
     queued_count: int
     running_count: int
+    resources: Resources | None = None
+    job_cluster_id: str = ""
 
 
 class WorkerStatus(msgspec.Struct):

@@ -6,6 +6,7 @@ import itertools
 import random
 from collections.abc import Callable, Iterable, Sequence
 
+from recell.cluster.embedded import is_embedded_cluster
 from recell.cluster.key_access import create_key_proof
 from recell.cluster.store_client import StoreClient
 from recell.execution import protocol
@@ -49,6 +50,10 @@ PROBE_TIMEOUT = 1.0
 
 class EnvironmentMismatchError(ClusterError):
     """Workers are connected, but none has the package versions that a task needs."""
+
+
+class InsufficientResourcesError(ClusterError):
+    """No connected worker, and no job that `recell workers` would submit, has what a task declares."""
 
 
 class QueueClient:
@@ -280,7 +285,11 @@ class QueueClient:
         elapsed, reason = now - submission.blockage_time, update.blocked_reason
         if update.has_environment_mismatch and elapsed >= self._environment_timeout:
             self._fail_submission(submission, EnvironmentMismatchError(reason))
-        elif elapsed >= BLOCKAGE_NOTICE_DELAY:
+        elif update.lacks_resources and (
+            elapsed >= self._environment_timeout or is_embedded_cluster(self._store.config)
+        ):
+            self._fail_submission(submission, InsufficientResourcesError(reason))
+        elif update.lacks_resources or elapsed >= BLOCKAGE_NOTICE_DELAY:
             submission.notify_once(reason)
 
     async def _request_worker(self, provide_worker: Callable[[], None], submission: Submission) -> None:

@@ -76,6 +76,7 @@ class QueueService:
         server.register(
             protocol.UPDATE_CONDITION, lambda item, peer: self._queue.workers.update_condition(peer, item)
         )
+        server.register(protocol.REPORT_JOBS, lambda item, peer: self._edit_queue().record_jobs(peer, item))
         server.register(protocol.HEARTBEAT, lambda _, peer: self._queue.record_heartbeat(peer))
         server.register(protocol.UPDATE_CACHE, lambda update, peer: self._queue.update_cache(peer, update))
         server.register(protocol.REPORT_MODULES, lambda names, _: self._modules.add_modules(names))
@@ -131,6 +132,8 @@ class QueueService:
                 lane.group.environment,
                 lane.queued_count,
                 sum(batch.running_count for batch in lane.batches),
+                lane.group.resources,
+                lane.group.job_cluster_id,
             )
             for lane in self._queue.lanes
         ]

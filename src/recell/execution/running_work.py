@@ -7,9 +7,9 @@ from msgspec.structs import replace
 
 from recell.cluster.running_cells import LIST_CELLS, CellStatus
 from recell.cluster.store_client import StoreClient
-from recell.execution.protocol import GET_QUEUE_STATUS, GroupStatus, QueueStatus
+from recell.execution.protocol import GET_QUEUE_STATUS, REPORT_JOBS, GroupStatus, JobReport, QueueStatus
 from recell.formats.errors import ClusterUnavailableError
-from recell.rpc.method import Method, Response
+from recell.rpc.method import Method, Request, Response
 
 QUERY_TIMEOUT = 3.0
 # Names the tasks that workers finish and save although no call waits for them. Their user is unknown.
@@ -18,18 +18,22 @@ ORPHANED_GROUP_NAME = "(tasks of disconnected clients)"
 
 async def fetch_running_cells(store: StoreClient) -> list[CellStatus]:
     """Return the cells of all clients, oldest first."""
-    responses = await _query_store_nodes(store, LIST_CELLS)
+    responses = await _query_store_nodes(store, LIST_CELLS, None)
     return sorted((cell for cells in responses for cell in cells), key=lambda cell: -cell.elapsed_s)
 
 
 async def fetch_running_tasks(store: StoreClient) -> list[GroupStatus]:
-    return count_running_tasks(await _query_store_nodes(store, GET_QUEUE_STATUS))
+    return count_running_tasks(await _query_store_nodes(store, GET_QUEUE_STATUS, None))
 
 
 async def fetch_queue_status(store: StoreClient) -> tuple[list[GroupStatus], set[str]]:
     """Return the task groups, in which every claimed task counts as running, and the workers' ids."""
-    statuses = await _query_store_nodes(store, GET_QUEUE_STATUS)
+    statuses = await _query_store_nodes(store, GET_QUEUE_STATUS, None)
     return _sum_groups(statuses), {worker.node_id for status in statuses for worker in status.workers}
+
+
+async def report_jobs(store: StoreClient, report: JobReport) -> None:
+    await _query_store_nodes(store, REPORT_JOBS, report)
 
 
 def count_running_tasks(statuses: list[QueueStatus]) -> list[GroupStatus]:
@@ -55,20 +59,28 @@ def count_running_tasks(statuses: list[QueueStatus]) -> list[GroupStatus]:
 def _sum_groups(statuses: list[QueueStatus]) -> list[GroupStatus]:
     totals: dict[object, GroupStatus] = {}
     for group in (group for status in statuses for group in status.groups):
-        key = (group.user, group.name, frozenset(group.environment.items()))
+        key = (
+            group.user,
+            group.name,
+            frozenset(group.environment.items()),
+            group.resources,
+            group.job_cluster_id,
+        )
         total = totals.setdefault(key, replace(group, queued_count=0, running_count=0))
         total.queued_count += group.queued_count
         total.running_count += group.running_count
     return list(totals.values())
 
 
-async def _query_store_nodes(store: StoreClient, method: Method[None, Response]) -> list[Response]:
+async def _query_store_nodes(
+    store: StoreClient, method: Method[Request, Response], request: Request
+) -> list[Response]:
     """Return the responses of the store nodes that answer. Raises ClusterUnavailableError if none does."""
     responses: list[Response] = []
 
     async def query_node(address: str) -> None:
         with contextlib.suppress(ClusterUnavailableError):
-            responses.append(await store.pool.call(address, method, None, QUERY_TIMEOUT))
+            responses.append(await store.pool.call(address, method, request, QUERY_TIMEOUT))
 
     await asyncio.gather(*map(query_node, store.routes.addresses.values()))
     if not responses:

@@ -13,7 +13,11 @@ from recell.formats.content import get_size
 from recell.formats.digest import hash_parts
 from recell.formats.errors import RecellError
 from recell.rpc.connection import Connection
-from recell.tracing.environment.job_variables import get_required_prologue
+from recell.tracing.environment.job_variables import (
+    REQUEST_VARIABLE,
+    get_job_cluster_id,
+    get_required_prologue,
+)
 
 GROUP_ID_SIZE = 16
 # A store node's cost per message is negligible from this many calls or keys.
@@ -156,4 +160,6 @@ def encode_group(group: TaskGroup) -> EncodedGroup:
         group.timeout,
         bool(group.force_id),
         get_required_prologue(group.view),
+        group.resources,
+        get_job_cluster_id(group.view.environ.get(REQUEST_VARIABLE, "")),
     )

@@ -38,6 +38,8 @@ class EncodingContext(msgspec.Struct):
     task_codes: tuple[types.CodeType, ...] = ()
     # A PartSelector. The output then covers only the used parts of globals, and cannot be loaded.
     selector: Any = None
+    # The attributes that a class lists in `__recell_scheduling_attributes__` are left out.
+    omits_scheduling: bool = False
     # The iteration order of sets is left out.
     sorts_sets: bool = False
     keeps_set_tables: bool = False
@@ -116,6 +118,7 @@ class Findings(msgspec.Struct):
     has_random_order: bool = False
     has_mutable_code_state: bool = False
     has_late_imports: bool = False
+    has_scheduling_attributes: bool = False
 
     def copy(self) -> "Findings":
         fields = msgspec.structs.astuple(self)

@@ -171,6 +171,7 @@ def _create_instance_reducer(cls: Any, context: EncodingContext) -> Reducer:
     """Return a reducer by the pickle protocol, which is valid until `cls` changes."""
     is_user_class = is_user_module(cls.__module__)
     sharing = Sharing.IGNORED if getattr(cls, "__recell_immutable__", False) else Sharing.ALIASED
+    scheduling_names = getattr(cls, "__recell_scheduling_attributes__", None)
     can_be_sentinel = not is_user_class and cls.__new__ is object.__new__
     is_set = issubclass(cls, set | frozenset) and cls.__reduce__ in (set.__reduce__, frozenset.__reduce__)
     can_be_record = issubclass(cls, tuple) or _is_frozen_dataclass(cls)
@@ -201,6 +202,11 @@ def _create_instance_reducer(cls: Any, context: EncodingContext) -> Reducer:
             reduction = reduction._replace(sharing=Sharing.IGNORED)
         elif sharing and has_default_state and encoder.is_attribute_dict_shared(vars(value)):
             reduction = reduction._replace(state=(vars(value),), state_setter=set_instance_dict)
+        if scheduling_names and not scheduling_names.isdisjoint(vars(value)):
+            encoder.findings.has_scheduling_attributes = True
+            if encoder.context.omits_scheduling and has_default_state and not reduction.state_setter:
+                state = {name: item for name, item in vars(value).items() if name not in scheduling_names}
+                reduction = reduction._replace(state=state)
         if needs_test_load:
             encoder.findings.unfamiliar_types.add(cls)
         if needs_check:

@@ -149,7 +149,7 @@ def snapshot_function(
         previous = None
     if previous and (previous.digest, previous.payload.frames[-1]) == (digest, trailer_data):
         return previous
-    parts_encoder = _encode_used_parts(function, encoder)
+    parts_encoder = _encode_used_parts(function, encoder) or _encode_without_scheduling(function, encoder)
     payload = encoder.build_payload()
     payload.frames = [*map(bytes, payload.frames), trailer_data]
     locators = [value for value in findings.global_values.values() if type(value) is Locator]
@@ -204,9 +204,25 @@ def _encode_used_parts(function: Callable[..., Any], encoder: Encoder) -> Encode
         assigned_variables=encoder.context.assigned_variables,
         repairs=encoder.context.repairs,
         selector=selector,
+        omits_scheduling=True,
     )
     parts_encoder = encode_value(selector.select_callee(function), context)
     return parts_encoder if selector.is_valid(parts_encoder.findings) else None
+
+
+def _encode_without_scheduling(function: Callable[..., Any], encoder: Encoder) -> Encoder | None:
+    """Return an encoder that omits the resources of the tasks that `function` reaches, if they have any."""
+    if not encoder.findings.has_scheduling_attributes:
+        return None
+    context = EncodingContext(
+        portable_roots=encoder.context.portable_roots,
+        shadowing_names=encoder.context.shadowing_names,
+        assigned_variables=encoder.context.assigned_variables,
+        task_codes=encoder.context.task_codes,
+        repairs=encoder.context.repairs,
+        omits_scheduling=True,
+    )
+    return encode_value(function, context)
 
 
 class LoadedFunction:

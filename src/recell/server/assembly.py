@@ -19,6 +19,7 @@ from recell.cluster.store_service import StoreService
 from recell.execution.queue_service import QueueService
 from recell.execution.worker.service import Worker, WorkerOptions
 from recell.formats.errors import ClusterUnavailableError
+from recell.formats.resources import parse_named_resources
 from recell.server.change_log import ChangeLogService
 from recell.server.coordinator_backup import BACKUP_FILE_NAME, BackupService, load_node_backup
 from recell.server.coordinator_guard import GuardedCoordinator
@@ -100,6 +101,9 @@ async def add_worker_services(
                 node.owner,
                 node.address,
                 node.cache_size,
+                node.threads,
+                parse_named_resources(node.resources or {}),
+                node.time_limit,
             ),
         )
     )

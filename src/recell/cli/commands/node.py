@@ -12,12 +12,13 @@ import uvloop
 from msgspec.structs import replace
 
 from recell.cli.options import cluster_option
-from recell.cli.units import DURATION, SIZE
+from recell.cli.units import DURATION, RESOURCE, SIZE
 from recell.cluster.config import ClusterConfig, NodeConfig
 from recell.cluster.deployment.directory import ClusterDirectory
 from recell.cluster.deployment.locks import PidFile
 from recell.cluster.deployment.machine import count_usable_cpus
 from recell.cluster.embedded import resolve_cluster
+from recell.formats.resources import GPU
 from recell.rpc.address import choose_listen_host, find_local_host, join_address
 from recell.server.logs import configure_logging
 
@@ -36,6 +37,17 @@ from recell.server.logs import configure_logging
     help="Interface to bind. Default: all, unless the node's address is a loopback address.",
 )
 @click.option("--memory", "memory_limit", type=SIZE, help="Memory limit for all tasks together, such as 64G.")
+@click.option("--threads", type=click.IntRange(1), help="CPUs and library threads per slot. Default: 1.")
+@click.option("--gpus", type=click.IntRange(0), help="GPUs for tasks. Default: the visible ones.")
+@click.option(
+    "--resource",
+    "resources",
+    type=RESOURCE,
+    multiple=True,
+    envvar="RECELL_RESOURCES",
+    help="A named resource for tasks, such as license=2. Repeatable.",
+)
+@click.option("--time-limit", type=DURATION, help="Take no task whose walltime ends after this long.")
 @click.option(
     "--cache-size", type=SIZE, help="Limit on the cache in TMPDIR. Default: 16G per slot on a local disk."
 )
@@ -51,6 +63,10 @@ def command(
     slots: int | None,
     listen_host: str | None,
     memory_limit: int | None,
+    threads: int | None,
+    gpus: int | None,
+    resources: tuple[tuple[str, float], ...],
+    time_limit: float | None,
     cache_size: int | None,
     owner_only: bool,
     lifetime: float | None,
@@ -67,13 +83,18 @@ def command(
     """
     config = resolve_cluster(node_file)
     node = (
-        config.get_node(config.node_id) if config.node_id else _describe_additional_worker(config, worker_id)
+        config.get_node(config.node_id)
+        if config.node_id
+        else _describe_additional_worker(config, worker_id, threads or 1)
     )
     node = replace(
         node,
         data_dir=os.path.abspath(data_dir) if data_dir else node.data_dir,
         slots=slots or node.slots,
         memory_limit=memory_limit or node.memory_limit,
+        threads=threads or node.threads,
+        resources=(node.resources or {}) | dict(resources) | ({} if gpus is None else {GPU: gpus}),
+        time_limit=time_limit or node.time_limit,
         cache_size=node.cache_size if cache_size is None else cache_size,
         owner=config.credential.user if owner_only else node.owner,
     )
@@ -114,7 +135,9 @@ def command(
     uvloop.run(process.serve(listen_host, on_listening))
 
 
-def _describe_additional_worker(config: ClusterConfig, worker_id: str | None) -> NodeConfig:
+def _describe_additional_worker(
+    config: ClusterConfig, worker_id: str | None, thread_count: int
+) -> NodeConfig:
     host = find_local_host(config.store_addresses)
     node_id = worker_id or f"worker-{socket.gethostname().partition('.')[0]}-{os.getpid()}"
     data_directory = tempfile.mkdtemp(prefix="recell-worker-")
@@ -125,5 +148,5 @@ def _describe_additional_worker(config: ClusterConfig, worker_id: str | None) ->
         roles=("worker",),
         address=join_address(host, 0),
         machine=host,
-        slots=count_usable_cpus(),
+        slots=max(count_usable_cpus() // thread_count, 1),
     )

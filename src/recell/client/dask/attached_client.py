@@ -1,7 +1,10 @@
 """What `distributed.Client()` returns in a recell kernel."""
 
 import asyncio
+import importlib.util
 import inspect
+import os
+import sys
 import weakref
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -10,6 +13,7 @@ from typing import Any, Self
 from dask.base import compute
 from dask.delayed import delayed
 
+from recell.client.dask.annotations import annotate_options, collect_call_options, report_ignored_options
 from recell.client.dask.attached_cluster import SCHEDULER_ADDRESS, AttachedCluster, ClusterHandle
 from recell.client.dask.evaluation import submit_keys
 from recell.client.dask.futures import Future, gather_futures, parse_timeout, replace_futures
@@ -18,10 +22,11 @@ from recell.client.dask.scheduler import dask_get
 from recell.client.dask.waiting import find_futures
 from recell.client.executor import Executor
 from recell.client.refs import Ref, RefList
+from recell.client.session import get_session
 from recell.client.task import Task, put, put_many
 
-# Options of `submit` and `map` that only affect where or when a task runs.
-_SCHEDULING_HINTS = frozenset({"allow_other_workers", "fifo_timeout", "priority", "resources", "workers"})
+# Options of `submit` and `map` that only affect where or when a task runs, and have no counterpart.
+_SCHEDULING_HINTS = frozenset({"allow_other_workers", "fifo_timeout", "priority", "workers"})
 
 # Closing a Client that was opened beside another leaves that other one as the default.
 _inner_clients: "weakref.WeakSet[AttachedClient]" = weakref.WeakSet()
@@ -82,23 +87,27 @@ class AttachedClient(ClusterHandle):
         return Future(put(data))
 
     def get(self, dsk: Any, keys: Any, **hints: Any) -> Any:
-        return dask_get(dsk, keys)
+        with annotate_options(hints):
+            return dask_get(dsk, keys)
 
     def compute(self, collections: Any, sync: bool = False, **hints: Any) -> Any:
         """Return a Future for a collection, or a list for a sequence of them; with `sync`, their values."""
         if not isinstance(collections, list | tuple | set | frozenset):
-            return self.compute([collections], sync)[0]
+            return self.compute([collections], sync, **hints)[0]
         if sync:
-            return list(compute(*collections, scheduler=dask_get))
+            with annotate_options(hints):
+                return list(compute(*collections, scheduler=dask_get))
         items = [
             delayed(item) if isinstance(item, list | tuple | set | dict) else item for item in collections
         ]
-        return list(compute(*items, traverse=False, scheduler=_start_futures))
+        with annotate_options(hints):
+            return list(compute(*items, traverse=False, scheduler=_start_futures))
 
     def persist(self, collections: Any, **hints: Any) -> Any:
-        if isinstance(collections, list | tuple | set | frozenset):
-            return list(dask_get.persist(list(collections)))
-        return dask_get.persist([collections])[0]
+        with annotate_options(hints):
+            if isinstance(collections, list | tuple | set | frozenset):
+                return list(dask_get.persist(list(collections)))
+            return dask_get.persist([collections])[0]
 
     def cancel(self, futures: Any, **hints: Any) -> None:
         RefList(future.ref for future in find_futures(futures)).cancel()
@@ -107,7 +116,8 @@ class AttachedClient(ClusterHandle):
         return find_futures(futures)
 
     def get_executor(self, pure: bool = True, retries: int | None = None, **hints: Any) -> Executor:
-        return Executor(cache=pure, retries=retries or 0)
+        report_ignored_options(hints)
+        return Executor(cache=pure, retries=retries or 0, resources=hints.get("resources"))
 
     def sync(self, func: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
         """Call `func`, and wait for its result if it is a coroutine function."""
@@ -159,7 +169,24 @@ class AttachedClient(ClusterHandle):
         return self
 
     def upload_file(self, filename: str, **hints: Any) -> None:
-        """Do nothing: each task carries the local modules that it uses."""
+        """Make the module `filename` importable here. Each task carries the local modules that it uses."""
+        directory, file_name = os.path.split(path := os.path.abspath(filename))
+        module_name, extension = os.path.splitext(file_name)
+        os.stat(path)
+        if extension in (".egg", ".zip", ".pyz"):
+            raise NotImplementedError(
+                f"upload_file under recell does not support archives such as {filename!r}"
+            )
+        if extension != ".py":
+            get_session().notify(f"upload_file does not copy {file_name}; tasks can read it at {path}")
+            return
+        if directory not in sys.path and importlib.util.find_spec(module_name) is None:
+            sys.path.append(directory)
+        spec = importlib.util.find_spec(module_name)
+        if not (spec and spec.origin and os.path.realpath(spec.origin) == os.path.realpath(path)):
+            raise ValueError(
+                f"upload_file cannot replace the module {module_name!r} ({spec and spec.origin}) with {path}"
+            )
 
     def __getattr__(self, name: str) -> Any:
         raise AttributeError(f"A Client attached to recell does not support {name!r}")
@@ -182,6 +209,7 @@ def _create_task(
     pure: bool = True,
     retries: int | None = None,
     key: Any = None,
+    resources: dict[str, float] | None = None,
     **keywords: Any,
 ) -> tuple[Task[..., Any], dict[str, Any]]:
     """Split the keywords of `submit` into a Task's options and the keyword arguments of `function`.
@@ -190,10 +218,12 @@ def _create_task(
     """
     if keywords.pop("actor", False) | keywords.pop("actors", False):
         raise NotImplementedError("A Client attached to recell does not support actor=True")
+    report_ignored_options(keywords)
     arguments = {name: value for name, value in keywords.items() if name not in _SCHEDULING_HINTS}
-    return Task(
-        function, retries=retries or 0, version="" if key is None else repr(key), cache=pure
-    ), replace_futures(arguments)
+    options = collect_call_options(key, retries=retries, resources=resources).get_task_options()
+    return Task(function, version="" if key is None else repr(key), cache=pure, **options), replace_futures(
+        arguments
+    )
 
 
 def _start_futures(dask_graph: Any, keys: list[Any]) -> list[Future]:

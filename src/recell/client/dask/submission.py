@@ -9,6 +9,7 @@ from typing import Any
 from dask.utils import key_split
 
 from recell.client.batch import Batch
+from recell.client.dask.annotations import Annotations
 from recell.client.dask.futures import wait_for_failure
 from recell.client.dask.graph.costs import Kind
 from recell.client.dask.graph.nodes import Graph, Node, collect_unsaved_nodes
@@ -59,6 +60,7 @@ class Submission:
         self.mutated_blocks: list[Node] = []
         self._saved_blocks = saved_blocks
         self._shared = shared
+        self._annotations = Annotations(source.annotations)
         self._constants = ConstantTable()
         self._builder = StageBuilder(self._constants.captured, forbids_mutation=shared is not None)
         self.subtrees = SubtreePlanner(source, saved_blocks, self._constants, self._builder)
@@ -183,13 +185,15 @@ class Submission:
             len(self._builder.stages),
         )
         for stage in sorted(new_stages, key=lambda stage: stage.depth):
-            batches[stage.depth, stage.functions, stage.packages].append(stage)
-        for (_, functions, packages), stages in batches.items():
+            scheduling = self._annotations.collect_options(stage.root)
+            batches[stage.depth, stage.functions, stage.packages, scheduling].append(stage)
+        for (_, functions, packages, scheduling), stages in batches.items():
             runner = ProgramRunner(
                 tuple(function.argument for function in functions),
                 tuple(map(importlib.import_module, sorted(packages))),
             )
-            refs = ProgramTask(runner, name=f"dask:{key_split(stages[0].root.key)}").map_programs(
+            name = f"dask:{key_split(stages[0].root.key)}"
+            refs = ProgramTask(runner, name=name, **scheduling.get_task_options()).map_programs(
                 [stage.code for stage in stages],
                 [list(map(self._get_argument, stage.inputs)) for stage in stages],
                 [self._collect_options(stage) for stage in stages],

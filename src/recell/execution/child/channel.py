@@ -19,6 +19,7 @@ from recell.formats.volatility import VolatileReason
 from recell.tracing.recording.access_log import AccessLog
 
 HEADER_SIZE = 8
+DEVICES_VARIABLE = "CUDA_VISIBLE_DEVICES"
 
 _ENCODER = msgspec.msgpack.Encoder()
 
@@ -123,6 +124,7 @@ class RunBatch(msgspec.Struct, array_like=True):
     ancestor_lists: list[Sequence[Ancestor]]
     depth: int = 0
     charged_user: str = ""
+    devices: str | None = None  # The GPUs of tasks that declare some.
 
 
 class TaskDetails(msgspec.Struct, omit_defaults=True):

@@ -20,6 +20,7 @@ from recell.fingerprint.modules import is_user_module
 from recell.formats.content import missing_content_finders
 from recell.formats.errors import CorruptDataError
 from recell.tracing.hooks.import_files import list_reconfigured_packages
+from recell.tracing.scope import suspend_tracing
 from recell.tracing.seccomp.launcher import Supervisor
 
 _BATCH_DECODER = msgspec.msgpack.Decoder(channel.RunBatch)
@@ -40,6 +41,9 @@ def serve_batches(
     while runner.is_reusable:
         batch = _BATCH_DECODER.decode(channel.receive_message(connection))
         start_time = time.perf_counter()
+        if batch.devices is not None:
+            with suspend_tracing():
+                os.environ[channel.DEVICES_VARIABLE] = batch.devices
         if batch.group_data:
             runner.adopt_group(_GROUP_DECODER.decode(batch.group_data))
             runner.is_reusable &= not threaded_packages

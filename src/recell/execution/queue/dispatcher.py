@@ -26,6 +26,7 @@ from recell.execution.protocol import (
     PullRequest,
     measure_message,
 )
+from recell.execution.queue.admission import Admission
 from recell.execution.queue.health import WorkerHealth
 from recell.execution.queue.outbox import Outbox
 from recell.execution.queue.races import Races
@@ -89,37 +90,45 @@ class Dispatcher:
         worker.bounded_users = request.bounded_users
         self._queue_count = max(request.queue_count, 1)
         self._workers.unpark_worker(worker)
+        admission = Admission(worker, request)
         leases = self._create_second_attempts(worker)
         self._free_size = MESSAGE_SIZE
         worker.accepts_open_calls = not self._workers.has_pending_substitute(worker)
-        while lane := self._find_lane(worker, request.preferred_groups):
+        while lane := admission.take_reserved_lane() or self._find_lane(worker, request.preferred_groups):
             if len(leases) >= request.lease_count or self._free_size <= 0:
                 break
-            leases.append(self._create_lease(lane, worker, request.max_duration))
+            if admission.admit_lease(lane):
+                leases.append(self._create_lease(lane, worker, request.max_duration))
         worker.accepts_open_calls = True
+        grant = Grant(
+            leases, lane is not None, None, None, bool(worker.oversized_lanes), admission.get_reservation()
+        )
         if lane is None:
             self._workers.park_worker(worker)
-            return Grant(leases, has_more=False)
+            return grant
         if not self._is_probing(lane):
             self._wake_workers(
                 lane, self._count_leases(lane, lane.open_count) - len(self._workers.pending_wakes)
             )
         if worker in lane.backlogs:
-            return Grant(leases, has_more=True, local_group=lane.group.id)
-        return Grant(leases, has_more=True, foreign_group=None if None in lane.backlogs else lane.group.id)
+            grant.local_group = lane.group.id
+        elif None not in lane.backlogs:
+            grant.foreign_group = lane.group.id
+        return grant
 
     def grant_extra_lease(self, peer: Hashable, offer: ExtraSlotOffer) -> list[Lease]:
         """Return at most one lease of short work, which `peer` runs beyond its slots."""
         if (worker := self._workers.get(peer)) is None:
             return []
-        leases, min_depth = [], worker.min_depth
+        leases, min_depth, oversized_lanes = [], worker.min_depth, worker.oversized_lanes
+        worker.oversized_lanes = set()
         # `min_depth` bounds the blocked parents of regular slots. Extra slots have a bound of their own.
         worker.silent_time, worker.min_depth, self._free_size = 0.0, 0, MESSAGE_SIZE
         if lane := self.short_work.find_lane(worker, offer, self._slot_share):
             leases.append(self._create_lease(lane, worker, LEASE_DURATION))
             leases[0].is_extra = True
             self._counters["extra_leases_total"] += 1
-        worker.min_depth = min_depth
+        worker.min_depth, worker.oversized_lanes = min_depth, oversized_lanes
         return leases
 
     def decline_wake(self, peer: Hashable) -> None:
@@ -313,5 +322,14 @@ def _create_empty_lease(lane: Lane, worker: WorkerRecord) -> Lease:
     group = lane.group
     inline_data = group.data if len(group.data) <= MAX_INLINE_GROUP_SIZE else b""
     return Lease(
-        group.id, group.name, inline_data, 0, [], [], lane.depth, lane.is_proxied, user=lane.charged_user
+        group.id,
+        group.name,
+        inline_data,
+        0,
+        [],
+        [],
+        lane.depth,
+        lane.is_proxied,
+        user=lane.charged_user,
+        resources=group.resources,
     )

@@ -1,12 +1,14 @@
 """The objects that a task queue links together. All compare and hash by identity."""
 
 import enum
+import math
 from collections import OrderedDict
 from collections.abc import Hashable
 from typing import NamedTuple
 
 import msgspec
 
+from recell.execution.demand import count_concurrent_tasks
 from recell.execution.messages import Call
 from recell.execution.protocol import EncodedGroup, TaskId, WorkerCondition, WorkerInfo
 
@@ -70,6 +72,7 @@ class Lane(msgspec.Struct, eq=False):
     Of the `worker_ids` that have had calls, `suspects` had a system error or a stall. Several workers have
     had each of the `reproduced_errors` on one task. `running_time` is the age of the oldest running lease.
     `idle_time` has passed since the last lease began. After an eviction, the lane `needs_regular_slots`.
+    `reserving_workers` save resources for it. `job_endings` say why jobs of `worker_ids` ended abnormally.
     """
 
     user: str
@@ -96,6 +99,8 @@ class Lane(msgspec.Struct, eq=False):
     running_time: float = 0.0
     needs_regular_slots: bool = False
     idle_time: float = 0.0
+    reserving_workers: "set[WorkerRecord]" = set()
+    job_endings: list[str] = []
 
     @property
     def has_few_suspects(self) -> bool:
@@ -260,7 +265,8 @@ class WorkerRecord(msgspec.Struct, eq=False):
     """A registered worker, or a proxy that has reserved tasks.
 
     `silent_time` is the time since its last message, while it has claims or an unanswered wake-up.
-    `min_depth` and `bounded_users` are those of its last pull.
+    `min_depth` and `bounded_users` are those of its last pull, which had no room for `oversized_lanes`.
+    It saves its resources for `reserved_lane`. Its job ends in `remaining_time` seconds.
     It needs none of the first `module_count` SharedModules.
     """
 
@@ -277,6 +283,9 @@ class WorkerRecord(msgspec.Struct, eq=False):
     cached_size: int = 0
     module_count: int = 0
     condition: WorkerCondition = WorkerCondition()
+    oversized_lanes: set[Lane] = set()
+    reserved_lane: Lane | None = None
+    remaining_time: float = math.inf
 
     def count_claims(self) -> int:
         return sum(len(tasks.ids) for tasks in self.claims)
@@ -285,6 +294,8 @@ class WorkerRecord(msgspec.Struct, eq=False):
         if lane.group.worker_owner:
             is_own = lane.group.worker_owner.rpartition("/")[0] == lane.user  # It is "<user>/<client id>".
             return is_own and self.info.owner == lane.group.worker_owner
+        if not self.info.serves_cluster(lane.group.job_cluster_id):
+            return False
         return self.info.owner in (None, lane.user) and (lane.can_read_keys or not self.info.can_read_keys)
 
     def find_mismatches(self, lane: Lane) -> dict[str, str]:
@@ -297,6 +308,8 @@ class WorkerRecord(msgspec.Struct, eq=False):
         }
 
     def accepts_lane(self, lane: Lane) -> bool:
+        if lane in self.oversized_lanes:
+            return False
         is_exempt = bool(self.bounded_users) and lane.charged_user not in self.bounded_users
         return (is_exempt or lane.depth >= self.min_depth) and self.is_eligible(lane)
 
@@ -304,10 +317,20 @@ class WorkerRecord(msgspec.Struct, eq=False):
         return self.can_run(lane) and (lane.needs_quarantined_workers or not self.condition.is_quarantined)
 
     def can_run(self, lane: Lane) -> bool:
+        return self.is_compatible(lane) and self.has_resources(lane)
+
+    def is_compatible(self, lane: Lane) -> bool:
+        return self.has_environment(lane) and self.accepts_submitter(lane) and self.has_run_prologue(lane)
+
+    def has_resources(self, lane: Lane) -> bool:
+        resources = lane.group.resources
+        return resources is None or count_concurrent_tasks(resources, self.info, self.remaining_time) > 0
+
+    def has_environment(self, lane: Lane) -> bool:
         matches = lane.environment_matches.get(self.environment)
         if matches is None:
             matches = lane.environment_matches[self.environment] = not self.find_mismatches(lane)
-        return matches and self.accepts_submitter(lane) and self.has_run_prologue(lane)
+        return matches
 
     def has_run_prologue(self, lane: Lane) -> bool:
         return lane.group.prologue_id in ("", self.info.prologue_id)

@@ -21,7 +21,7 @@ class ShortWork:
 
     def is_short(self, lane: Lane, slot_count: float) -> bool:
         """Return whether `lane` has little work queued, and its user has had less than an equal share."""
-        if not lane.queued_count or lane.needs_regular_slots:
+        if not lane.queued_count or lane.needs_regular_slots or lane.group.resources:
             return False
         task_cost = self._costs.get_own_cost(lane.group.id) or DEFAULT_TASK_COST
         max_usage = max(self._lanes.get_equal_share(slot_count) * SLOT_SECONDS_PER_SLOT, MAX_SHORT_DURATION)

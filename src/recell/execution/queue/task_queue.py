@@ -18,6 +18,7 @@ from recell.execution.protocol import (
     Completion,
     EncodedGroup,
     EndRaceRequest,
+    JobReport,
     QueueFullError,
     Stall,
     TaskFailure,
@@ -30,6 +31,7 @@ from recell.execution.protocol import (
 from recell.execution.queue.delivery import Delivery
 from recell.execution.queue.dispatcher import MIN_RESERVATION_DURATION, Dispatcher
 from recell.execution.queue.health import WorkerHealth
+from recell.execution.queue.job_shapes import JobShapes, choose_retry_memory, explain_lack_of_resources
 from recell.execution.queue.locality import CacheDirectory, Route
 from recell.execution.queue.outbox import Outbox
 from recell.execution.queue.records import Batch, Lane, Lookup, TaskSet, TaskState, Waiter, WorkerRecord
@@ -78,6 +80,7 @@ class TaskQueue:
         self._races = self.dispatcher.races
         self._delivery = Delivery(self.table, self._outbox)
         self._caches = CacheDirectory(generator)
+        self._job_shapes = JobShapes()
         self._proxies: dict[Hashable, WorkerRecord] = {}
         self._max_call_count = max_call_count
         self._cancelled_ids: OrderedDict[TaskId, None] = OrderedDict()
@@ -258,8 +261,19 @@ class TaskQueue:
                     f"Task {tasks.owner.batch.lane.group.name} was running on {tasks.lost_worker_count} "
                     f"workers when they were lost, most recently {worker.info.node_id}"
                 )
+                message = ". ".join([message, *tasks.owner.batch.lane.job_endings[-1:]])
                 self._delivery.deliver_failure(tasks.owner, Failure(message))
             self._restart_tasks(tasks)
+
+    def record_jobs(self, peer: Hashable, report: JobReport) -> None:
+        """Tell the clients that had tasks in a job why it ended."""
+        self._job_shapes.record_report(peer, report)
+        for lane in self.lanes:
+            node_ids = sorted(lane.worker_ids & report.end_reasons.keys())
+            endings = [f"The scheduler ended {item}: {report.end_reasons[item]}" for item in node_ids]
+            lane.job_endings += endings
+            for batch in lane.batches if endings else ():
+                self._outbox.get_update(batch).notice = ". ".join(endings)
 
     def expire_worker(self, worker: WorkerRecord) -> None:
         """Disconnect the silent `worker`. It registers again if it resumes."""
@@ -393,6 +407,9 @@ class TaskQueue:
             times.popitem(last=False)
         for batch in self.table.started_batches:
             self._outbox.get_update(batch)
+        self._job_shapes.advance_time(elapsed)
+        for worker in self.workers:
+            worker.remaining_time -= elapsed
         racing = self._races.list_second_workers()
         for worker in [
             item for item in self.workers if item.claims or item.has_unanswered_wake or item in racing
@@ -427,10 +444,27 @@ class TaskQueue:
                         f"{lane.group.name} failed on {worker.info.node_id} ({message}), "
                         "and waits for another worker to repeat it"
                     )
-            if lane.queued_count and (blockage := self.workers.explain_blockage(lane)):
-                for batch in lane.batches:
-                    update = self._outbox.get_update(batch)
-                    update.blocked_reason, update.has_environment_mismatch = blockage
+            if lane.queued_count and not any(worker.can_run(lane) for worker in self.workers):
+                self._report_blockage(lane)
+
+    def _report_blockage(self, lane: Lane) -> None:
+        candidates = self._list_candidates(lane) if lane.group.resources else []
+        lacks_resources = bool(candidates) and not any(item.has_resources(lane) for item in candidates)
+        if lacks_resources:
+            blockage = explain_lack_of_resources(lane, candidates), False
+        elif candidates and lane.group.resources:
+            blockage = f"{lane.group.name} is waiting for a job with {lane.group.resources.describe()}", False
+        else:
+            blockage = self.workers.explain_blockage(lane) or ("", False)
+        for batch in lane.batches if blockage[0] else ():
+            update = self._outbox.get_update(batch)
+            update.blocked_reason, update.has_environment_mismatch = blockage
+            update.lacks_resources = lacks_resources
+
+    def _list_candidates(self, lane: Lane) -> list[WorkerRecord]:
+        """Return the workers and job shapes that can run `lane` if they have the resources."""
+        workers = [worker for worker in self.workers if worker.is_compatible(lane)]
+        return workers + self._job_shapes.list_shapes(lane)
 
     # Transitions
 
@@ -606,7 +640,7 @@ class TaskQueue:
 
     def _record_failure(self, task: TaskSet, failure: TaskFailure, task_cost: float) -> None:
         self.counters["failed_attempts_total"] += 1
-        if task.owner is not None:
+        if task.owner is not None and not self._retry_with_more_memory(task.owner, failure):
             lane = task.owner.batch.lane
             self.health.record_failure(task, lane, failure)
             attempt_limit = lane.group.retries + 1
@@ -624,6 +658,21 @@ class TaskQueue:
                 origin = self._select_comparable(failure.failure.origin)
                 self._delivery.deliver_failure(task.owner, replace(failure.failure, origin=origin))
         self._restart_tasks(task)
+
+    def _retry_with_more_memory(self, owner: Waiter, failure: TaskFailure) -> bool:
+        """Return whether the client of `owner` was asked to submit its call again."""
+        if not (failure.used_memory and failure.can_retry):
+            return False
+        lane = owner.batch.lane
+        if retry_memory := choose_retry_memory(lane, failure.used_memory, self._list_candidates(lane)):
+            self.counters["memory_retries_total"] += 1
+            self._outbox.get_update(
+                owner.batch
+            ).notice = (
+                f"{lane.group.name} ran out of memory, and is tried again with more. Declare its `memory`"
+            )
+            self._delivery.deliver_failure(owner, replace(failure.failure, retry_memory=retry_memory))
+        return bool(retry_memory)
 
     def _select_comparable(self, origin: Origin) -> Origin:
         """Spare the client the check of absent inputs if no other worker could have them."""

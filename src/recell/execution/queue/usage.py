@@ -78,6 +78,7 @@ class Usage:
 
     def _set_charge(self, charge: LeaseCharge, duration: float) -> None:
         user, increase = charge.lane.charged_user, duration - charge.charged_duration
+        increase *= max(resources.cpus, 1) if (resources := charge.lane.group.resources) else 1
         self._slot_seconds[user] = max(self.get_slot_seconds(user) + increase, 0.0)
         charge.charged_duration = duration
 

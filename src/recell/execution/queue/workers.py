@@ -64,6 +64,7 @@ class WorkerRegistry:
             self._workers[peer].info = replace(info, environment={})
             return
         self._workers[peer] = WorkerRecord(peer, replace(info, environment={}), environment)
+        self._workers[peer].remaining_time = info.remaining_time
         self.slot_count += info.slot_count
         vars(self).pop("_slots", None)
 
@@ -172,15 +173,15 @@ class WorkerRegistry:
         """Return whether all workers for the queued calls of `lane` can read keys that its clients cannot."""
         if lane.can_read_keys or lane.group.worker_owner or not lane.queued_count:
             return False
-        if lane.group.prologue_id:  # Its jobs run under the user's account.
+        if lane.group.prologue_id or lane.group.job_cluster_id:  # Its jobs run under the user's account.
             return False
         return not any(worker.accepts_submitter(lane) for worker in self) and any(
             worker.info.owner in (None, lane.user) for worker in self
         )
 
     def explain_blockage(self, lane: Lane) -> tuple[str, bool] | None:
-        """If no worker can run `lane`, return the reason and whether it is an environment mismatch."""
-        if any(worker.can_run(lane) for worker in self) or self.needs_own_account(lane):
+        """If no worker is compatible with `lane`, return the reason and whether it is their environment."""
+        if any(worker.is_compatible(lane) for worker in self) or self.needs_own_account(lane):
             return None
         candidates = [worker for worker in self if worker.accepts_submitter(lane)]
         if not candidates:

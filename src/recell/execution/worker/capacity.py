@@ -1,9 +1,18 @@
 """What the leases of a worker may occupy at one time."""
 
 from collections import Counter
-from collections.abc import Hashable
+from collections.abc import Hashable, Iterable
 
-from recell.execution.protocol import ExtraSlotOffer
+from recell.execution.demand import (
+    MEMORY,
+    SLOTS,
+    compute_default_demand,
+    compute_totals,
+    count_fitting,
+    subtract_demands,
+)
+from recell.execution.protocol import Amounts, ExtraSlotOffer, WorkerInfo
+from recell.formats.resources import GPU
 
 # A user may have one extra slot per this many regular ones, rounded up.
 SLOTS_PER_EXTRA_SLOT = 4
@@ -15,14 +24,20 @@ MAX_BLOCKED_PER_EXTRA_SLOT = 4
 
 
 class Capacity:
-    """Each running lease occupies one of `slot_count` slots. Waiting leases start in the order of arrival.
+    """Each running lease occupies its entry of `demands`, or else one slot. The oldest that fits starts.
+
+    A blocked parent frees its slots. It lends its other `demands` to nested tasks only, which it may await.
 
     `extra_leases` run beyond `slot_count`. The oldest takes over the next slot that becomes free, so an
     extra slot is an advance on a regular one, and a task that turns out long need not be killed.
     """
 
-    def __init__(self, slot_count: int) -> None:
-        self.slot_count = slot_count
+    def __init__(self, info: WorkerInfo) -> None:
+        self.slot_count = info.slot_count
+        self.default_demand = compute_default_demand(info)
+        self.demands: dict[Hashable, Amounts] = {}
+        self._totals = compute_totals(info)
+        self._nested_leases: set[Hashable] = set()
         self.running: set[Hashable] = set()
         self.extra_leases: dict[Hashable, None] = {}
         self._waiting: dict[Hashable, None] = {}
@@ -32,8 +47,30 @@ class Capacity:
     def list_blocked_users(self) -> frozenset[str]:
         return frozenset(map(self._users.__getitem__, self._blocked_leases))
 
-    def add_lease(self, lease: Hashable, user: str, is_extra: bool) -> None:
+    @property
+    def has_lent_resources(self) -> bool:
+        return not self.demands.keys().isdisjoint(self._blocked_leases)
+
+    def count_slots(self, leases: set[Hashable]) -> int:
+        return len(leases) + sum(
+            int(item[SLOTS]) - 1 for lease, item in self.demands.items() if lease in leases
+        )
+
+    def compute_free(self, leases: Iterable[Hashable], is_nested: bool) -> Amounts:
+        """Return what remains for a further lease while `leases` run."""
+        demands = [self.demands.get(lease, self.default_demand) for lease in leases]
+        for lease in () if is_nested else self.demands.keys() & self._blocked_leases.keys():
+            demands.append(self.demands[lease] | {SLOTS: 0})
+        return subtract_demands(self._totals, demands)
+
+    def add_lease(
+        self, lease: Hashable, user: str, is_extra: bool, demand: Amounts | None, is_nested: bool
+    ) -> None:
         self._users[lease] = user
+        if demand:
+            self.demands[lease] = demand
+        if is_nested:
+            self._nested_leases.add(lease)
         if is_extra:
             self.extra_leases[lease] = None
             self.running.add(lease)
@@ -42,11 +79,13 @@ class Capacity:
     def remove_lease(self, lease: Hashable) -> None:
         """Forget `lease`. `release_slot` frees its slot."""
         self._users.pop(lease, None)
+        self.demands.pop(lease, None)
+        self._nested_leases.discard(lease)
         self._blocked_leases.pop(lease, None)
 
     def request_slot(self, lease: Hashable) -> bool:
         """Return whether `lease` runs now. Otherwise it waits until `release_slot` returns it."""
-        if lease in self.running or len(self.running) < self.slot_count:
+        if lease in self.running or self._has_room(lease):
             self.running.add(lease)
         else:
             self._waiting[lease] = None
@@ -69,14 +108,21 @@ class Capacity:
         self._waiting.pop(lease, None)
         self.extra_leases.pop(lease, None)
         self._promote_extra_leases()
-        successors = list(self._waiting)[: max(self.slot_count - len(self.running), 0)]
-        for successor in successors:
+        successors = []
+        for successor in filter(self._has_room, list(self._waiting)):
             del self._waiting[successor]
             self.running.add(successor)
+            successors.append(successor)
         return successors
 
     def create_extra_offer(self) -> ExtraSlotOffer | None:
-        """Exclude the users who have all their extra slots, or an equal share of the regular ones."""
+        """Exclude the users who have all their extra slots, or an equal share of the regular ones.
+
+        A task may use a GPU without declaring it, so a worker that has one offers no extra slot.
+        """
+        reserved_memory = sum(demand[MEMORY] for demand in self.demands.values())
+        if self._totals.get(GPU) or self._totals[MEMORY] - reserved_memory < self.default_demand[MEMORY]:
+            return None
         user_limit = -(-self.slot_count // SLOTS_PER_EXTRA_SLOT)
         if len(self.extra_leases) >= MAX_EXTRA_USER_COUNT * user_limit:
             return None
@@ -97,8 +143,14 @@ class Capacity:
         }
         return ExtraSlotOffer(excluded_users | _select_users(extra_counts, user_limit), min_depths)
 
+    def _has_room(self, lease: Hashable) -> bool:
+        if not self.demands:
+            return len(self.running) < self.slot_count
+        free = self.compute_free(self.running, lease in self._nested_leases)
+        return count_fitting(self.demands.get(lease, self.default_demand), free) > 0
+
     def _promote_extra_leases(self) -> None:
-        while self.extra_leases and len(self.running) - len(self.extra_leases) < self.slot_count:
+        while self.extra_leases and self.count_slots(self.running) - len(self.extra_leases) < self.slot_count:
             del self.extra_leases[next(iter(self.extra_leases))]
 
 

@@ -26,6 +26,7 @@ from recell.execution.worker.fork_client import ForkClient
 from recell.execution.worker.groups import GroupCache, KnownGroup
 from recell.execution.worker.input_cache import Input
 from recell.execution.worker.process_pool import ProcessPool
+from recell.execution.worker.process_tree import count_oom_kills
 from recell.execution.worker.reporter import Report, Reporter, convert_error
 from recell.execution.worker.slots import Slots
 from recell.execution.worker.store_access import LeaseFiles, StoreAccess
@@ -56,7 +57,7 @@ MAX_LEASE_RESULT_SIZE = 4 * 1024 * 1024
 
 
 class WorkerResources(msgspec.Struct):
-    """What the leases of one worker share. `memory_limit` is in bytes per task, with its subprocesses."""
+    """What the leases of one worker share. `memory_limit` is in bytes for all their processes together."""
 
     store: StoreAccess
     claims: Claims
@@ -69,6 +70,9 @@ class WorkerResources(msgspec.Struct):
     memory_limit: int | None
     cancel_nested_calls: Callable[[bytes], None]
     require_regular_slots: Callable[[GroupId], None]
+    slot_memory: int
+    oom_kill_count: int = msgspec.field(default_factory=count_oom_kills)
+    """Those of the kernel that preceded the worker, or have been attributed to a task."""
     shared_inputs: list[Input] = []
     """Those of the latest lease. They stay for the next one, even if they exceed the cache."""
 
@@ -89,7 +93,9 @@ class LeaseRun:
         self.stall: Activity | None = None
         self._process: TaskProcess | None = None
         self._starting_process: TaskProcess | None = None
-        self._kill_reason = ""
+        self._kill_reason = self._memory_kill_reason = ""
+        self._used_memory = 0
+        self._devices: str | None = None
         self._finished_count = 0
         self._expected_duration = 0.0
         self._has_large_download = self._is_cancelled = self.is_blocked = False
@@ -100,6 +106,10 @@ class LeaseRun:
     @property
     def has_nested_tasks(self) -> bool:
         return bool(self._process and self._process.parent_attempt_id)
+
+    @property
+    def reserved_memory(self) -> int:
+        return self._lease.resources.memory if self._lease.resources else 0
 
     async def run_tasks(self, queue: Connection) -> None:
         lease, resources = self._lease, self._resources
@@ -123,6 +133,7 @@ class LeaseRun:
             input_size = sum(map(get_size, contents.keys() - self._list_shared_contents()))
             fetch_duration = self._loop.time() - start_time if input_size else 0.0
             if await resources.slots.acquire_slot(self, expected_duration, input_size, fetch_duration):
+                self._devices = resources.slots.assign_devices(self)
                 await self._run_batches(contents)
         except ContentMissingError as error:
             self._report_missing_inputs(set(error.digests))
@@ -158,6 +169,15 @@ class LeaseRun:
         resources.require_regular_slots(self._lease.group_id)
         self.revoke_tasks(set(self._lease.task_ids))
         return True
+
+    def kill_for_memory(self, used_memory: int, memory_limit: int) -> None:
+        """Fail the running task, unless another has started since `used_memory` was measured."""
+        if (process := self._process) and not self._memory_kill_reason:
+            self._release_unstarted(process)
+            if not self._collect_records(process) and self._lease.calls:
+                self._used_memory = used_memory
+                self._memory_kill_reason = f"exceeded the worker's memory limit of {memory_limit >> 20} MiB"
+                self._kill_process(process)
 
     def get_process_id(self) -> int | None:
         return self._process.get_process_id() if self._process else None
@@ -275,7 +295,7 @@ class LeaseRun:
         time_limit += max(OVERRUN_DURATION, OVERRUN_FRACTION * time_limit)
         start_time = None
         while self._lease.calls and (start_time is None or self._loop.time() < start_time + time_limit):
-            process = processes.acquire_process(group.id, group.definition)
+            process = processes.acquire_process(group.id, group.definition, self._devices)
             process.fork_client.use_count += 1
             self._fork_clients.append(process.fork_client)
             try:
@@ -307,9 +327,11 @@ class LeaseRun:
                 [call.ancestors for call in calls] if depth else [],
                 depth,
                 self._lease.user,
+                self._devices,
             )
             process.start_batch(self._group.id, batch, self)
             kill_reason = await self._supervise_batch(process, overrun_time) or self._kill_reason
+            kill_reason, self._memory_kill_reason = kill_reason or self._memory_kill_reason, ""
             if process.parent_attempt_id and self._is_cancelled:
                 self._resources.cancel_nested_calls(process.parent_attempt_id)
             process.revoke_unstarted()
@@ -320,6 +342,8 @@ class LeaseRun:
             failure = process.describe_death(
                 self._lease.task_ids[0], self._group.definition.name, kill_reason
             )
+            failure.used_memory = self._used_memory if kill_reason else self._detect_oom_kill(process)
+            self._used_memory = 0
             if self._kill_reason:
                 failure.crashed = True  # So it repeats if its call was only late after a failover.
             elif self.stall and kill_reason and self._resources.claims.table.is_repeatable(failure.task_id):
@@ -333,6 +357,14 @@ class LeaseRun:
                 await self._resources.store.contents.put_trees([tree])
             if failure.task_id in self._lease.task_ids:  # It may have been revoked during the upload.
                 self._add_attempts([failure])
+
+    def _detect_oom_kill(self, process: TaskProcess) -> int:
+        """Return an estimate of the memory of `process` if the kernel killed it for that, or else 0."""
+        resources = self._resources
+        if not process.has_received_sigkill() or count_oom_kills() <= resources.oom_kill_count:
+            return 0
+        resources.oom_kill_count += 1
+        return max(self.reserved_memory, resources.slot_memory // 2)
 
     def _cancel_calls_of_killed_parent(self, attempt_id: bytes, can_retry: bool) -> None:
         """Nested tasks run for as long as the retries could wait for them, and then free their slots.
@@ -348,7 +380,7 @@ class LeaseRun:
 
     async def _supervise_batch(self, process: TaskProcess, overrun_time: float) -> str:
         """Wait until `process` is idle. Return the limit that the running task exceeded, if any."""
-        timeout, memory_limit = self._group.definition.timeout, self._resources.memory_limit
+        timeout = self._group.definition.timeout
         get_task_time = self._resources.slots.get_task_time
         task_start_time, finished_count = get_task_time(), self._finished_count
         while not (await asyncio.wait([process.idle], timeout=self._get_check_interval(overrun_time)))[0]:
@@ -359,8 +391,6 @@ class LeaseRun:
             reason = ""
             if timeout and get_task_time() - task_start_time > timeout:
                 reason = f"exceeded its timeout of {timeout:g} s"
-            elif memory_limit and process.exceeds_memory(memory_limit):
-                reason = f"exceeded the worker's memory limit of {memory_limit / 2**20:.0f} MiB"
             if reason or now >= overrun_time:
                 self._release_unstarted(process)
                 has_advanced = self._collect_records(process)
@@ -373,7 +403,7 @@ class LeaseRun:
 
     def _get_check_interval(self, overrun_time: float) -> float | None:
         """Return None if the last task is running, with no limit to enforce and nothing to report."""
-        if self._group.definition.timeout or self._resources.memory_limit:
+        if self._group.definition.timeout:
             return LIMIT_CHECK_INTERVAL
         if self._report.records or self._report.attempts or len(self._lease.calls) > 1:
             return max(overrun_time - self._loop.time(), LIMIT_CHECK_INTERVAL)

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from recell.execution.messages import TaskGroup
 from recell.execution.protocol import GroupId
-from recell.execution.worker.fork_client import ForkClient
+from recell.execution.worker.fork_client import THREAD_VARIABLES, ForkClient
 from recell.execution.worker.preload_history import select_self_contained
 from recell.execution.worker.task_process import TaskProcess
 from recell.fingerprint.environment import find_extra_distributions
@@ -114,12 +114,14 @@ class ProcessPool:
             server.preload_modules(self._select_forkable(group.preload_modules))
         return server
 
-    def acquire_process(self, group_id: GroupId, group: TaskGroup) -> TaskProcess:
+    def acquire_process(self, group_id: GroupId, group: TaskGroup, devices: str | None = None) -> TaskProcess:
         """Return a process that has imported the modules of `group`. It may still be starting."""
         server = self.preload_group(group_id, group)
         self._new_modules += group.preload_modules
         required = server.modules.intersection(group.preload_modules)
         for process in sorted(self._list_idle(server), key=lambda idle: idle.group_id != group_id):
+            if process.group_id and process.devices != devices:
+                continue
             self._idle.remove(process)
             if process.is_reusable and required - process.loaded_modules <= process.preloaded_modules:
                 return process
@@ -176,6 +178,9 @@ class ProcessPool:
         values = {
             name: view.replaced_variables.get(name, view.environ.get(name)) for name in self._variable_names
         }
+        if group.resources and group.resources.cpus:
+            count = str(group.resources.cpus)
+            values |= {name: count for name in THREAD_VARIABLES if self._environ.get(name, "1") != count}
         overrides = frozenset(item for item in values.items() if item[1] != self._environ.get(item[0]))
         packages = map(get_package, group.preload_modules if self._patching_packages else ())
         return _ServerKey(

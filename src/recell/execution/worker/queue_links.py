@@ -4,6 +4,7 @@ import asyncio
 import logging
 import random
 from collections.abc import Callable, Sequence
+from typing import cast
 
 import msgspec
 from msgspec.structs import replace
@@ -17,6 +18,7 @@ from recell.execution.worker.announcements import CacheAnnouncer
 from recell.execution.worker.arbiter import AttemptArbiter
 from recell.execution.worker.claims import Claims
 from recell.execution.worker.quarantine import Quarantine
+from recell.execution.worker.reservations import Reservations
 from recell.execution.worker.writers import Writers
 from recell.formats.content import Content
 from recell.formats.errors import ClusterUnavailableError, RecellError
@@ -44,6 +46,7 @@ class QueueListener(msgspec.Struct):
     on_cancellation: Callable[[set[TaskId]], None] | None = None
     """Replaces `on_revocation` for the tasks that a queue revokes, whose nested tasks are unwanted too."""
     create_extra_offer: Callable[[], protocol.ExtraSlotOffer | None] | None = None
+    reservations: Reservations | None = None
 
 
 class QueueLinks:
@@ -65,7 +68,9 @@ class QueueLinks:
         self._node_connections = NodeConnections(pool)
         self.node_id = info.node_id
         self._info = info
+        self._deadline = asyncio.get_running_loop().time() + info.remaining_time
         self._listener = listener
+        self._reservations = listener.reservations
         self._generator = generator
         self._background = BackgroundTasks()
         self._maintainers: dict[str, asyncio.Task[None]] = {}
@@ -116,6 +121,10 @@ class QueueLinks:
                 self.claims.send_heartbeats()
                 self.writers.remove_finished()
                 self._announce_condition()
+                if self._reservations:  # The task of a reservation may have gone elsewhere.
+                    self._reservations.record_release()
+                    if self._reservations.list_queues_to_retry():
+                        self._listener.on_change()
         finally:
             self._background.cancel_tasks()
             self.arbiter.close()
@@ -135,6 +144,7 @@ class QueueLinks:
             if min_depth < self._min_depth or bounded_users != self._bounded_users:
                 self._with_work |= dict.fromkeys(self._connections.values())
             self._min_depth, self._bounded_users = min_depth, bounded_users
+            self._retry_oversized_tasks()
         while lease_count > 0 and self._with_work:
             connection = next(iter(self._urgent), None) or self._choose_queue()
             self._urgent.pop(connection, None)
@@ -143,12 +153,13 @@ class QueueLinks:
             self._remove_pull(connection)
             timer = asyncio.get_running_loop().call_later(PULL_TIMEOUT, self._expire_pull, connection)
             self._pulls[connection] = (count, timer)
-            connection.notify(
-                protocol.PULL,
-                protocol.PullRequest(
-                    count, len(self._connections), max_duration, preferred_groups, min_depth, bounded_users
-                ),
+            request = protocol.PullRequest(
+                count, len(self._connections), max_duration, preferred_groups, min_depth, bounded_users
             )
+            request.remaining_time = self._get_remaining_time()
+            if self._reservations:
+                request.free, request.nested_free = self._reservations.start_pull(connection)
+            connection.notify(protocol.PULL, request)
             lease_count -= count
         if self._with_short_work and not self._pulls:
             self._offer_extra_slot()
@@ -174,6 +185,17 @@ class QueueLinks:
     def report_modules(self, names: list[str]) -> None:
         for connection in self._connections.values():
             connection.notify(protocol.REPORT_MODULES, names)
+
+    def _get_remaining_time(self) -> float:
+        return self._deadline - asyncio.get_running_loop().time()
+
+    def _retry_oversized_tasks(self) -> None:
+        if self._reservations and (queues := self._reservations.list_queues_to_retry()):
+            ready_queue = self._reservations.find_ready_queue()
+            for connection in cast(list[Connection], queues):
+                self._with_work.setdefault(connection, None)
+                if connection is ready_queue:
+                    self._urgent[connection] = None
 
     def _handle_fault(self, fault: protocol.Fault, connection: Connection) -> None:
         self.quarantine.record_fault(fault, asyncio.get_running_loop().time())
@@ -219,6 +241,8 @@ class QueueLinks:
 
     def _handle_grant(self, grant: protocol.Grant, connection: Connection) -> None:
         self._remove_pull(connection)
+        if self._reservations:
+            self._reservations.record_grant(connection, grant)
         if grant.has_more:
             self._with_work[connection] = replace(grant, leases=[])
         self._accept_leases(grant.leases, connection)
@@ -287,7 +311,9 @@ class QueueLinks:
     async def _hold_link(self, address: str, connection: Connection) -> None:
         closed = asyncio.Event()
         connection.add_close_callback(closed.set)
-        connection.notify(protocol.REGISTER_WORKER, self._info)
+        connection.notify(
+            protocol.REGISTER_WORKER, replace(self._info, remaining_time=self._get_remaining_time())
+        )
         if self._condition != protocol.WorkerCondition():
             connection.notify(protocol.UPDATE_CONDITION, self._condition)
         self.announcer.add_queue(connection, self._listener.list_cached_contents())
@@ -306,5 +332,7 @@ class QueueLinks:
             self._urgent.pop(connection, None)
             self._with_short_work.pop(connection, None)
             self.announcer.remove_queue(connection)
+            if self._reservations:
+                self._reservations.remove_queue(connection)
             connection.close()
             self.claims.move_claims()

@@ -1,6 +1,7 @@
 """Assembles a worker."""
 
 import asyncio
+import math
 import os
 import random
 import socket
@@ -10,6 +11,7 @@ from typing import Literal
 import msgspec
 
 from recell.cluster.concurrency import Notifier
+from recell.cluster.deployment.machine import get_usable_memory
 from recell.cluster.key_access import can_read_keys
 from recell.cluster.store_client import StoreClient
 from recell.execution.protocol import (
@@ -21,11 +23,14 @@ from recell.execution.protocol import (
     TaskId,
     WorkerInfo,
 )
+from recell.execution.worker.devices import list_devices
 from recell.execution.worker.disk_cache import DiskCache, choose_capacity
 from recell.execution.worker.environment import EnvironmentWatcher
 from recell.execution.worker.extra_slots import MEMORY_CHECK_INTERVAL, ExtraSlots
+from recell.execution.worker.fork_client import THREAD_VARIABLES
 from recell.execution.worker.groups import GroupCache
 from recell.execution.worker.lease_run import LeaseRun, WorkerResources
+from recell.execution.worker.memory_watch import MEMORY_WATCH_INTERVAL, enforce_memory_limit
 from recell.execution.worker.peer_blobs import PeerBlobs
 from recell.execution.worker.preload_history import save_modules, take_modules
 from recell.execution.worker.process_pool import ProcessPool
@@ -36,11 +41,13 @@ from recell.execution.worker.slots import Slots
 from recell.execution.worker.stall_watch import SAMPLE_INTERVAL, StallWatch
 from recell.execution.worker.store_access import StoreAccess
 from recell.fingerprint.environment import get_installed_versions
+from recell.formats.resources import GPU
 from recell.rpc.background import BackgroundTasks, wait_for_tick
 from recell.rpc.connection import Connection
 from recell.rpc.handlers import HandlerTable
 from recell.rpc.pool import ConnectionPool
 from recell.tracing.environment.job_exports import job_prologue_id
+from recell.tracing.environment.job_variables import JOB_CLUSTER_VARIABLE
 
 # A worker stops pulling while this many reports per slot wait for the store.
 MAX_PENDING_REPORTS = 16
@@ -51,7 +58,7 @@ QUEUES_PER_CACHE_CHECK = 3
 
 
 class WorkerOptions(msgspec.Struct, frozen=True):
-    """`memory_limit` is in bytes, divided equally among the slots.
+    """`memory_limit` is in bytes, for all tasks together. The worker's job ends in `time_limit` seconds.
 
     `owner`, if set, is the only user whose tasks run. `address` is that of the node's RPC server, at which
     other workers fetch blobs. `cache_size` is the capacity of the disk cache in bytes.
@@ -64,6 +71,9 @@ class WorkerOptions(msgspec.Struct, frozen=True):
     owner: str | None = None
     address: str = ""
     cache_size: int | None = None
+    cpus_per_slot: int = 1
+    resources: dict[str, float] = {}
+    time_limit: float | None = None
 
 
 class Worker:
@@ -85,6 +95,9 @@ class Worker:
         # Tasks that submit tasks connect with the worker's credential.
         cluster_file = create_cluster_file(client, scratch_directory)
         environ = {**os.environ, "RECELL_CLUSTER": cluster_file}
+        if options.cpus_per_slot > 1:
+            environ |= dict.fromkeys(THREAD_VARIABLES, str(options.cpus_per_slot))
+        devices = list_devices(options.resources.get(GPU))
         processes = ProcessPool(options.slot_count, scratch_directory, environ, self._counters)
         processes.preload_modules(take_modules(options.data_directory))
         info = WorkerInfo(
@@ -96,7 +109,13 @@ class Worker:
             self._can_read_keys,
             socket.gethostname(),
             job_prologue_id,
+            options.cpus_per_slot,
+            options.memory_limit or get_usable_memory(),
+            {GPU: float(len(devices))} | options.resources,
+            options.time_limit or math.inf,
+            os.environ.get(JOB_CLUSTER_VARIABLE, ""),
         )
+        slots = Slots(info, self._request_leases, devices)
         default_capacity = choose_capacity(scratch_directory, options.slot_count)
         self._disk = DiskCache(
             scratch_directory, default_capacity if options.cache_size is None else options.cache_size
@@ -110,6 +129,7 @@ class Worker:
             self._disk.list_contents,
             self._cancel_tasks,
             self._create_extra_offer,
+            slots.reservations,
         )
         pool = ConnectionPool(client.config.credential)
         pool.register(PRELOAD, lambda names, _: processes.preload_in_background(names))
@@ -125,12 +145,13 @@ class Worker:
             arbiter,
             self._links.writers,
             GroupCache(),
-            Slots(options.slot_count, self._request_leases),
+            slots,
             processes,
             Reporter(store, claims, arbiter, info, self._counters, self._request_leases),
-            options.memory_limit and options.memory_limit // options.slot_count,
+            options.memory_limit,
             self._links.cancel_nested_calls,
             self._links.require_regular_slots,
+            info.memory // options.slot_count,
         )
         self._extra_slots = ExtraSlots(self._runs, self._resources.slots, options.memory_limit)
 
@@ -143,6 +164,8 @@ class Worker:
             self._background.start_task(self._maintain_cache())
             self._background.start_task(self._watch_stalls())
             self._background.start_task(self._repeat_blocked_reports())
+            if self._options.memory_limit:
+                self._background.start_task(self._watch_memory(self._options.memory_limit))
             await self._links.run()
         finally:
             self._is_draining = True
@@ -189,6 +212,13 @@ class Worker:
             await watch.check_tasks()
             self._links.quarantine.record_tasks(self._counters["tasks_total"] - task_count, self._loop.time())
             task_count = self._counters["tasks_total"]
+
+    async def _watch_memory(self, memory_limit: int) -> None:
+        while True:
+            while not self._runs:
+                await self._changed.wait()
+            await asyncio.sleep(MEMORY_WATCH_INTERVAL)
+            enforce_memory_limit(self._runs, memory_limit)
 
     async def _repeat_blocked_reports(self) -> None:
         """A claim may have moved to a queue that has not heard of it."""
@@ -268,7 +298,7 @@ class Worker:
         run = LeaseRun(lease, self._resources)
         self._runs.add(run)
         self._changed.notify_all()
-        self._resources.slots.add_lease(run, lease.depth, lease.user, lease.is_extra)
+        self._resources.slots.add_lease(run, lease.depth, lease.user, lease.is_extra, lease.resources)
         task = self._background.start_task(run.run_tasks(queue))
         task.add_done_callback(lambda _: self._remove_run(run))
         if lease.is_extra:

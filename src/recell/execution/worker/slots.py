@@ -11,10 +11,14 @@ The bound applies only to the users of the blocked tasks, who would otherwise ha
 """
 
 import asyncio
-from collections.abc import Callable, Collection, Hashable
+from collections.abc import Callable, Collection, Hashable, Sequence
 
-from recell.execution.protocol import LEASE_DURATION, MAX_LEASE_DURATION, ExtraSlotOffer, Lease
+from recell.execution.demand import compute_demand
+from recell.execution.protocol import LEASE_DURATION, MAX_LEASE_DURATION, ExtraSlotOffer, Lease, WorkerInfo
 from recell.execution.worker.capacity import Capacity
+from recell.execution.worker.devices import Devices
+from recell.execution.worker.reservations import Reservations
+from recell.formats.resources import GPU, Resources
 
 # The next lease is requested this long before the running one is expected to end, plus the time in which its
 # inputs were fetched. The lead grows with the expected duration, as the error of the estimate does.
@@ -39,10 +43,13 @@ STALL_DELAY = 0.05
 class Slots:
     """A lease counts against the slots from `add_lease` until it is about to end or is removed."""
 
-    def __init__(self, slot_count: int, on_change: Callable[[], None]) -> None:
-        self._capacity = Capacity(slot_count)
+    def __init__(self, info: WorkerInfo, on_change: Callable[[], None], devices: Sequence[str] = ()) -> None:
+        self._info = info
+        self._capacity = Capacity(info)
+        self._devices = Devices(list(devices))
         self._on_change = on_change
         self._counted: set[Hashable] = set()
+        self.reservations = Reservations(self._capacity, self._counted)
         self._start_signals: dict[Hashable, asyncio.Future[None]] = {}
         # Each timer has its due time, because uvloop's handle for a delay near 0 has no `when`.
         self._prefetch_timers: dict[Hashable, tuple[float, asyncio.Handle]] = {}
@@ -58,11 +65,11 @@ class Slots:
 
     @property
     def free_count(self) -> int:
-        return self._capacity.slot_count - len(self._counted)
+        return self._capacity.slot_count - self._capacity.count_slots(self._counted)
 
     @property
     def running_count(self) -> int:
-        return len(self._capacity.running)
+        return self._capacity.count_slots(self._capacity.running)
 
     @property
     def extra_leases(self) -> Collection[Hashable]:
@@ -114,7 +121,8 @@ class Slots:
     def create_extra_offer(self) -> ExtraSlotOffer | None:
         """Return None if a regular slot is free or is expected to be within SLOT_TIMEOUT."""
         now, timers = self._loop.time(), self._prefetch_timers.values()
-        if self.free_count > 0 or any(now < due_time < now + SLOT_TIMEOUT for due_time, _ in timers):
+        has_free_slot = self.reservations.compute_free(None, is_nested=False).default_count > 0
+        if has_free_slot or any(now < due_time < now + SLOT_TIMEOUT for due_time, _ in timers):
             return None
         return self._capacity.create_extra_offer()
 
@@ -125,9 +133,16 @@ class Slots:
         offer = self._capacity.create_extra_offer()
         return offer is not None and offer.accepts_lease(lease.user, lease.depth)
 
-    def add_lease(self, lease: Hashable, depth: int, user: str = "", is_extra: bool = False) -> None:
+    def add_lease(
+        self,
+        lease: Hashable,
+        depth: int,
+        user: str = "",
+        is_extra: bool = False,
+        resources: Resources | None = None,
+    ) -> None:
         self._update_clock()
-        self._capacity.add_lease(lease, user, is_extra)
+        self._capacity.add_lease(lease, user, is_extra, compute_demand(resources, self._info), depth > 0)
         self._counted.add(lease)
         if (bounded_users := self.bounded_users) and user not in bounded_users:
             self._exempt_leases.add(lease)
@@ -154,12 +169,18 @@ class Slots:
             expected_duration is not None
             and expected_duration <= max_delay
             and lease not in self.extra_leases
+            and lease not in self._capacity.demands
         ):
             lead = min(max(expected_duration * PREFETCH_LEAD_FRACTION, MIN_PREFETCH_LEAD), MAX_PREFETCH_LEAD)
             delay = max(0.0, expected_duration - lead - fetch_duration)
             timer = self._loop.call_later(delay, self._discount_lease, lease)
             self._prefetch_timers[lease] = self._loop.time() + delay, timer
         return True
+
+    def assign_devices(self, lease: Hashable) -> str | None:
+        """Return the GPUs of `lease`, which has its slot, or None if it declares none."""
+        amount = self._capacity.demands.get(lease, {}).get(GPU)
+        return self._devices.assign_devices(lease, amount, self._capacity.running) if amount else None
 
     def block_lease(self, lease: Hashable, depth: int) -> None:
         """Free the slot of a lease whose task waits for nested tasks."""
@@ -181,6 +202,7 @@ class Slots:
         self._parent_depths.pop(lease, None)
         self._excess_leases.pop(lease, None)
         self._capacity.remove_lease(lease)
+        self._devices.release_devices(lease)
         self._free_slot(lease)
         self._exempt_leases.discard(lease)
 
@@ -201,6 +223,7 @@ class Slots:
 
     def _discount_lease(self, lease: Hashable) -> None:
         self._counted.discard(lease)
+        self.reservations.record_release()
         if lease not in self._exempt_leases:
             self._restart_stall_timer()
         self._on_change()

@@ -15,7 +15,6 @@ from recell.execution.child.output import read_output
 from recell.execution.messages import Failure
 from recell.execution.protocol import MAX_LEASE_SIZE, GroupId, TaskFailure, TaskId
 from recell.execution.worker.fork_client import ForkClient
-from recell.execution.worker.process_tree import exceeds_memory
 from recell.formats.system_calls import create_anonymous_file
 from recell.formats.task_tree import TaskTable
 from recell.rpc.background import BackgroundTasks
@@ -61,6 +60,7 @@ class TaskProcess:
         self.foreign_patches: list[str] = []
         self.threaded_packages: list[str] = []
         self.group_id: GroupId = b""
+        self.devices: str | None = None  # Those of its batches. CUDA reads them once.
         # Those of NestedTasks. A process runs no further task after a parent.
         self.parent_attempt_id = b""
         self.nested_tables: list[TaskTable] = []
@@ -99,6 +99,7 @@ class TaskProcess:
         if self.spool_offset > _MAX_RETAINED_SPOOL_SIZE:
             os.ftruncate(self._spool, 0)
         self.group_id, self._listener, self.spool_offset = group_id, listener, 0
+        self.devices = batch.devices
         self.idle = asyncio.get_running_loop().create_future()
         os.lseek(self._spool, 0, os.SEEK_SET)
         os.write(self._token_writer, bytes(len(batch.argument_lists)))
@@ -129,8 +130,8 @@ class TaskProcess:
     def get_process_id(self) -> int:
         return self._process_id
 
-    def exceeds_memory(self, limit: int) -> bool:
-        return exceeds_memory([self._process_id], limit)
+    def has_received_sigkill(self) -> bool:
+        return self._exit.done() and self._exit.result().exit_code == -signal.SIGKILL
 
     def describe_death(self, task_id: TaskId, task_name: str, kill_reason: str) -> TaskFailure:
         """Requires `has_died`. `kill_reason` is empty unless the worker killed the process."""

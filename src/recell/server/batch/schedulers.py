@@ -1,7 +1,9 @@
 """Job scripts and job control for SLURM and PBS."""
 
+import contextlib
 import getpass
 import os
+import re
 import shlex
 import subprocess
 from abc import ABC, abstractmethod
@@ -25,6 +27,8 @@ _SLURM_FAILURE_REASONS = frozenset(
     {"launch_failed_requeued_held", "user_env_retrieval_failed_requeued_held", "JobHoldMaxRequeue"}
 )
 
+OPTIONAL_DIRECTIVES = ("tasks", "cpus", "memory", "time", "log", "queue", "account")
+
 # A "failed" job could not be launched, and the scheduler holds it instead of ending it.
 JobState = Literal["pending", "running", "suspended", "failed"]
 
@@ -44,6 +48,9 @@ class JobResources(msgspec.Struct, frozen=True, kw_only=True):
     queue: str | None = None
     account: str | None = None
     directives: tuple[str, ...] = ()
+    gpu_count: int = 0
+    omitted_directives: tuple[str, ...] = ()  # Of OPTIONAL_DIRECTIVES.
+    shebang: str = "#!/bin/bash"
 
 
 class Scheduler(ABC):
@@ -54,7 +61,7 @@ class Scheduler(ABC):
 
     def render_script(self, resources: JobResources, commands: Sequence[str]) -> str:
         header = [f"{self.directive_prefix} {directive}" for directive in self._collect_directives(resources)]
-        return "\n".join(["#!/bin/bash", *header, "set -e", *commands, ""])
+        return "\n".join([resources.shebang, *header, "set -e", *commands, ""])
 
     @abstractmethod
     def submit_job(self, resources: JobResources, script: str) -> str:
@@ -67,6 +74,14 @@ class Scheduler(ABC):
     @abstractmethod
     def cancel_jobs(self, job_ids: Sequence[str]) -> None: ...
 
+    @abstractmethod
+    def drain_jobs(self, job_ids: Sequence[str]) -> None:
+        """Send SIGTERM to the jobs' scripts, whose workers then finish their tasks and exit."""
+
+    @abstractmethod
+    def find_end_reasons(self, name: str, job_ids: Sequence[str]) -> dict[str, str]:
+        """Omit the jobs that are still ending. The reason is "" after a normal end, or if it is unknown."""
+
     def cancel_pending_jobs(self, name: str, job_ids: Sequence[str]) -> None:
         """Cancel those of `job_ids` that have not started since they were listed."""
         states = self.list_jobs(name)
@@ -74,10 +89,12 @@ class Scheduler(ABC):
             self.cancel_jobs(pending_ids)
 
     def _collect_directives(self, resources: JobResources) -> list[str]:
-        return list(filter(None, [*self._list_directives(resources), *resources.directives]))
+        items = self._list_directives(resources).items()
+        generated = [text for name, text in items if name not in resources.omitted_directives]
+        return list(filter(None, [*generated, *resources.directives]))
 
     @abstractmethod
-    def _list_directives(self, resources: JobResources) -> list[str | None]: ...
+    def _list_directives(self, resources: JobResources) -> dict[str, str | None]: ...
 
 
 class Slurm(Scheduler):
@@ -90,8 +107,7 @@ class Slurm(Scheduler):
         return _run_command(["sbatch", "--parsable", *options], script).partition(";")[0]
 
     def list_jobs(self, name: str) -> dict[str, JobState]:
-        options = [f"--user={os.getuid()}", f"--name={name}", "--all", "--states=all", "--sort=i"]
-        lines = _run_command(["squeue", "--noheader", "--format=%i %t %r", *options]).splitlines()
+        lines = self._query_jobs(name, "%i %t %r")
         states: dict[str, JobState] = {"PD": "pending", "CF": "running", "R": "running"}
         return {
             job_id: "failed" if "_".join(reason) in _SLURM_FAILURE_REASONS else states.get(code, "suspended")
@@ -105,17 +121,35 @@ class Slurm(Scheduler):
     def cancel_jobs(self, job_ids: Sequence[str]) -> None:
         _run_command(["scancel", *job_ids])
 
-    def _list_directives(self, resources: JobResources) -> list[str | None]:
-        return [
-            f"--job-name={resources.name}",
-            "--ntasks=1",
-            f"--cpus-per-task={resources.cpu_count}",
-            f"--mem={resources.memory_bytes >> 20}M",
-            f"--time={_format_time_limit(resources.time_limit)}",
-            f'--output="{resources.log_directory}/%j.log"',
-            resources.queue and f"--partition={resources.queue}",
-            resources.account and f"--account={resources.account}",
-        ]
+    def drain_jobs(self, job_ids: Sequence[str]) -> None:
+        _run_command(["scancel", "--quiet", "--batch", "--signal=TERM", *job_ids])
+
+    def find_end_reasons(self, name: str, job_ids: Sequence[str]) -> dict[str, str]:
+        reasons = dict.fromkeys(job_ids, "")
+        for job_id, state, elapsed, limit, *cause in map(str.split, self._query_jobs(name, "%i %T %M %l %r")):
+            if job_id in reasons and state == "COMPLETING":
+                del reasons[job_id]
+            elif job_id in reasons and state != "COMPLETED" and (state, elapsed) != ("CANCELLED", "0:00"):
+                detail = "" if cause == ["None"] else f" ({' '.join(cause)})"
+                reasons[job_id] = f"{state}{detail} after {elapsed}, with a time limit of {limit}"
+        return reasons
+
+    def _query_jobs(self, name: str, line_format: str) -> list[str]:
+        options = [f"--user={os.getuid()}", f"--name={name}", "--all", "--states=all", "--sort=i"]
+        return _run_command(["squeue", "--noheader", f"--format={line_format}", *options]).splitlines()
+
+    def _list_directives(self, resources: JobResources) -> dict[str, str | None]:
+        return {
+            "name": f"--job-name={resources.name}",
+            "tasks": "--ntasks=1",
+            "cpus": f"--cpus-per-task={resources.cpu_count}",
+            "memory": f"--mem={resources.memory_bytes >> 20}M",
+            "gpus": f"--gres=gpu:{resources.gpu_count}" if resources.gpu_count else None,
+            "time": f"--time={_format_time_limit(resources.time_limit)}",
+            "log": f'--output="{resources.log_directory}/%j.log"',
+            "queue": resources.queue and f"--partition={resources.queue}",
+            "account": resources.account and f"--account={resources.account}",
+        }
 
 
 class Pbs(Scheduler):
@@ -142,17 +176,33 @@ class Pbs(Scheduler):
     def cancel_jobs(self, job_ids: Sequence[str]) -> None:
         _run_command(["qdel", *job_ids])
 
-    def _list_directives(self, resources: JobResources) -> list[str | None]:
-        return [
-            f"-N {resources.name}",
-            "-S /bin/bash",
-            f"-l select=1:ncpus={resources.cpu_count}:mem={resources.memory_bytes >> 20}mb",
-            f"-l walltime={_format_time_limit(resources.time_limit)}",
-            "-j oe",
-            f'-o "{resources.log_directory}/"',
-            resources.queue and f"-q {resources.queue}",
-            resources.account and f"-A {resources.account}",
-        ]
+    def drain_jobs(self, job_ids: Sequence[str]) -> None:
+        _run_command(["qsig", "-s", "SIGTERM", *job_ids])
+
+    def find_end_reasons(self, name: str, job_ids: Sequence[str]) -> dict[str, str]:
+        reasons = dict.fromkeys(job_ids, "")
+        for job_id in job_ids:
+            with contextlib.suppress(SchedulerError):  # The server keeps no job history.
+                text = _run_command(["qstat", "-x", "-f", "-w", job_id])
+                fields = dict(re.findall(r"^ +(\w+) = (.*)$", text, re.MULTILINE))
+                if fields.get("job_state") == "E":
+                    del reasons[job_id]
+                elif (status := fields.get("Exit_status", "0")) != "0":
+                    reasons[job_id] = f"exit status {status}. {fields.get('comment', '')}".strip()
+        return reasons
+
+    def _list_directives(self, resources: JobResources) -> dict[str, str | None]:
+        gpus = f":ngpus={resources.gpu_count}" if resources.gpu_count else ""
+        return {
+            "name": f"-N {resources.name}",
+            "shell": "-S /bin/bash",
+            "cpus": f"-l select=1:ncpus={resources.cpu_count}:mem={resources.memory_bytes >> 20}mb{gpus}",
+            "time": f"-l walltime={_format_time_limit(resources.time_limit)}",
+            "join": "-j oe",
+            "log": f'-o "{resources.log_directory}/"',
+            "queue": resources.queue and f"-q {resources.queue}",
+            "account": resources.account and f"-A {resources.account}",
+        }
 
 
 SCHEDULERS: dict[str, Scheduler] = {"slurm": Slurm(), "pbs": Pbs()}

@@ -20,6 +20,9 @@ CLIENT_VARIABLES = (REQUEST_VARIABLE, ASSIGNMENTS_VARIABLE, SESSION_ASSIGNMENTS_
 # In a job: the id of its prologue, and the names of the variables that it changed, separated by whitespace.
 JOB_PROLOGUE_VARIABLE = "RECELL_JOB_PROLOGUE_ID"
 EXPORTS_VARIABLE = "RECELL_JOB_EXPORTS"
+# In a job: the id of the `SLURMCluster` or `PBSCluster` that it belongs to.
+JOB_CLUSTER_VARIABLE = "RECELL_JOB_CLUSTER_ID"
+JOB_CLUSTER_OPTION = "--job-cluster-id="
 # The detail of a VARIABLE note if user code read the variable.
 USER_READ_DETAIL = "user"
 
@@ -61,6 +64,12 @@ def apply_job_assignments(view: View) -> View:
         return view
     environ = view.environ | assignments
     return replace(view, environ={name: value for name, value in environ.items() if value is not None})
+
+
+def get_job_cluster_id(request: str) -> str:
+    """Return the id of the cluster whose value of REQUEST_VARIABLE is `request`, or ""."""
+    options = (item for item in json.loads(request or "[]") if item.startswith(JOB_CLUSTER_OPTION))
+    return next(options, "").removeprefix(JOB_CLUSTER_OPTION)
 
 
 def get_required_prologue(view: View) -> str:

@@ -180,6 +180,7 @@ class GraphSource:
             self._needs_live_layers = has_replaced_files()
         self.is_threaded = True
         self.grids: dict[Any, Grid] = {}
+        self.annotations: dict[Any, Mapping[str, Any]] = {}  # Of the layers that have been read.
         self.containers: dict[DaskKey, Any] = {}
         self._tasks: dict[DaskKey, Any] = {}
         self._blockwise_layers: dict[str, Blockwise] = {}
@@ -258,6 +259,8 @@ class GraphSource:
 
     def _add_layer(self, name: str, layer: Any) -> None:
         self._block_sizes[name] = _estimate_block_size(layer)
+        if layer.annotations:
+            self.annotations[name] = layer.annotations
         if grid := _estimate_grid(layer):
             self.grids[name] = grid
         if type(layer) is Blockwise and all(

@@ -1,0 +1,112 @@
+"""What a task that declares resources gets from a real worker, and what it means for its identity."""
+
+import itertools
+import json
+
+import pytest
+
+import recell
+from tests.execution.test_worker_resources import harness  # noqa: F401
+from tests.support.notebooks import Project
+
+# ruff: noqa: F811
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        *({"cpus": value} for value in (0, 1.5, "8", True)),
+        *({"memory": value} for value in ("30", "much", -1, float("nan"))),
+        *({"gpus": -1}, {"walltime": "2:00"}, {"resources": ["GPU"]}, {"resources": {"license": "1"}}),
+    ],
+)
+def test_invalid_resources_are_refused_by_name(options):
+    with pytest.raises(ValueError, match=f"^{next(iter(options))} must"):
+        recell.task(abs, **options)
+
+
+def test_tasks_get_their_threads_and_devices(harness):
+    harness.environment["CUDA_VISIBLE_DEVICES"] = "4,6"
+    harness.start_worker("--slots", "4")
+    source = """
+        import json
+
+        def describe_process(index):
+            start_time = time.time()
+            np.ones((300, 300)) @ np.ones((300, 300))
+            time.sleep(0.3)
+            names = "$CUDA_VISIBLE_DEVICES $OMP_NUM_THREADS $OPENBLAS_NUM_THREADS"
+            return subprocess.getoutput(f"echo {names}"), start_time, time.time()
+
+        options = [{"gpus": 1}, {"gpus": 2, "cpus": 2}, {}]
+        maps = [recell.task(describe_process, cache=False, **item).map(range(4)) for item in options]
+        print(json.dumps([refs.result() for refs in maps]))
+    """
+    single, double, default = json.loads(harness.run_script(source))
+    assert {text for text, *_ in single} <= {"4 1 1", "6 1 1"}
+    assert ({text for text, *_ in double}, {text for text, *_ in default}) == ({"4,6 2 2"}, {"4,6 1 1"})
+    for first, second in itertools.combinations(single + double, 2):
+        if first[1] < second[2] and second[1] < first[2]:
+            assert {first[0], second[0]} == {"4 1 1", "6 1 1"}
+
+
+ALLOCATE = """
+        @recell.task
+        def allocate_memory(index, size):
+            data = b"x" * (size << 20)
+            time.sleep(1)
+            return len(data) >> 20
+"""
+
+
+def test_task_may_use_more_than_an_equal_share_of_the_memory(harness):
+    harness.start_worker("--slots", "8", "--memory", "600M")
+    assert harness.run_script(f"{ALLOCATE}        print(allocate_memory.submit(0, 400).result())") == "400"
+
+
+def test_tasks_that_run_out_of_memory_together_are_retried_with_more(harness, capfd):
+    harness.start_worker("--slots", "3", "--memory", "600M")
+    source = f"{ALLOCATE}        print(allocate_memory.map(range(3), size=350).result())"
+    assert harness.run_script(source) == "[350, 350, 350]"
+    assert "allocate_memory ran out of memory, and is tried again with more" in capfd.readouterr().err
+
+
+def test_parent_and_nested_tasks_share_one_gpu(harness):
+    harness.start_worker("--slots", "2", "--gpus", "1")
+    source = """
+        child = recell.task(lambda index: index + 1, gpus=1)
+        parent = recell.task(lambda index: sum(child.map([index, index + 10]).result()), gpus=1)
+        print(parent.map(range(3)).result())
+    """
+    assert harness.run_script(source) == "[12, 14, 16]"
+
+
+def test_resources_are_no_part_of_an_identity(cluster, tmp_path):
+    project = Project(tmp_path)
+
+    def run_notebook(options):
+        child = (
+            f"import recell\n@recell.task({options})\ndef child(index):\n    COUNT('child')\n    return index"
+        )
+        parent = f"@recell.task({options})\ndef parent(index):\n    COUNT('parent')\n"
+        parent += "    return child.submit(index).result()"
+        return project.run([child, parent, "print(parent.submit(1).result())"])
+
+    assert run_notebook("").counts == {"child": 1, "parent": 1}
+    for options in ("cpus=1, memory='100M'", "memory='200M', walltime='1m'"):
+        result = run_notebook(options)
+        assert (result.texts[2], result.counts) == ("1\n", {})
+
+
+def test_nested_task_has_its_newest_resources(harness):
+    harness.start_worker("--slots", "3")
+    source = """
+        def read_thread_count(index):
+            return subprocess.getoutput("echo $OMP_NUM_THREADS")
+
+        parent = recell.task(lambda index: child.submit(index).result())
+        for cpu_count in (2, 3):
+            child = recell.task(read_thread_count, cpus=cpu_count)
+            print(parent.submit(cpu_count).result())
+    """
+    assert harness.run_script(source) == "2\n3"

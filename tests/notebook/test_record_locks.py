@@ -16,8 +16,9 @@ import pytest
 
 from recell.formats.file_content import hash_file
 from recell.formats.file_locks import open_preserving_locks
-from recell.formats.isolated_threads import start_isolated_thread
+from recell.formats.isolated_threads import acquire_isolated_thread
 from recell.tracing.outputs.backups import Backups
+from recell.tracing.recording.early_threads import EarlyThreads
 from tests.support.notebooks import Project
 
 TRY_LOCK = "import fcntl, sys; fcntl.lockf(open(sys.argv[1], 'r+'), fcntl.LOCK_EX | fcntl.LOCK_NB)"
@@ -137,7 +138,7 @@ def test_isolated_thread_runs_no_finalizer(generation):
     thread_ids = []
     with (
         ThreadPoolExecutor(1) as pool,
-        contextlib.closing(pool.submit(start_isolated_thread).result()) as thread,
+        contextlib.closing(pool.submit(acquire_isolated_thread).result()) as thread,
     ):
         gc.collect()
         Cycle()
@@ -159,3 +160,27 @@ def test_isolated_file_has_the_content(tmp_path, size):
 
     with ThreadPoolExecutor(1) as pool:
         assert pool.submit(read_parts).result() == (content, content[size // 2 :][:100_000])
+
+
+def test_isolated_thread_is_no_early_thread():
+    with (
+        ThreadPoolExecutor(1) as pool,
+        contextlib.closing(pool.submit(acquire_isolated_thread).result()) as thread,
+    ):
+        thread_id = thread.call_function(threading.get_native_id)
+        (early_threads := EarlyThreads())._known_ids.discard(thread_id)
+        early_threads._add_new_threads()
+        assert thread_id not in early_threads.names
+
+
+def test_collection_on_an_isolated_thread_lets_another_thread_resize_a_tuple():
+    def collect_garbage():
+        with contextlib.closing(acquire_isolated_thread()) as thread:
+            for _ in range(10):
+                thread.call_function(gc.collect, 1)
+
+    with ThreadPoolExecutor(1) as pool:
+        future = pool.submit(collect_garbage)
+        while not future.done():
+            assert len(tuple(item for item in range(100_000))) == 100_000
+        future.result()

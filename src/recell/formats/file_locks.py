@@ -19,9 +19,9 @@ from typing import Any, BinaryIO
 
 from recell.formats.isolated_threads import (
     IsolatedThread,
+    acquire_isolated_thread,
     has_other_threads,
     is_isolated_thread,
-    start_isolated_thread,
 )
 from recell.formats.untraced_files import UNTRACED_DESCRIPTOR
 
@@ -69,7 +69,7 @@ class _IsolatedFile(io.RawIOBase):
 def open_descriptor(path: str, is_untraced: bool = False) -> Iterator[int]:
     """Yield a read-only descriptor at offset 0. If `is_untraced`, `path` must be absolute.
 
-    Call it through an IsolatedThreadPool.
+    Call it through `call_isolated`.
     """
     dir_fd, is_isolated = UNTRACED_DESCRIPTOR if is_untraced else None, is_isolated_thread()
     if is_isolated or (descriptor := _take_retained_descriptor(path, dir_fd)) is None:
@@ -84,7 +84,7 @@ def open_descriptor(path: str, is_untraced: bool = False) -> Iterator[int]:
 def open_preserving_locks(path: str) -> Iterator[BinaryIO]:
     """As `open(path, "rb")`, for a regular file. The result may have no descriptor."""
     with contextlib.ExitStack() as stack:
-        if thread := start_isolated_thread():
+        if thread := acquire_isolated_thread():
             stack.callback(thread.close)
             if isinstance(result := thread.call_function(_read_or_open_file, path), bytes):
                 yield io.BytesIO(result)

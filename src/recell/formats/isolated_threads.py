@@ -9,18 +9,22 @@ import _thread
 import contextlib
 import functools
 import gc
+import operator
 import os
 import posix
 import signal
 import threading
 from collections.abc import Callable
-from queue import SimpleQueue
-from typing import Any, TypeVar
+from queue import Empty, SimpleQueue
+from typing import Any, TypeVar, cast
 
 from recell.formats import untraced_files
 from recell.formats.system_calls import HAS_SYSCALL_NUMBERS, check_result, invoke_syscall, libc
 
-_CLOSE_RANGE, _CLOSE_RANGE_UNSHARE, _CLONE_FILES = 436, 2, 0x400
+THREAD_NAME = b"recell-isolated"
+# In seconds. Starting a thread costs as much as ten calls, so a series of files shares one.
+IDLE_TIMEOUT = 0.02
+_CLOSE_RANGE, _CLOSE_RANGE_UNSHARE, _CLONE_FILES, _PR_SET_NAME = 436, 2, 0x400, 15
 _FIRST_DESCRIPTOR, _LAST_DESCRIPTOR = 3, 2**32 - 1
 _ALL_SIGNALS = frozenset(map(int, signal.valid_signals()))
 
@@ -28,24 +32,27 @@ T = TypeVar("T")
 
 
 class _FinalizerGuard:
-    """A callback of the collector, which keeps all objects reachable during a collection on `thread_ids`."""
+    """A callback of the collector, which keeps all objects reachable during a collection on `thread_ids`.
+
+    No other thread may run meanwhile: it could create garbage, or fail to resize a tuple that is referenced
+    here. So no call instruction follows the listing, and a callback without bytecode drops it.
+    """
 
     def __init__(self) -> None:
         self.thread_ids: set[int] = set()
-        self._objects: list[list[object]] = []
+        self._values_by_phase: dict[str, object] = {}
+        self._drop_objects = functools.partial(operator.setitem, self._values_by_phase)
         self._lock = threading.RLock()
 
     def __call__(self, phase: str, info: dict[str, int]) -> None:
         if phase == "start" and _thread.get_ident() in self.thread_ids:
-            # No call instruction may follow the listing: another thread could run there, and create garbage.
-            self._objects = [*map(gc.get_objects, [None if info["generation"] else 0])]
-        else:
-            self._objects = []
+            (self._values_by_phase["stop"],) = map(gc.get_objects, [None if info["generation"] else 0])
 
     def add_thread(self) -> None:
         with self._lock:
             self.thread_ids.add(_thread.get_ident())
             if self not in gc.callbacks:
+                gc.callbacks.insert(0, self._drop_objects)
                 gc.callbacks.append(self)
 
     def remove_thread(self) -> None:
@@ -54,26 +61,30 @@ class _FinalizerGuard:
             self.thread_ids.discard(_thread.get_ident())
             if not self.thread_ids and self in gc.callbacks:
                 gc.callbacks.remove(self)
+                gc.callbacks.remove(self._drop_objects)
 
     def reset(self) -> None:
         self.thread_ids, self._lock = set(), threading.RLock()
         self.remove_thread()
 
 
-_guard = _FinalizerGuard()
+_guard, _thread_data = _FinalizerGuard(), threading.local()
 os.register_at_fork(after_in_child=_guard.reset)
 
 
 class IsolatedThread:
-    """Inherits the creating thread's seccomp filter and tracing mode. See `start_isolated_thread`."""
+    """Has the creating thread's seccomp filter. It exits IDLE_TIMEOUT after `close`, unless it is reused."""
 
     def __init__(self) -> None:
-        self._requests: SimpleQueue[tuple[Callable[[], Any], SimpleQueue[Any]] | None] = SimpleQueue()
-        _thread.start_new_thread(self._serve_requests, (threading.get_native_id(),))
+        self._requests: SimpleQueue[tuple[Callable[[], Any], int, SimpleQueue[Any]]] = SimpleQueue()
+        self._use_lock = threading.Lock()  # Its user holds it, and so does the thread once it has exited.
+        self._use_lock.acquire()
+        _thread.start_new_thread(self._serve_requests, ())
 
     def call_function(self, function: Callable[..., T], *arguments: Any) -> T:
+        """Call `function` on the thread, in the caller's tracing mode."""
         responses: SimpleQueue[tuple[T, BaseException | None]] = SimpleQueue()
-        self._requests.put((functools.partial(function, *arguments), responses))
+        self._requests.put((functools.partial(function, *arguments), threading.get_native_id(), responses))
         result, error = responses.get()
         if error:
             try:
@@ -82,55 +93,64 @@ class IsolatedThread:
                 del error  # The traceback refers to this frame.
         return result
 
-    def close(self) -> None:
-        self._requests.put(None)
+    def acquire(self) -> bool:
+        return self._use_lock.acquire(blocking=False)
 
-    def _serve_requests(self, creator_id: int) -> None:
+    def close(self) -> None:
+        self._use_lock.release()
+
+    def _serve_requests(self) -> None:
         signal.pthread_sigmask(signal.SIG_BLOCK, _ALL_SIGNALS)
+        libc.prctl(_PR_SET_NAME, THREAD_NAME, 0, 0, 0)
         _guard.add_thread()
-        with untraced_files.inherit_tracing_mode(creator_id):
-            while request := self._requests.get():
-                try:
-                    request[1].put((request[0](), None))
-                except BaseException as error:
-                    request[1].put((None, error))
-                request = None
+        while self._serve_request() or not self.acquire():
+            pass
         _guard.remove_thread()
 
-
-class IsolatedThreadPool:
-    """Starts an isolated thread for each concurrent call, if the process needs one."""
-
-    def __init__(self) -> None:
-        self._idle_threads: list[IsolatedThread] = []
-
-    def call_function(self, function: Callable[..., T], *arguments: Any) -> T:
+    def _serve_request(self) -> bool:
+        """Return False if none arrived within IDLE_TIMEOUT."""
         try:
-            thread: IsolatedThread | None = self._idle_threads.pop()
-        except IndexError:
-            thread = start_isolated_thread()
-        if thread is None:
-            return function(*arguments)
+            function, caller_id, responses = self._requests.get(timeout=IDLE_TIMEOUT)
+        except Empty:
+            return False
         try:
-            return thread.call_function(function, *arguments)
-        finally:
-            self._idle_threads.append(thread)
+            with untraced_files.inherit_tracing_mode(caller_id):
+                result = function()
+            responses.put((result, None))
+        except BaseException as error:
+            responses.put((None, error))
+        return True
 
-    def close(self) -> None:
-        while self._idle_threads:
-            self._idle_threads.pop().close()
 
-
-def start_isolated_thread() -> IsolatedThread | None:
+def acquire_isolated_thread() -> IsolatedThread | None:
     """Return None if the process has no other thread, or if the system refuses a thread or a table."""
+    if (thread := getattr(_thread_data, "last_thread", None)) and thread.acquire():
+        return cast(IsolatedThread, thread)
     if not HAS_SYSCALL_NUMBERS or is_isolated_thread() or not has_other_threads():
         return None
     with contextlib.ExitStack() as stack, contextlib.suppress(OSError, RuntimeError):
-        stack.callback((thread := IsolatedThread()).close)
-        thread.call_function(_unshare_descriptors)
+        stack.callback((new_thread := IsolatedThread()).close)
+        new_thread.call_function(_unshare_descriptors)
         stack.pop_all()
-        return thread
+        _thread_data.last_thread = new_thread
+        return new_thread
     return None
+
+
+def call_isolated(function: Callable[..., T], *arguments: Any) -> T:
+    """Call `function` on an isolated thread, or on this one if `acquire_isolated_thread` gives none."""
+    if (thread := acquire_isolated_thread()) is None:
+        return function(*arguments)
+    with contextlib.closing(thread):
+        return thread.call_function(function, *arguments)
+
+
+def discard_idle_thread() -> None:
+    """Call this when the calling thread gets a seccomp filter, which its earlier isolated thread lacks."""
+    _thread_data.last_thread = None
+
+
+os.register_at_fork(after_in_child=discard_idle_thread)
 
 
 def is_isolated_thread() -> bool:

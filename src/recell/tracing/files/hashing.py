@@ -1,6 +1,5 @@
 """Hashing files on this machine. A large file is hashed in ranges, which threads or machines can share."""
 
-import contextlib
 import functools
 import os
 import time
@@ -13,7 +12,7 @@ from recell.formats.blob import hash_node
 from recell.formats.content import Payload, get_digest
 from recell.formats.digest import Digest
 from recell.formats.file_locks import open_descriptor
-from recell.formats.isolated_threads import IsolatedThreadPool
+from recell.formats.isolated_threads import call_isolated
 from recell.formats.merkle import CHUNK_SIZE, build_stream_root, build_tree
 from recell.tracing.files.signatures import get_file_size, get_signature, get_version_signature, is_verifiable
 from recell.tracing.files.status import StatusReader, fetch_status
@@ -81,12 +80,11 @@ def hash_ranges(ranges: Sequence[FileRange], max_delay: float) -> list[FileVersi
         signature = get_version_signature(item.path, status, reader)
         return FileVersion(digests, signature, is_settled and is_verifiable(signature))
 
-    with contextlib.closing(IsolatedThreadPool()) as pool:
-        function = functools.partial(pool.call_function, hash_range)
-        # On small files, threads mostly contend for the GIL.
-        if sum(item.size for item in ranges) > max(RANGE_SIZE, len(ranges) * OPEN_COST):
-            return map_on_threads(function, ranges, MAX_HASH_THREADS)
-        return map_file_operation(function, ranges)
+    function = functools.partial(call_isolated, hash_range)
+    # On small files, threads mostly contend for the GIL.
+    if sum(item.size for item in ranges) > max(RANGE_SIZE, len(ranges) * OPEN_COST):
+        return map_on_threads(function, ranges, MAX_HASH_THREADS)
+    return map_file_operation(function, ranges)
 
 
 def join_ranges(parts: Sequence[FileVersion | None]) -> FileVersion | None:

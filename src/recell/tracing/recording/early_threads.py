@@ -11,6 +11,7 @@ import os
 import threading
 import time
 
+from recell.formats.isolated_threads import THREAD_NAME
 from recell.formats.module_names import get_package
 from recell.formats.untraced_files import read_untraced
 from recell.libraries.packages import ENGINE_PACKAGES
@@ -52,7 +53,7 @@ class EarlyThreads:
         for thread_id in set(_list_thread_ids()) - self._known_ids - _list_engine_ids():
             self._known_ids.add(thread_id)
             with contextlib.suppress(OSError):
-                if not read_untraced(f"/proc/self/task/{thread_id}/comm").startswith(b"ZMQbg"):
+                if not read_untraced(f"/proc/self/task/{thread_id}/comm").startswith((b"ZMQbg", THREAD_NAME)):
                     self.names[thread_id] = names.get(thread_id, "")
 
     def _read_activity(self, thread_id: int) -> object:

@@ -9,6 +9,7 @@ import struct
 import sys
 from collections.abc import Iterator
 
+from recell.formats.isolated_threads import discard_idle_thread
 from recell.formats.system_calls import MACHINE, check_result, invoke_syscall, libc
 from recell.formats.untraced_files import UNTRACED_DESCRIPTOR
 from recell.tracing.seccomp import syscalls
@@ -53,6 +54,7 @@ def supports_notification() -> bool:
 
 def install_filter(kind: TransportKind) -> int:
     """Filter the calling thread and its future descendants. Return the listener's descriptor, if any."""
+    discard_idle_thread()
     program = build_program(kind)
     buffer = ctypes.create_string_buffer(program)
     header = struct.pack("HP", len(program) // 8, ctypes.addressof(buffer))

@@ -36,3 +36,32 @@ unread chunks is an error too. This is the one place where two clocks are compar
 - `if not os.path.exists(path): write(path)` makes the file an input from the second run on. Export now adds the inputs that
   earlier runs of the same notebook wrote. After `prune`, or under another name, it takes `--with-inputs` or `--editable-from`.
 - `--with-inputs` included only the chunks that were read, which gave the partner fill values for the rest. It now includes whole stores.
+
+## Files that the run never read
+
+Three cases gave a wrong answer. Each has a test that reproduces it.
+
+**An older file in the place of an unread one.** The recorded size and an old mtime sufficed, so that `chmod` and `cp -a` were accepted. `mv` and
+`cp -p` produce the same status. Only the ctime decides now, and `chmod` costs a refusal. Renaming a directory leaves the ctimes of its files alone, so
+the ancestors count too. Requiring an old ctime of them, as for Zarr chunks, would refuse every value once any file appeared in the project. A
+directory therefore counts as replaced only if its ctime is new and differs from its mtime, which a rename leaves and a new entry does not.
+
+**A file that only a user function opens.**
+
+| Option | Outcome |
+| --- | --- |
+| Wrap the loaded functions in a checking callable | Not built. It changes the fingerprints of their tasks, like the checking store above. |
+| Check every file below a directory that a constant names | Not built. `"/"` and `"."` are ordinary constants, and a data root may hold millions of files. |
+| Check the existing files that the graph's strings name, before the computation | Chosen. It holds under every scheduler and for native readers, but misses `f"{year}.csv"`. |
+| Check what the tasks read, at the end of the computation | Chosen too. recell's workers report every read. Tasks in the calling process are seen through the `open` audit event. |
+
+The second check cannot tell the tasks of the loaded graph from those that the caller added, because they are fused. It exempts the paths that
+only the caller's part names, so a comparison of a checkpoint with newer files still works.
+
+One case remains: a computed path that native code opens under Dask's own schedulers, or that is opened in their worker processes. No tracer runs
+there, so the read leaves no trace, and the run recorded nothing about the file. The only sound rule would refuse every user function under those
+schedulers. The manual states the limit, and `recell.dask_get` does not have it.
+
+**Another process's change after an update in place or a new link.** No record has the content that such an update leaves, so the next read
+was taken to show it. Refusing every file with two contents would also refuse the ordinary "fix the file, then open it". A value that was saved at
+or after the cell that saw the last content reads what it read in the run, and is accepted. For an earlier value, the file has no recorded content.

@@ -558,12 +558,11 @@ def test_copy_of_the_project_computes_a_dataframe_that_the_run_read(project):
     assert evaluate_in_checkpoint(colleague, "state['column'].sum().compute(scheduler='sync')") == "2"
 
 
-def test_unread_partition_is_accepted_after_chmod_and_affects_only_its_own_value(project):
+def test_unread_partition_affects_only_its_own_value(project):
     for name in ("first/a", "first/b", "second/a", "second/b"):
         project.write_file(f"{name}.csv", "n\n1\n")
     cells = [f"{name} = dd.read_csv('{name}/*.csv').n" for name in ("first", "second")]
     project.run(["import dask.dataframe as dd", *cells])
-    (project.directory / "second/b.csv").chmod(0o600)
     reader = f"""
 state = recell.load_checkpoint({project.name!r})
 columns = [state['first'], state['second']]
@@ -577,30 +576,54 @@ for column in columns:
     assert project.run_python("-c", PRINT_TOTALS + reader).stdout.split() == ["refused", "2"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the opens of user functions are not checked")
 def test_unread_file_that_only_a_user_function_opens_is_checked(project):
-    project.write_file("count.txt", "1")
-    project.run(["import dask", "count = dask.delayed(lambda: open('count.txt').read())()"])
-    project.write_file("count.txt", "7")
-    reader = f"""
-try:
-    print(recell.load_checkpoint({project.name!r})['count'].compute(scheduler='sync'))
-except InputChangedError:
-    print('refused')
+    project.write_file("count1.txt", "1")
+    cell = """
+import dask, dask.array as da, dask.bag as db, numpy as np
+def read_count(index):
+    with open(f'count{index}.txt') as file:
+        return int(file.read())
+named = db.from_sequence(['count1.txt']).map(lambda path: int(open(path).read())).sum()
+computed = dask.delayed(read_count)(1)
+array = da.ones(1, int).map_blocks(lambda block: block * read_count(1), meta=np.ones(0, int)).sum()
 """
-    assert project.run_python("-c", PRINT_TOTALS + reader).stdout.split() == ["refused"]
+    project.run([cell])
+    reader = f"""
+for name in ('named', 'computed', 'array'):
+    for scheduler in ('threads', recell.dask_get, *['processes'] * (name == 'named')):
+        try:
+            print(recell.load_checkpoint({project.name!r})[name].compute(scheduler=scheduler))
+        except InputChangedError as error:
+            print('count1.txt' in str(error))
+"""
+    assert project.run_python("-c", PRINT_TOTALS + reader).stdout.split() == ["1"] * 7
+    project.write_file("count1.txt", "7")
+    assert project.run_python("-c", PRINT_TOTALS + reader).stdout.split() == ["True"] * 7
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its times and size are those of a `cp -a`")
-def test_unread_partition_that_an_older_file_replaced_is_refused(project):
-    for name, value in [("parts/a", 1), ("parts/b", 1), ("backup", 7)]:
+def test_loaded_user_function_can_be_combined_with_newer_files(project):
+    project.write_file("count1.txt", "1")
+    project.run(
+        ["import dask", "count = dask.delayed(lambda index: int(open(f'count{index}.txt').read()))(1)"]
+    )
+    project.write_file("new.csv", "n\n7\n")
+    write_zarr_store(project.directory)
+    reader = f"""
+import dask, dask.dataframe as dd, xarray as xr
+count = recell.load_checkpoint({project.name!r})['count']
+for scheduler in ('threads', recell.dask_get):
+    totals = dd.read_csv('new.csv').n.sum(), xr.open_zarr('data.zarr').tas[0].count().data
+    print(*dask.compute(count, *totals, scheduler=scheduler))
+"""
+    assert project.run_python("-c", PRINT_TOTALS + reader).stdout.split() == ["1", "7", str(64 * 96)] * 2
+
+
+@pytest.mark.parametrize("replaced_path", ["parts/b.csv", "parts"])
+def test_unread_partition_that_an_older_file_replaced_is_refused(project, replaced_path):
+    for name, value in [("parts/a", 1), ("parts/b", 1), ("backup/parts/a", 1), ("backup/parts/b", 7)]:
         project.write_file(f"{name}.csv", f"n\n{value}\n")
     project.run(["import dask.dataframe as dd", "column = dd.read_csv('parts/*.csv').n"])
-    (project.directory / "backup.csv").replace(project.directory / "parts/b.csv")
-    reader = f"""
-try:
-    print(recell.load_checkpoint({project.name!r})['column'].sum().compute(scheduler='sync'))
-except InputChangedError:
-    print('refused')
-"""
-    assert project.run_python("-c", PRINT_TOTALS + reader).stdout.split() == ["refused"]
+    (project.directory / replaced_path).replace(project.directory / "previous")
+    (project.directory / "backup" / replaced_path).replace(project.directory / replaced_path)
+    expression = "state['column'].sum().compute(scheduler='sync')"
+    assert "parts/b.csv" in evaluate_in_checkpoint(project, expression, exit_code=1)

@@ -75,6 +75,30 @@ def test_lazy_value_reads_a_file_that_the_notebook_updated_in_place(tmp_path):
 
 
 @pytest.mark.parametrize(
+    "update",
+    [
+        "import netCDF4\nwith netCDF4.Dataset('data.nc', 'r+') as file: file['tas'][:] = 3",
+        "os.remove('link.nc'); os.symlink('data.nc', 'link.nc')",
+    ],
+    ids=["in place", "link"],
+)
+def test_change_by_another_process_after_an_update_is_refused(tmp_path, update):
+    project = Project(tmp_path)
+    write_input(project.directory / "data.nc", 1.0)
+    (project.directory / "link.nc").symlink_to("data.nc")
+    opening = "import dask\ntotal = dask.delayed(lambda: float(xr.load_dataset(PATH).tas.sum()))()\n"
+    cells = [IMPORTS, opening + "print(total.compute())", update, AWAIT_REPLACEMENT, READ_AGAIN]
+    with ThreadPoolExecutor() as executor:
+        run = executor.submit(project.run, [cell.replace("PATH", "'link.nc'") for cell in cells])
+        wait_until((project.log_directory / "ready").exists, 300, run)
+        write_input(project.directory / "data.nc", 2.0)
+        (project.log_directory / "replaced").touch()
+    assert run.result().texts[1] == "4.0\n"
+    source = f"import recell; print(recell.load_checkpoint({project.name!r})['total'].compute())"
+    assert "InputChangedError: Cannot read" in project.run_python("-c", source, exit_code=1).stderr
+
+
+@pytest.mark.parametrize(
     ("path", "change"),
     [
         ("link.nc", "(xr.load_dataset('first/data.nc') * 3).to_netcdf('first/data.nc')"),

@@ -34,6 +34,7 @@ from recell.formats.task_tree import TaskTable
 from recell.formats.trace import EffectKind, Effects, FileEffect, Observation, ObservationKind, View
 from recell.formats.volatility import IN_PLACE_KINDS, VolatileKind, VolatileReason
 from recell.tracing.files.states import ABSENT, hash_listing, list_directory, select_listed_names
+from recell.tracing.hooks.callers import get_library_prefixes
 from recell.tracing.locations.paths import (
     MODULE_SEARCH_PATTERNS,
     NOTEBOOK_ROOT,
@@ -44,7 +45,9 @@ from recell.tracing.locations.paths import (
     split_listing_subject,
     strip_selector,
 )
+from recell.tracing.recording.policy import create_policy
 from recell.tracing.scope import make_absolute, mark_volatile, suspend_tracing
+from recell.tracing.view import capture_view
 
 # A cell with one of these reasons may have changed files that its effects do not list.
 _UPDATE_KINDS = IN_PLACE_KINDS | {VolatileKind.OPEN_FILE}
@@ -92,6 +95,7 @@ class CheckpointInputs:
     """The files as they were after `cells`, which are the entries of the first cells of `run`.
 
     Each entry comes with its volatile reasons. `name_suffix` is unique to those versions.
+    `accepts_updates` is false for values that were saved before `last_update_index`.
     The caller must have protected the checkpoint from GC.
     """
 
@@ -103,7 +107,10 @@ class CheckpointInputs:
         catalog: CatalogClient,
         run: Run,
         cells: Sequence[tuple[Entry, Sequence[VolatileReason]]],
+        *,
+        accepts_updates: bool = True,
     ) -> None:
+        self._accepts_updates, self._last_update_index = accepts_updates, -1
         self._store, self._mapper = file_view.store, PathMapper(file_view.get_view())
         self._catalog = catalog
         self.namespace, self._create_validator = run.namespace, file_view.create_validator
@@ -115,7 +122,7 @@ class CheckpointInputs:
         self._complete_directories: set[str] = set()
         self._deleted_later: set[str] = set()
         digest = hash_parts(run.checkpoint, b"%d" % len(cells), os.fsencode(file_view.get_view().directory))
-        self.name_suffix = f"-{digest[:8].hex()}"
+        self.name_suffix = f"-{digest[:8].hex()}{'' if accepts_updates else '0'}"
         add_holder(self)
 
     def list_references(self) -> list[Entry]:
@@ -125,6 +132,21 @@ class CheckpointInputs:
     def task_results(self) -> dict[tuple[Digest, bytes], Content]:
         """The result of each task of the checkpoint, by fingerprint and variant."""
         return {row[:2]: row[2] for table in self.task_tables for row in table.iterate_rows()}
+
+    @cached_property
+    def last_update_index(self) -> int:
+        """The last cell that found another content of a file after an update in place or a new link, or -1.
+
+        No record has the content that such an update left, so another process may have changed it too.
+        """
+        may_have_updates = any(
+            item.kind in _UPDATE_KINDS for items in self._reasons for item in items
+        ) or any(
+            file.kind is EffectKind.SYMLINK
+            for cell in self._cells
+            for file in load_record(self._store, cell.effects, Effects).files
+        )
+        return self._last_update_index if may_have_updates and self._versions else -1
 
     def is_outdated(self, observation: Observation) -> bool:
         """Return whether a task of the run that made `observation` saw another version of its file."""
@@ -181,12 +203,11 @@ class CheckpointInputs:
             for path, version in _list_versions(observations, self._mapper).items():
                 previous = versions.setdefault(path, version)
                 if previous.state != version.state and not is_later:
-                    is_explained = (
-                        previous.state == ABSENT
-                        or has_updates
-                        or path in updatable_paths
-                        or _is_written_through_link(versions, path, version)
+                    is_explained = previous.state == ABSENT or _is_written_through_link(
+                        versions, path, version
                     )
+                    if not is_explained and (has_updates or path in updatable_paths):
+                        is_explained, self._last_update_index = self._accepts_updates, index
                     versions[path] = version if is_explained else _UNKNOWN_VERSION
                 updatable_paths.discard(path)
             if has_updates:
@@ -228,6 +249,17 @@ class CheckpointInputs:
 class LoadedInputs(CheckpointInputs):
     """The binding of `load_checkpoint`. Its values rename their layers, and check reads by path."""
 
+    # The strings of the loaded graphs that have a user function, or None if there is no such graph.
+    function_texts: frozenset[str] | None = None
+
+    def add_function_texts(self, texts: frozenset[str] | None) -> None:
+        if texts is not None:
+            self.function_texts = texts.union(self.function_texts or ())
+
+    def select_changed_files(self, paths: list[str]) -> list[str]:
+        """Return those of `paths` that may have changed, apart from the files in `list_files`."""
+        return self.select_unread_files(paths, (), None).list_changed_files()
+
     def list_changed_files(self) -> list[str]:
         """Return the files that cells read while they used Dask, and that are not as recorded.
 
@@ -267,10 +299,13 @@ class LoadedInputs(CheckpointInputs):
         files = [item for item in self._dask_observations if item.kind is ObservationKind.FILE]
         return list(_list_versions(files, self._mapper))
 
-    def select_unread_files(self, opened_paths: Iterable[str], texts: Iterable[str]) -> PickledInputs:
-        """Return the files of one loaded value that the run never read.
+    def select_unread_files(
+        self, opened_paths: Iterable[str], texts: Iterable[str], function_texts: frozenset[str] | None
+    ) -> PickledInputs:
+        """Return the files of one loaded value that the run's Dask cells never read.
 
-        The value is certain to read `opened_paths`. One of its `texts` counts if the run found a file there.
+        The value is certain to read `opened_paths`. One of its `texts` counts if the run found a file there,
+        and one of its `function_texts` if there is a file now.
         """
         probe_states = {
             path: item.state
@@ -279,9 +314,17 @@ class LoadedInputs(CheckpointInputs):
             and item.state[1:].isdigit()  # The state of a file ends with its size.
             and (path := self._mapper.to_path(item.subject))
         }
-        paths = (probe_states.keys() & texts).union(opened_paths) - self._versions.keys()
-        states = tuple((path, probe_states.get(path, b"")) for path in sorted(paths))
-        return PickledInputs((), (), bool(self.namespace), UnreadFiles(states, self._commit_time))
+        with suspend_tracing():
+            named_paths = select_tracked_files(map(os.path.abspath, function_texts or ()))
+            paths = (probe_states.keys() & texts).union(opened_paths, named_paths)
+            versions = {
+                path: self._versions.get(path) or self._versions.get(os.path.realpath(path))
+                for path in sorted(paths.difference(self.list_files()))
+            }
+        files = tuple((path, version.state) for path, version in versions.items() if version)
+        states = tuple((path, probe_states.get(path, b"")) for path, item in versions.items() if not item)
+        unread_files = UnreadFiles(states, self._commit_time, function_texts)
+        return PickledInputs(files, (), bool(self.namespace), unread_files)
 
     def _list_changed_directories(self) -> list[str]:
         """The run's own later outputs change listings too, but not after its commit."""
@@ -357,6 +400,13 @@ class AssumedInputs:
                 return None  # A store refuses an absent root, and its tasks keep their fingerprints.
         is_complete = all(os.path.join(path, name) in present for name in versions)
         return None if is_complete else _RecordedDirectory(versions, set(), 0.0)
+
+
+def select_tracked_files(paths: Iterable[str]) -> list[str]:
+    """Return those of the absolute `paths` that are regular files and would be inputs of a run."""
+    if not (files := list(filter(os.path.isfile, paths))):
+        return []
+    return list(filter(create_policy(capture_view("."), get_library_prefixes()).is_tracked, files))
 
 
 def refuse_file(path: str) -> None:

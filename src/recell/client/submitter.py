@@ -1,8 +1,9 @@
 """Submits tasks, and records them for the cell or the task that is running."""
 
 import contextlib
+import weakref
 from collections.abc import Callable, Iterator
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Protocol
 
 from recell.client.abandoned_writers import AbandonedWriters
 from recell.client.failed_searches import iterate_failed_searches
@@ -27,6 +28,10 @@ if TYPE_CHECKING:
     from recell.client.evaluator import Evaluator
 
 
+class BatchListener(Protocol):
+    def add_batch(self, batch: "Batch") -> None: ...
+
+
 class Submitter:
     """`resume` makes the session protect from GC what this process then writes or looks up."""
 
@@ -35,6 +40,7 @@ class Submitter:
         self.library_notices = LibraryNotices(file_view.notify)
         self.random_notices = RandomNotices(file_view.notify)
         self.task_output = TaskOutput()
+        self.batch_listeners: weakref.WeakSet[BatchListener] = weakref.WeakSet()
         self._file_view, self._catalog, self._resume = file_view, catalog, resume
         self._log: TaskLog | None = None
         self.cell_count = 0  # The number of calls of `record_tasks`.
@@ -93,6 +99,8 @@ class Submitter:
                 ForcedTasks(self._file_view, force_id).discard_results,
                 force_id,
             )
+        for listener in list(self.batch_listeners):
+            listener.add_batch(batch)
         self.evaluator.add_batch(batch)
 
     def retain_values(self, name: str, contents: list[bytes]) -> None:

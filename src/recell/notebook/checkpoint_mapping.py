@@ -1,6 +1,7 @@
 """`recell.load_checkpoint`: the variables of a checkpoint as a lazily loaded mapping."""
 
 import builtins
+import functools
 from collections.abc import Iterator, Mapping
 from typing import Any
 
@@ -36,12 +37,12 @@ class CheckpointMapping(Mapping[str, Any]):
         self._store = session.store
         self._cells = [cell for _, cell in checkpoint.list_cells(last_index)]
         session.protect_checkpoint(checkpoint.run)
-        self._inputs = LoadedInputs(
-            session.file_view,
-            session.catalog,
-            checkpoint.run,
-            [(cell.entry, cell.record.volatile_reasons) for cell in self._cells],
+        cells = [(cell.entry, cell.record.volatile_reasons) for cell in self._cells]
+        create_inputs = functools.partial(
+            LoadedInputs, session.file_view, session.catalog, checkpoint.run, cells
         )
+        self._inputs = create_inputs()
+        self._get_strict_inputs = functools.cache(lambda: create_inputs(accepts_updates=False))
         self._loaded_bindings: set[Binding] = set()
         self._errors: dict[str, SerializationError] = {}
         self._library_objects: dict[str, Any] = {}
@@ -69,10 +70,16 @@ class CheckpointMapping(Mapping[str, Any]):
                     f"cannot be loaded: {error}"
                 ) from error
         if "dask" in map(get_package, modules):
-            self._check_graphs([self._namespace[item] for item in names], modules)
+            inputs = self._select_inputs(self._state.bindings[name].origin)
+            self._check_graphs([self._namespace[item] for item in names], modules, inputs)
         return self._namespace[name]
 
-    def _check_graphs(self, values: list[Any], module_names: set[str]) -> None:
+    def _select_inputs(self, origin: Origin) -> LoadedInputs:
+        """A value may read an updated file only if the run had seen that content when it saved the value."""
+        is_earlier = origin.position < self._inputs.last_update_index
+        return self._get_strict_inputs() if is_earlier else self._inputs
+
+    def _check_graphs(self, values: list[Any], module_names: set[str], inputs: LoadedInputs) -> None:
         """Raise InputChangedError if the graphs in `values` may run edited code or read a changed file."""
         from recell.client.dask.loaded_graphs import bind_collections
 
@@ -85,7 +92,7 @@ class CheckpointMapping(Mapping[str, Any]):
         for name in sorted(find_import_closure(filter(is_local_module, module_names)) & digests.keys()):
             if (path := find_source_path(name)) and hash_local_module(name) != digests[name]:
                 raise InputChangedError(path)
-        bind_collections(search_references(values)[0].values(), self._inputs)
+        bind_collections(search_references(values)[0].values(), inputs)
 
     def _prepare_variable(self, binding: Binding, name: str) -> None:
         """Load the objects of libraries that `name` holds and that later cells changed."""
@@ -96,7 +103,7 @@ class CheckpointMapping(Mapping[str, Any]):
             raise SerializationError("a function has modified persisted Dask blocks, which it may hold")
         for key in filter(get_holding_module, variable.global_names):
             if key not in self._library_objects and (group := self._find_later_copy(key, binding.origin)):
-                self._library_objects |= self._decode_group(group)
+                self._library_objects |= self._decode_group(group, binding.origin)
 
     def _find_later_copy(self, key: str, holder: Origin) -> Group | None:
         """Return the last copy of the library's object `key` that a cell after `holder` saved, if any."""
@@ -113,16 +120,16 @@ class CheckpointMapping(Mapping[str, Any]):
                     return group
         return None
 
-    def _decode_group(self, group: Group) -> dict[str, Any]:
-        with bind_inputs(self._inputs), use_value(copy_selector, self._library_objects.get):
+    def _decode_group(self, group: Group, origin: Origin) -> dict[str, Any]:
+        with bind_inputs(self._select_inputs(origin)), use_value(copy_selector, self._library_objects.get):
             return deserialize_group(group, self._store.get([group.content])[0], self._namespace)
 
-    def _decode_intact_members(self, group: Group) -> dict[str, Any]:
+    def _decode_intact_members(self, group: Group, origin: Origin) -> dict[str, Any]:
         """Return the members of `group` that hold no changed file. A digest covers the content of those."""
         if len(group.variables) == 1:
             return {}
         with use_value(checks_file_states, False):
-            values = self._decode_group(group)
+            values = self._decode_group(group, origin)
         digests = hash_live_values(values, self._namespace)
         return {
             name: value for name, value in values.items() if digests[name] == group.variables[name].digest
@@ -131,9 +138,9 @@ class CheckpointMapping(Mapping[str, Any]):
     def _load_group(self, binding: Binding) -> None:
         if binding not in self._loaded_bindings and binding.group.content:
             try:
-                values = self._decode_group(binding.group)
+                values = self._decode_group(binding.group, binding.origin)
             except SerializationError as error:
-                if not (values := self._decode_intact_members(binding.group)):
+                if not (values := self._decode_intact_members(binding.group, binding.origin)):
                     raise
                 self._errors |= dict.fromkeys(set(self._state.list_members(binding)) - values.keys(), error)
             members = {name: values[name] for name in self._state.list_members(binding) if name in values}

@@ -23,6 +23,7 @@ from dask.delayed import Delayed
 from dask.highlevelgraph import HighLevelGraph
 
 from recell.client.dask.client_watches import gather_checked, get_checked_result, watch_futures
+from recell.client.dask.function_reads import TaskReads
 from recell.client.dask.internals import optimize_collection
 from recell.client.dask.layers.segments import DeferredLayer
 from recell.client.dask.unbound_reads import (
@@ -30,6 +31,7 @@ from recell.client.dask.unbound_reads import (
     check_graph,
     find_readable_path,
     find_unread_files,
+    list_segment_objects,
     list_unbound_collections,
     segment_watches,
 )
@@ -56,7 +58,9 @@ def bind_collections(objects: Iterable[Any], inputs: LoadedInputs) -> None:
     bound_inputs: list[_Inputs] = []
     if collections := list_unbound_collections(objects):
         unread_files = find_unread_files(collections, inputs)
-        bound_inputs = [inputs, unread_files] if unread_files.list_files() else [inputs]
+        has_checks = unread_files.list_files() or unread_files.function_texts is not None
+        bound_inputs = [inputs, unread_files] if has_checks else [inputs]
+        inputs.add_function_texts(unread_files.function_texts)
     paths = [path for item in bound_inputs for path in item.list_changed_files()]
     with use_value(_is_checking, True):
         for collection in collections:
@@ -167,6 +171,11 @@ def _watch_inputs(sources: list[Any]) -> tuple[Callable[[], bool], Callable[[], 
         if segment in segment_watches and isinstance(segment.binding, LoadedInputs):
             segment_watches[segment] = FileWatch(segment.binding.list_files())
     layer_watches = {segment: segment_watches[segment] for segment in segments if segment in segment_watches}
+    layer_inputs = {item.binding for item in segments if isinstance(item.binding, LoadedInputs)}
+    task_reads = TaskReads() if watches or layer_inputs else None
+
+    def list_graph_objects() -> list[Any]:
+        return [*sources, *(item for segment in segments for item in list_segment_objects(segment))]
 
     def has_inputs() -> bool:
         for segment in filter(segment_watches.__contains__, segments):  # Loading a layer may have added one.
@@ -181,6 +190,13 @@ def _watch_inputs(sources: list[Any]) -> tuple[Callable[[], bool], Callable[[], 
         for segment, watch in layer_watches.items():
             if path := find_readable_path(segment, watch.list_written_files()):
                 raise InputChangedError(path)
+        # The inputs of a checkpoint know more contents than the subset that one of its values names.
+        all_inputs = {*watches, *layer_inputs}
+        checkpoints = [item for item in all_inputs if isinstance(item, LoadedInputs)]
+        if task_reads and (
+            path := task_reads.find_changed_file(checkpoints or all_inputs, list_graph_objects)
+        ):
+            raise InputChangedError(path)
 
     return has_inputs, check_inputs
 

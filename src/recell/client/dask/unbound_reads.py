@@ -5,8 +5,6 @@ or a user function does not, and nothing shows which files it will open. It may 
 other files that the checkpoint's Dask cells read are as recorded.
 """
 
-import functools
-import gc
 import os
 import weakref
 from collections.abc import Callable, Iterable, Iterator
@@ -22,6 +20,7 @@ from recell.client.dask.array_functions import is_numeric_constant
 from recell.client.dask.graph.array_files import locate_container
 from recell.client.dask.graph.costs import Kind, estimate_profile, get_defining_package, is_opaque_function
 from recell.client.dask.graph.translation import list_graph_constants
+from recell.client.dask.graph_data import is_user_function, list_graph_data, select_texts
 from recell.client.dask.layers.packed_layer import load_object
 from recell.client.dask.layers.segments import LayerRecord, SavedLayer, Segment
 from recell.client.pickled_inputs import PickledInputs
@@ -60,25 +59,14 @@ def list_unbound_collections(objects: Iterable[Any]) -> list[Any]:
     ]
 
 
-def find_unread_files(collections: list[Any], inputs: LoadedInputs) -> PickledInputs:
-    """Return the unread files that the loaded `collections` name. Dask's text readers hold an `OpenFile`."""
-    visited: dict[int, Any] = {}
-    level = collections
-    while level:
-        new = {id(item): item for item in level if id(item) not in visited and _is_graph_data(item)}
-        visited |= new
-        level = gc.get_referents(*new.values())
-    files = (item for item in visited.values() if issubclass(type(item), OpenFile))
+def find_unread_files(values: Iterable[Any], inputs: LoadedInputs) -> PickledInputs:
+    """Return the unread files that the loaded `values` name. Dask's text readers hold an `OpenFile`."""
+    objects = list_graph_data(values)
+    files, texts = (item for item in objects if issubclass(type(item), OpenFile)), select_texts(objects)
     return inputs.select_unread_files(
         [item.path for item in files if isinstance(item.fs, LocalFileSystem) and "r" in item.mode],
-        (item for item in visited.values() if type(item) is str),
-    )
-
-
-def _is_graph_data(value: object) -> bool:
-    """Definitions and the objects of other packages may lead to the whole heap."""
-    return (cls := type(value)) in (dict, functools.partial, list, str, tuple) or (
-        get_defining_package(cls) in ("dask", "fsspec", "toolz") and not issubclass(cls, type)
+        texts,
+        frozenset(texts) if any(map(is_user_function, objects)) else None,
     )
 
 
@@ -115,7 +103,9 @@ def check_layer(layer: SavedLayer, changed_paths: dict[Segment, str]) -> None:
         if (path := changed_paths.get(segment)) is None:  # Another thread may clear `changed_paths`.
             if segment not in segment_watches:
                 segment_watches[segment] = FileWatch(inputs.list_files())
-            paths = inputs.list_changed_files()
+            unread_files = find_unread_files(list_segment_objects(segment), inputs)
+            inputs.add_function_texts(unread_files.function_texts)
+            paths = inputs.list_changed_files() + unread_files.list_changed_files()
             path = changed_paths[segment] = find_readable_path(segment, paths)
         if path:
             raise InputChangedError(path)
@@ -123,10 +113,14 @@ def check_layer(layer: SavedLayer, changed_paths: dict[Segment, str]) -> None:
 
 def find_readable_path(segment: Segment, paths: list[str]) -> str:
     """Return the first of the changed `paths` that the tasks of `segment` may read unchecked, or ""."""
+    objects = list_segment_objects(segment) if paths else []
+    return "" if all(map(is_numeric_constant, objects)) else _find_unbound_path(paths, objects)
+
+
+def list_segment_objects(segment: Segment) -> list[Any]:
     members = (*segment.ancestors, segment)
     pairs = ((member, record) for member in members for record in member.index.all_records.values())
-    objects = [item for pair in pairs for item in _iterate_objects(*pair)] if paths else []
-    return "" if all(map(is_numeric_constant, objects)) else _find_unbound_path(paths, objects)
+    return [item for pair in pairs for item in _iterate_objects(*pair)]
 
 
 def guard_tasks(layer: SavedLayer, tasks: Any, changed_paths: dict[Segment, str]) -> Any:

@@ -2,6 +2,7 @@
 
 import threading
 import time
+import weakref
 from typing import TYPE_CHECKING, NamedTuple
 
 from recell.client.session import find_session
@@ -10,7 +11,7 @@ from recell.notebook.report import format_duration
 from recell.tracing.files.activity import describe_file_activity
 
 if TYPE_CHECKING:
-    from recell.client.task_log import TaskLog
+    from recell.client.task_log import TaskCounts, TaskLog
 
 BAR_WIDTH = 20
 # Seconds between progress lines on a terminal, and elsewhere.
@@ -18,6 +19,11 @@ REFRESH_INTERVAL = 0.1
 LOG_INTERVAL = 30.0
 # Elsewhere, a line comes this many seconds after an outage begins or ends, or a cell starts to check inputs.
 ACTIVITY_LOG_DELAY = 2.0
+# The seconds for which tasks must have run before their rate predicts the end.
+MIN_ESTIMATE_DURATION = 5.0
+
+# The seconds from the start of a cell until one of its tasks was seen running.
+_first_task_times: "weakref.WeakKeyDictionary[TaskLog, float]" = weakref.WeakKeyDictionary()
 
 
 class _Phase(NamedTuple):
@@ -88,4 +94,17 @@ def _describe_tasks(tasks: "TaskLog", elapsed: float) -> str:
     return (
         f"{bar} {counts.submitted - finished_count:,} tasks left, {counts.running:,} running, "
         f"{counts.reused:,} reused, {counts.executed:,} executed{failures}, {format_duration(elapsed)}"
+        + _describe_estimate(tasks, counts, elapsed)
     )
+
+
+def _describe_estimate(tasks: "TaskLog", counts: "TaskCounts", elapsed: float) -> str:
+    """Extrapolate the rate of the executed tasks. Reused ones, and the cell's earlier work, do not count."""
+    finished_count = counts.executed + counts.failed
+    remaining_count = counts.submitted - finished_count - counts.reused
+    if not (counts.running or finished_count):
+        return ""
+    duration = elapsed - _first_task_times.setdefault(tasks, elapsed)
+    if duration < MIN_ESTIMATE_DURATION or not (finished_count and remaining_count):
+        return ""
+    return f", about {format_duration(remaining_count * duration / finished_count)} left"

@@ -4,7 +4,7 @@ import bisect
 import itertools
 import operator
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from typing import Any, cast, overload
+from typing import Any, Literal, TypeAlias, cast, get_args, overload
 
 import msgspec
 
@@ -34,6 +34,8 @@ FETCH_BLOCK_LENGTH = 1024
 PUT_NAME = "recell.put"
 TIMEOUT_REASON = "stopped waiting for a task after a timeout"
 
+ErrorPolicy: TypeAlias = Literal["raise", "return"]
+
 
 class Ref:
     """The result of one task, or a value saved with `recell.put`."""
@@ -45,9 +47,14 @@ class Ref:
         self.column = column
         self.index = index
 
-    def result(self, timeout: float | None = None) -> Any:
-        """Block until the result is saved, then return its value or raise the task's exception."""
+    def result(self, timeout: float | None = None, *, errors: ErrorPolicy = "raise") -> Any:
+        """Block until the result is saved, then return its value or raise the task's exception.
+
+        With `errors="return"`, that exception is returned.
+        """
         refs = RefList([self])
+        if errors != "raise":
+            return refs.result(timeout, errors=errors)[0]
         _require_done(refs, timeout)
         record_read(self.column, self.index)
         frames = self.column.prefetched_frames.pop(self.index, None)
@@ -116,10 +123,18 @@ class RefList(Sequence[Ref]):
     def from_contents(cls, contents: Sequence[Content]) -> "RefList":
         return cls.from_column(ResultColumn("", contents))
 
-    def result(self, timeout: float | None = None) -> list[Any]:
-        """Return the values in order, or raise the exception of the first task in the list that fails."""
-        if timeout is not None:
+    def result(self, timeout: float | None = None, *, errors: ErrorPolicy = "raise") -> list[Any]:
+        """Return the values in order, or raise the exception of the first task in the list that fails.
+
+        With `errors="return"`, the exception of each failed task takes its place among the values.
+        """
+        if errors not in get_args(ErrorPolicy):
+            raise ValueError(f"errors must be 'raise' or 'return', not {errors!r}")
+        if timeout is not None or errors == "return":
             _require_done(self, timeout)
+        if errors == "return" and any(column.errors for column, _ in self.segments):
+            values = iter(RefList(ref for ref in self if not _has_task_failed(ref)).result())
+            return [_create_exception(ref) if _has_task_failed(ref) else next(values) for ref in self]
         record_poll(self.segments, is_done=True)
         with bind_inputs(self.segments[0][0].binding if self.segments else None):
             return fetch_values(self._iterate_blocks())
@@ -222,6 +237,17 @@ class RefList(Sequence[Ref]):
 def is_finished(ref: Ref) -> bool:
     """As `ref.done()`, for a caller whose outcome does not depend on the answer."""
     return ref.column.wait(range(ref.index, ref.index + 1), 0)
+
+
+def _has_task_failed(ref: Ref) -> bool:
+    """A cancellation or an error of the cluster is no outcome of the task."""
+    return isinstance(ref.column.errors.get(ref.index), DeferredFailure | TaskError)
+
+
+def _create_exception(ref: Ref) -> BaseException:
+    mark_volatile(f"received the failure of a {ref.column.name} task")
+    error = ref.column.errors[ref.index]
+    return error.create_exception(get_process_store()) if isinstance(error, DeferredFailure) else error
 
 
 def restore_ref(content: Content, links: Links) -> Ref:

@@ -56,3 +56,4 @@ against the snapshot's modules.
 `importlib.metadata.packages_distributions()` reads the metadata of every package, and an unchanged notebook only needs
 versions. They come from the names of the `.dist-info` directories, and `RECORD` files are read only when work executes.
 Extras are not followed: pandas lists pytest as one, so installing it would have invalidated every result.
+The versions have since [left the fingerprint](package-use.md).

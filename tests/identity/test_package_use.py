@@ -10,7 +10,7 @@ import pytest
 from tests.support.notebooks import Project
 from tests.support.serialization import install_library, override_version, run_script
 
-UNRELATED_DISTRIBUTIONS = ("certifi", "click", "packaging", "PyYAML", "tzdata")
+UNRELATED_DISTRIBUTIONS = ("certifi", "charset_normalizer", "click", "packaging", "PyYAML", "tzdata")
 # Prints each function of an incidental package that an audited one calls for a typical analysis.
 CALL_AUDIT = """
 import sys

@@ -97,6 +97,13 @@ def test_different_results_are_accepted_only_by_force_and_can_be_revoked(project
     project.check(executed=[1, 2, 3])
 
 
+def test_item_that_varies_must_be_named(project, install_model):
+    project.run([CELLS[0], "import time\nstart = time.time()\nprint(model.scale(1))"])
+    install_model("1.1")
+    assert "cannot be compared: start" in accept_environment(project, exit_code=1).stderr
+    assert "equal, apart from start" in accept_environment(project, "--accept", "start").stdout
+
+
 def test_decision_finds_results_behind_an_interrupted_rerun_and_a_colleagues(project, install_model):
     colleague = project.copy_for_colleague()
     install_model("1.1")
@@ -154,7 +161,7 @@ def test_running_kernel_follows_the_decision(project, install_model):
     [
         (["model"], "'model' is a package, and NAME is a notebook"),
         (["absent.ipynb"], "There is no notebook file absent.ipynb"),
-        (["analysis.ipynb", "--no-verify", "--force"], "takes neither --sample nor --force"),
+        (["analysis.ipynb", "--no-verify", "--force"], "takes none of --sample, --accept and --force"),
     ],
 )
 def test_bad_arguments_are_named(tmp_path, install_model, cluster, arguments, message):

@@ -14,6 +14,8 @@ _AUDITED_IMPORTERS = AUDITED_PACKAGES | {"fiona", "rasterio"}
 _INCIDENTAL_IMPORTERS = {
     # It locates the CA bundle, which only decides whether a connection is refused.
     "certifi": _AUDITED_IMPORTERS,
+    # numpy.f2py, which scipy imports with all of numpy, detects the encoding of Fortran sources with it.
+    "charset_normalizer": frozenset({"numpy"}),
     # It defines their command-line programs.
     "click": _AUDITED_IMPORTERS,
     # It finds plugins and versions, which are inputs themselves.

@@ -45,6 +45,13 @@ from recell.notebook.verification.report import Verification
     help="The fraction of each function's tasks to execute. Default: 0.01, but at least 20 tasks.",
 )
 @click.option(
+    "--accept",
+    "varying_patterns",
+    multiple=True,
+    metavar="NAME",
+    help="A variable, file, figure or task that is expected to vary, or a glob pattern. Can be repeated.",
+)
+@click.option(
     "--force", is_flag=True, help="Accept even if the results differ. The record says that they do."
 )
 @click.option("--no-verify", is_flag=True, help="Accept without executing anything, as without the inputs.")
@@ -58,6 +65,7 @@ def command(
     package_names: tuple[str, ...],
     revision: str | None,
     sample: float | None,
+    varying_patterns: tuple[str, ...],
     force: bool,
     no_verify: bool,
     revoke: bool,
@@ -67,12 +75,13 @@ def command(
     Executes every cell and a sample of the tasks again, and records the decision if the results are equal.
     It applies only to your own runs of NAME, and changed inputs and code still rerun work.
     """
-    if revoke and (package_names or revision or no_verify or force or sample is not None):
+    has_verification_options = force or sample is not None or bool(varying_patterns)
+    if revoke and (package_names or revision or no_verify or has_verification_options):
+        raise InvalidInputError("--revoke takes no other option than --name")
+    if no_verify and has_verification_options:
         raise InvalidInputError(
-            "--revoke takes none of --package, --checkpoint, --sample, --force, --no-verify"
+            "--no-verify executes nothing, so it takes none of --sample, --accept and --force"
         )
-    if no_verify and (force or sample is not None):
-        raise InvalidInputError("--no-verify executes nothing, so it takes neither --sample nor --force")
     is_file = os.path.isfile(notebook) or notebook.endswith(".ipynb")
     session, name = _start_session(notebook, name, is_file, has_revision=revision is not None)
     session.store.run(session.catalog.check_writable(name))
@@ -90,9 +99,11 @@ def command(
         _print_notice(
             f"Verifying {checkpoint.revision} with {', '.join(item.description for item in changes)}"
         )
-        verification = acceptance.verify_changes(session, checkpoint, changes, sample, _print_notice)
+        verification = acceptance.verify_changes(
+            session, checkpoint, changes, sample, varying_patterns, _print_notice
+        )
         _check_verification(verification, force)
-        evidence = acceptance.describe_evidence(verification)
+        evidence = acceptance.describe_evidence(verification, varying_patterns)
     click.echo(
         f"{name}: {acceptance.commit_decision(session, checkpoint, name, changes, evidence).describe()}"
     )
@@ -134,13 +145,15 @@ def _check_directory(checkpoint: StoredCheckpoint) -> None:
 def _check_verification(verification: Verification, force: bool) -> None:
     if difference := verification.first_difference:
         problem = f"{difference.describe()}. The cause is a package, or a changed input or local module"
+        remedy = "To keep the saved results anyway, pass --force"
     elif verification.inconclusive:
-        names = join_phrases(list(dict.fromkeys(item.name for item in verification.inconclusive)))
-        problem = f"these vary between executions, and cannot be compared: {names}"
+        names = list(dict.fromkeys(item.name for item in verification.inconclusive))
+        problem = f"these vary between executions, and cannot be compared: {join_phrases(names)}"
+        remedy = "Pass --accept NAME for each that is expected to vary, such as a timer"
     else:
         return
     if not force:
-        raise RecellError(f"Nothing was accepted: {problem}. To keep the saved results anyway, pass --force")
+        raise RecellError(f"Nothing was accepted: {problem}. {remedy}")
     _print_notice(f"Accepting despite this: {problem}")
 
 

@@ -46,21 +46,24 @@ def verify_changes(
     checkpoint: StoredCheckpoint,
     changes: Sequence[AcceptedChange],
     sample_fraction: float | None,
+    varying_patterns: Sequence[str],
     on_notice: Callable[[str], None],
 ) -> Verification:
     """Execute the checkpoint's own cells, so that edits of the notebook since do not matter."""
     sources = [source for source, _ in checkpoint.list_notebook_cells()]
     request = Request(session.directory, checkpoint.revision, sources, sample_fraction)
-    return verify_checkpoint(checkpoint, replace(request, accepted_changes=tuple(changes)), (), on_notice)
+    request = replace(request, accepted_changes=tuple(changes))
+    return verify_checkpoint(checkpoint, request, varying_patterns, on_notice)
 
 
-def describe_evidence(verification: Verification) -> str:
+def describe_evidence(verification: Verification, varying_patterns: Sequence[str]) -> str:
     executed_count = sum(cell.executed_task_count for cell in verification.cells)
     task_count = sum(cell.task_count for cell in verification.cells)
+    exceptions = f", apart from {', '.join(varying_patterns)}" if varying_patterns else ""
     outcome = {"verified": "equal", "stale": "NOT equal", "inconclusive": "not all reproducible"}
     return (
         f"executed {len(verification.cells)} cells and {executed_count} of {task_count} tasks again: "
-        f"{outcome[verification.outcome]}"
+        f"{outcome[verification.outcome]}{exceptions}"
     )
 
 

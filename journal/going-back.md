@@ -108,7 +108,11 @@ finds a file that was read through a link. A file that is newer than the log is 
 A task finds the log by its notebook's directory, because an id in the view would give each run new task groups.
 
 The costs were not timed: one store request for the restored cells, one write per input of a cell or per task with inputs, a second listing of a large
-removed tree, and the copy itself. A worker that does not share `RECELL_HOME` makes no copy for a task without staging.
+removed tree, and the copy itself.
+
+A task without staging on a worker that does not share `RECELL_HOME` cannot read the log. It keeps every file that it replaces, in a hidden directory on the notebook's
+file system that the view names. Beyond 64 MB it keeps only what it has read itself, since the old outputs of a large map would double the disk usage.
+Moving every run's log to that file system was rejected by reasoning: it adds a directory to ordinary runs, for the sake of a rare one.
 
 ## The remaining undoing
 

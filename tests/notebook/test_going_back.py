@@ -219,7 +219,6 @@ def test_run_keeps_no_large_file_that_going_back_cannot_need(project, large_inpu
     assert project.run([*cells, source, LIST_KEPT_FILES]).texts[-1] == "a\n"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the task cannot read the run's log")
 def test_stopped_run_keeps_an_input_of_an_unstaged_task_without_the_home_directory(project):
     """The log is out of reach while the task runs, as on a worker that does not mount RECELL_HOME."""
     project.environment["RECELL_HOME"] = str(project.root / "own-home")
@@ -230,6 +229,10 @@ run_task(lambda: os.symlink('a', 'link') or Path('data/a').write_text('new'))
 os.rename(runs + '.hidden', runs)"""
     stderr = run_after_unrepeatable_cell(project, [source, CONSUMER], exit_code=1).process.stderr
     assert "replaced or removed is in" in stderr and read_kept_inputs(project, stderr) == {"a": "1"}
+    shutil.rmtree(root := Path(re.search(r"replaced or removed is in (\S+),", stderr)[1]))
+    pattern = f".recell-partial-inputs-*/files{project.directory}"
+    project.run([IMPORTS, SETUP, source.replace("'link'", "'other-link'")])
+    assert not list(root.parent.glob(pattern))
 
 
 def test_stopped_run_leaves_a_database_with_its_backup(project):

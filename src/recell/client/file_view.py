@@ -27,6 +27,7 @@ from recell.tracing.options.configuration import latest_configuration
 from recell.tracing.options.error_modes import capture_error_modes
 from recell.tracing.options.tasks import capture_options
 from recell.tracing.outputs.accounts import capture_account
+from recell.tracing.outputs.input_backups import InputBackups
 from recell.tracing.scope import state, suspend_tracing
 from recell.tracing.view import capture_view
 
@@ -65,6 +66,7 @@ class FileView:
                 modes,
                 dict(latest_configuration),
                 state.url_context,
+                backups := InputBackups.current,
             )
         cached_view, cached_sources = self._cached_view
         if sources == cached_sources:
@@ -72,6 +74,8 @@ class FileView:
         view = replace(
             capture_view(self.directory), options=options, error_modes=modes, namespace=self.namespace
         )
+        if backups:
+            view = replace(view, kept_files_directory=backups.shared_directory)
         if self.acceptance:
             view = replace(view, accepted_changes=self.acceptance.changes)
         if context:

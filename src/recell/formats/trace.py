@@ -87,6 +87,7 @@ class View(msgspec.Struct, frozen=True):
     with whether it is a directory.
     `configuration` has, by package, the JSON form of its configuration files. `options` are relative to it.
     `abandoned_files` are those that the tasks of ended runs in other directories may still write to.
+    `kept_files_directory` is where a task that cannot read the log of its run keeps what it replaces.
     `accepted_changes` count as no change when saved work is checked. New work observes the installed states.
     """
 
@@ -108,6 +109,7 @@ class View(msgspec.Struct, frozen=True):
     abandoned_files: list[AbandonedFile] = []
     accepted_changes: tuple[AcceptedChange, ...] = ()
     url_context: UrlContext = msgspec.field(default_factory=UrlContext)
+    kept_files_directory: str = ""
 
 
 class ObservationKind(enum.IntEnum):

@@ -4,17 +4,20 @@ import contextlib
 import fcntl
 import os
 import shutil
+import stat
 import tempfile
 
 import msgspec
 
 from recell.cluster.embedded import get_home_directory
 from recell.formats.content import get_size
+from recell.formats.digest import hash_parts
 from recell.formats.errors import ContentMissingError
 from recell.formats.trace import EffectKind, View
 from recell.notebook.cell_index import SavedCell
 from recell.notebook.cell_sequence import CellSequence, Step
 from recell.notebook.records import CellRecord, Group
+from recell.tracing.files.states import TEMPORARY_PREFIX, get_status
 from recell.tracing.outputs.input_backups import (
     LOG_NAME,
     VIEW_NAME,
@@ -24,6 +27,7 @@ from recell.tracing.outputs.input_backups import (
 from recell.tracing.outputs.kept_files import (
     COPIES_NAME,
     OUTPUTS_NAME,
+    find_writable_ancestor,
     list_linked_trees,
     remove_run_directory,
 )
@@ -62,6 +66,12 @@ class RewrittenInputs:
         destinations = {f"{backups.directory}/{COPIES_NAME}": str(self._home / "backups" / name)}
         for tree in list_linked_trees(backups.directory):
             destinations[tree] = os.path.join(os.path.dirname(tree), f"recell-{name}")
+        if _is_own_directory(shared := backups.shared_directory):
+            destinations[f"{shared}/{COPIES_NAME}"] = os.path.join(
+                os.path.dirname(shared), f"recell-{name}-tasks"
+            )
+            for tree in list_linked_trees(shared):
+                destinations[tree] = os.path.join(os.path.dirname(tree), f"recell-{name}-tasks")
         for source in filter(os.path.isdir, destinations):
             os.makedirs(os.path.dirname(directory := destinations[source]), 0o700, exist_ok=True)
             os.chmod(shutil.move(source, directory), 0o700)
@@ -75,6 +85,7 @@ class RewrittenInputs:
             InputBackups.current = None
             backups.log.close()
             remove_run_directory(backups.directory)
+            _remove_unused_copies(backups.shared_directory, os.path.dirname(backups.directory))
 
     def _write_outputs(self, directory: str) -> None:
         """The store has the outputs of the restored cells, so large ones are not kept."""
@@ -93,15 +104,33 @@ class RewrittenInputs:
                 if os.fstat(log.fileno()).st_size:  # A run locks its log before it writes to it.
                     fcntl.flock(log, fcntl.LOCK_EX | fcntl.LOCK_NB)
                     remove_run_directory(f"{parent}/{name}")
+        # Tasks share the notebook's file system. The path is constant, so that runs share task groups.
+        ancestor = find_writable_ancestor(f"{view.directory}/{VIEW_NAME}", os.stat(view.directory).st_dev)
+        digest = hash_parts(os.fsencode(parent), b"%d" % os.geteuid())
+        shared_directory = os.path.join(ancestor, f"{TEMPORARY_PREFIX}inputs-{digest[:8].hex()}")
+        _remove_unused_copies(shared_directory, parent)
         directory = tempfile.mkdtemp(dir=parent)
         roots = View(view.directory, "", view.roots, environ={"HOME": view.environ.get("HOME", "/")})
         with open(f"{directory}/{VIEW_NAME}", "wb") as file:
             file.write(msgspec.msgpack.encode(roots))
         backups = InputBackups(directory)
+        backups.shared_directory = shared_directory
         with contextlib.suppress(OSError):
             fcntl.flock(backups.log, fcntl.LOCK_EX)
         backups.add_record(b"")
         return backups
+
+
+def _is_own_directory(path: str) -> bool:
+    status = get_status(path, follow_symlinks=False)
+    return status is not None and stat.S_ISDIR(status.st_mode) and status.st_uid == os.geteuid()
+
+
+def _remove_unused_copies(shared_directory: str, runs_directory: str) -> None:
+    """Concurrent runs in one directory have the same `shared_directory`."""
+    with contextlib.suppress(OSError):
+        if _is_own_directory(shared_directory) and not os.listdir(runs_directory):
+            remove_run_directory(shared_directory)
 
 
 def _may_be_replayed(record: CellRecord) -> bool:

@@ -46,13 +46,48 @@ def open_input_backups(directories: Iterable[str]) -> list["InputBackups"]:
     return backups
 
 
+class UnloggedBackups:
+    """Keeps every replaced file in `directory`, for a task on a worker that cannot read the run's log.
+
+    Most such files are earlier outputs, so a large one is kept only if the task itself has read it.
+    """
+
+    def __init__(self, directory: str) -> None:
+        self._directory = directory
+
+    def add_inputs(self, observations: Iterable[Observation]) -> None:
+        pass
+
+    def close_log(self) -> None:
+        pass
+
+    def save_file(
+        self, path: str, status: os.stat_result | None, change: Change, is_read: bool = False
+    ) -> None:
+        if status and stat.S_ISREG(status.st_mode):
+            with contextlib.suppress(OSError, ValueError):
+                with contextlib.suppress(FileExistsError):
+                    os.mkdir(self._directory, 0o700)
+                if os.lstat(self._directory).st_uid == os.geteuid():
+                    KeptFiles(self._directory).keep_file(path, "", status, change, is_required=is_read)
+
+    def save_tree(self, path: str) -> None:
+        from recell.tracing.outputs.trees import list_removals
+
+        for item in list_removals([path], ()):
+            self.save_file(item, get_status(item, follow_symlinks=False), Change.UNLINK)
+
+
 class InputBackups:
-    """One process's access to the run's `directory`. `current` is that of this process's own run."""
+    """One process's access to the run's `directory`. `current` is that of this process's own run.
+
+    Its `shared_directory` is that of the UnloggedBackups of its tasks.
+    """
 
     current: ClassVar["InputBackups | None"] = None
 
     def __init__(self, directory: str) -> None:
-        self.directory = directory
+        self.directory, self.shared_directory = directory, ""
         with open(f"{directory}/{VIEW_NAME}", "rb") as file:
             self._mapper = PathMapper(msgspec.msgpack.decode(file.read(), type=View))
             self._start_time_ns = os.fstat(file.fileno()).st_mtime_ns
@@ -71,6 +106,9 @@ class InputBackups:
             self._logged_inputs.update(files)
             with contextlib.suppress(UnicodeEncodeError):
                 self.add_record(encode_record(files).frames[0])
+
+    def close_log(self) -> None:
+        self.log.close()
 
     def add_record(self, frame: Buffer) -> None:
         """`frame` is an encoded list of observations."""

@@ -40,13 +40,17 @@ class KeptFiles:
     def __init__(self, directory: str) -> None:
         self._directory = directory
 
-    def keep_file(self, path: str, subject: str, status: os.stat_result, change: Change) -> None:
-        """Keep the regular file `path`, to which `change` is about to happen. Raises OSError."""
+    def keep_file(
+        self, path: str, subject: str, status: os.stat_result, change: Change, is_required: bool = False
+    ) -> None:
+        """Keep the regular file `path`, to which `change` is about to happen. Raises OSError.
+
+        If it `is_required`, only the free space limits its size.
+        """
         usage = get_status(usage_path := f"{self._directory}/{USAGE_NAME}")
         total_size = (usage.st_size if usage else 0) * BLOCK_SIZE + max(status.st_size, 1)
         if (is_large := total_size > MAX_PRECAUTIONARY_SIZE) and (
-            not os.path.exists(f"{self._directory}/{OUTPUTS_NAME}")
-            or (subject, status.st_size) in self._restored_outputs
+            not (is_required or self._may_need_file(subject, status.st_size))
             or total_size > shutil.disk_usage(path).free  # The run's own files must still fit.
         ):
             return
@@ -61,6 +65,10 @@ class KeptFiles:
             self._copy_file(path, root + path, status.st_size)
         with open(usage_path, "ab") as file:
             file.write(bytes(-(-status.st_size // BLOCK_SIZE) or 1))
+
+    def _may_need_file(self, subject: str, size: int) -> bool:
+        has_outputs = os.path.exists(f"{self._directory}/{OUTPUTS_NAME}")
+        return has_outputs and (subject, size) not in self._restored_outputs
 
     @cached_property
     def _restored_outputs(self) -> set[tuple[str, int]]:
@@ -85,11 +93,7 @@ class KeptFiles:
 
     def _create_tree(self, path: str, device: int) -> str:
         """Return a hidden directory in the highest writable ancestor of `path`, which no work can remove."""
-        parent = os.path.dirname(path)
-        for ancestor in Path(path).parents:
-            if ancestor.stat().st_dev != device:
-                break
-            parent = str(ancestor) if os.access(ancestor, os.W_OK) else parent
+        parent = find_writable_ancestor(path, device)
         name = hash_parts(os.fsencode(self._directory), os.fsencode(parent))[:8].hex()
         root = os.path.join(parent, f"{TEMPORARY_PREFIX}inputs-{name}")
         with contextlib.suppress(FileExistsError):
@@ -107,6 +111,16 @@ class KeptFiles:
                 os.rename(copy_file(path, partial_path), destination)
             except OSError:
                 os.unlink(partial_path)
+
+
+def find_writable_ancestor(path: str, device: int) -> str:
+    """Return the highest writable ancestor of `path` on `device`, or else its parent."""
+    parent = os.path.dirname(path)
+    for ancestor in Path(path).parents:
+        if ancestor.stat().st_dev != device:
+            break
+        parent = str(ancestor) if os.access(ancestor, os.W_OK) else parent
+    return parent
 
 
 def list_linked_trees(directory: str) -> list[str]:

@@ -110,6 +110,7 @@ class PathPolicy(msgspec.Struct, frozen=True):
     abandoned_files: tuple[AbandonedFile, ...] = ()
     home_directory: str = ""
     input_backup_directory: str = ""
+    kept_files_directory: str = ""
     concurrent_work: ConcurrentWork | None = None
 
     def is_tracked(self, path: str) -> bool:
@@ -205,6 +206,7 @@ def create_policy(view: View, internal_directories: Sequence[str]) -> PathPolicy
         abandoned_files=tuple(view.abandoned_files),
         home_directory=os.path.expanduser(view.environ.get("RECELL_HOME") or "~/.recell"),
         input_backup_directory=InputBackups.current.directory if InputBackups.current else "",
+        kept_files_directory=view.kept_files_directory,
         notebook_prefix=os.path.join(view.directory, ""),
         working_directory=view.working_directory,
         temporary_prefix=temporary_prefix,

@@ -6,6 +6,7 @@ import os
 import re
 import stat
 import time
+from collections.abc import Sequence
 from typing import Protocol
 
 from msgspec.structs import replace
@@ -29,7 +30,12 @@ from recell.tracing.outputs.accounts import UNREACHABLE_ROOT_NAME, AccountError,
 from recell.tracing.outputs.close_watch import CloseWatch
 from recell.tracing.outputs.destination_space import DestinationSpace
 from recell.tracing.outputs.hidden_entries import remove_hidden_entries
-from recell.tracing.outputs.input_backups import InputBackups, get_runs_directory, open_input_backups
+from recell.tracing.outputs.input_backups import (
+    InputBackups,
+    UnloggedBackups,
+    get_runs_directory,
+    open_input_backups,
+)
 from recell.tracing.outputs.kept_files import Change
 from recell.tracing.outputs.output_set import OutputSet
 from recell.tracing.outputs.overlay import Overlay
@@ -482,7 +488,7 @@ class Recorder:
         self.overlay.is_writing = False
         self._classify_updates()
         for backups in vars(self).pop("_input_backups", ()):
-            backups.log.close()
+            backups.close_log()
         log = self.log
         log.writes = [
             replace(write, mode=write.mode | WRITTEN_THROUGH)
@@ -530,14 +536,15 @@ class Recorder:
         return None if self.overlay.directory else CloseWatch()
 
     @cached_property
-    def _input_backups(self) -> list[InputBackups]:
+    def _input_backups(self) -> Sequence[InputBackups | UnloggedBackups]:
         """A task does not know its run, so it serves all that are unfinished in its notebook's directory."""
         if not self.gate:
             return open_input_backups(filter(None, [self.policy.input_backup_directory]))
         parent = get_runs_directory(self.policy.home_directory, self.policy.notebook_prefix)
         with contextlib.suppress(OSError):
-            return open_input_backups(f"{parent}/{name}" for name in os.listdir(parent))
-        return []
+            if backups := open_input_backups(f"{parent}/{name}" for name in os.listdir(parent)):
+                return backups
+        return list(map(UnloggedBackups, filter(None, [self.policy.kept_files_directory])))
 
     def _log_input(self, observation: Observation) -> None:
         for backups in self._input_backups:

@@ -41,17 +41,20 @@ A finalizer on that thread would flush a user's file to an invalid descriptor.
 | A helper process | Reasoned only. It would be a child of the user's process, and could not open staged files as its caller. |
 | **A collector callback that references all objects during a collection on that thread** | Chosen. It is installed only while such a thread exists. Signals are blocked there. |
 
-A thread lasts for one stream or one call of `hash_ranges`, so it always has its creator's seccomp filter and tracing mode.
+The first version (fe7f06d7) kept that listing in a list that the listing contained, so it outlived the collection. `tuple(generator)` on another thread then
+raised `SystemError`, because resizing a tuple needs its only reference. The listing now has no container, and a callback without bytecode drops it before any other thread runs.
 
-| Process with two threads (three alternating runs, shared machine) | Before | After |
-| --- | --- | --- |
-| `hash_ranges`, per file of 1 kB | 32–38 µs | 64–69 µs |
-| `hash_ranges`, 256 MB | 33–71 ms | 38–42 ms |
-| A stream, per file of 1 kB | 48–66 µs | 337–361 µs |
-| A stream of 256 MB | 108–119 ms | 183–192 ms |
+That version also started a thread for each stream. A cell that wrote 1,000 files took 3.2, 3.2 and 2.3 s against 2.0 to 2.2 s. A thread now serves its creator until it
+has been idle for 20 ms, and is dropped when the creator gets a seccomp filter or forks.
 
-A small stream first took 770 to 1,030 µs, with a round trip for each read. A file under 64 kB is now read and closed in one.
-A thread that outlived its stream would save its start, 170 µs, but could lack a filter that its creator installed later.
+| Three alternating runs, shared machine | Without the thread | A thread per stream | A reused thread |
+| --- | --- | --- | --- |
+| `hash_ranges`, per file of 1 kB | 29–41 µs | 64–69 µs | 73–81 µs |
+| `hash_ranges`, 256 MB | 36–39 ms | 38–42 ms | 33–41 ms |
+| A stream, per file of 1 kB | 45–60 µs | 337–361 µs | 66–73 µs |
+| A stream of 256 MB | 104–140 ms | 183–192 ms | 188–199 ms |
+
+A small stream first took 770 to 1,030 µs, with a round trip for each read. A file under 64 kB is now read and closed in one. A long stream still pays a copy and a round trip per read.
 
 Where the system gives no such thread (not Linux, both calls refused, or no thread can start), a descriptor is retained whenever the process has another
 one of that file. A lock can then still be lost if another thread opens the file and locks it between that scan and the close.

@@ -45,7 +45,9 @@ leaves the same trace as a killed one.
 | The request before a cell also returns the open files of other directories' abandoned writers | Chosen. They travel in the view. A truncation gets a new inode if possible, and other changes fail with the cause. |
 
 Two appends and SQLite's open are allowed, because a shared log or database is ordinary. A lock file that is opened with `w` fails instead of blocking.
-The request now reaches every worker that has any writer, so a paused one delays unrelated runs once, by up to 4 s. That fan-out was not timed.
+The request now reaches every worker that has any writer, so a paused one delays unrelated runs once, by up to 4 s. A one-cell run took 3.8 to 4.0 s beside such a worker, 0.8 s the next time, and 0.6 to 1.0 s
+beside a running writer (three runs, shared machine). A shorter timeout would miss the files of a slow worker. Letting the open of an empty, locked file pass would serve lock files,
+but an output whose data is still buffered looks the same.
 The marks stay for a cell that began before the kill.
 
 A task that reopens a file for each row has no descriptor to list. Before an append it compares the 256 bytes that ended the file at its last open, and

@@ -107,8 +107,22 @@ appended still encoded, and are decoded only if a search finds a replaced file's
 finds a file that was read through a link. A file that is newer than the log is the run's own intermediate, and is not copied.
 A task finds the log by its notebook's directory, because an id in the view would give each run new task groups.
 
-The costs were not timed: one store request for the restored cells, one write per input of a cell or per task with inputs, a second listing of a large
-removed tree, and the copy itself.
+**Independent testing.** Every run copied what it read and then removed or replaced to the home directory, at any size. `tracing/outputs/kept_files.py` now decides:
+
+- A removal or rename needs only a hard link. Beyond 64 MB, a truncated file also keeps its inode by a link, and the path gets a new one, unless it is locked or has other links.
+- Beyond 64 MB, a link to another file system goes into a hidden directory in the file's highest writable ancestor. One beside the file would go with its tree.
+- A link still holds the space until the run ends. So the total exceeds 64 MB only if a restored cell may be replayed, and then omits the restored cells' outputs.
+  A run that stops for a lost value therefore keeps no more than that.
+
+| Three alternating runs, shared machine, 3 workers | Nothing kept | Copies | Links |
+| --- | --- | --- | --- |
+| Removing 4 read files of 128 MB, the calls alone | 42–53 ms | 477–607 ms | 9–15 ms, and the space is freed at the end |
+| A map of 1,500 tasks that each write a file | 1.75–2.12 s | | 1.70–1.86 s |
+| The same map, replacing its files | 1.69–1.81 s | | 1.64–1.84 s |
+| A cell that writes 1,000 files | 1.39–1.58 s | | 1.50–1.63 s |
+| The heatwave edit, 4,000 files (four runs) | 4.01–4.51 s | | 3.92–4.79 s |
+
+The first column also has no [isolated threads](bugs/hashing-released-posix-locks.md). Three concurrent runs in one directory each kept their own input, and the next run removed what a killed one held.
 
 A task without staging on a worker that does not share `RECELL_HOME` cannot read the log. It keeps every file that it replaces, in a hidden directory on the notebook's
 file system that the view names. Beyond 64 MB it keeps only what it has read itself, since the old outputs of a large map would double the disk usage.

@@ -61,7 +61,24 @@ would otherwise separate colleagues.
 
 The first test stalled: the idle jobs of two earlier prologues held the CPUs of its SLURM. A user at a job limit likewise waits up to two minutes after an edit.
 
+## Learning the exports once
+
+A result whose libraries read no export does not depend on the prologue, so it was reused after an edit that started to export a variable which they read.
+Only a job knows the exports, but one job per prologue is enough. `scale` submits a task that returns the names which its job changed, and the store saves it like any other.
+Its argument is the id of the prologue without `conda activate` and login files, so colleagues share it. The state of a library observation lists those names that the library reads.
+A saved state that lacks one has changed. One that has more still holds, so a partner without the prologue loses nothing by this rule.
+
+| Option | Outcome |
+| --- | --- |
+| Learn the names in the background | Not built. The first run after the edit, which is the one that matters, would be stale. |
+| Make the names placeholders among the plain assignments | Not built. Every cell with tasks depends on all assignments, so an added `module load git` would execute them all. |
+| Submit the task in the cell's own log | Failed. A volatile cell with tasks gets a random library lineage, so the cheap cells below it executed in every run. |
+| A private log, and the wait excluded from the cell's cost | Chosen. |
+
+The price is one wait in the batch queue per prologue, also if nothing else would execute, and again after `gc` has removed the unused entry. Bundles lack it.
+A cell that uses such a library only in the kernel also executes once.
+
 ## What remains
 
-A result whose libraries read no export does not depend on the prologue. It is reused after an edit that starts to export a variable which they read.
-Closing that needs the third option, or a job before each lookup.
+A job inherits its submitter's variables, and the script sees only changes. An export that equals the first user's own value is therefore not learned. That user's results
+observe the value, but a colleague who lacks it can reuse a result from before the prologue. A report per shell environment would close that, and make every colleague wait for a job.

@@ -9,6 +9,7 @@ import msgspec
 import pytest
 
 from recell.client.dask.job_prologue import evaluate_assignments
+from recell.notebook.replay.lineage import MAX_CHEAP_DURATION
 from recell.server.batch.scaling import ScalingPolicy
 from recell.server.batch.schedulers import JobResources, Slurm
 from tests.support.cluster import RECELL_COMMAND, run_recell, wait_until
@@ -325,12 +326,41 @@ def test_only_a_prologue_of_plain_assignments_lets_other_workers_run_tasks(pendi
     assert project.run([build_cluster_cell(prologue), reader]).texts[1] == "default\n"
 
 
-@pytest.mark.xfail(strict=True, reason="A lookup cannot know which variables another prologue would export")
 def test_library_result_is_not_reused_under_a_prologue_that_adds_its_variable(job_project):
     job_project.write_file("site-packages/grids.py", "import os\nNAME = os.getenv('GRID')")
     reader = "import grids\nprint(client.submit(lambda: grids.NAME).result())"
     job_project.run([build_cluster_cell([]), reader])
     assert job_project.run([build_cluster_cell(["export GRID=$(echo fine)"]), reader]).texts[1] == "fine\n"
+
+
+def test_prologue_is_probed_once_and_keeps_the_results_that_read_no_export(job_project, tmp_path):
+    project = job_project
+    project.write_file("site-packages/grids.py", "import os\nNAME = os.getenv('GRID')")
+    project.write_file("site-packages/units.py", "import os\nNAME = os.getenv('UNITS')")
+    project.write_file("setup.sh", "export GRID=fine")
+    # A cheaper cell would execute again after any edit of the cell that uses the same libraries before it.
+    delay = f"import time\ntime.sleep({MAX_CHEAP_DURATION + 0.2})\n"
+    cells = [
+        delay + "import units\nprint(client.submit(lambda: COUNT('units') and units.NAME).result())",
+        delay + "import grids\nprint(grids.NAME)",
+        "print(client.submit(lambda: COUNT('grids') and grids.NAME).result())",
+    ]
+    project.run([build_cluster_cell([]), *cells])
+    cancel_jobs()
+    prologue = [f"source {project.directory}/setup.sh"]
+    result = project.run([build_cluster_cell(prologue), *cells])
+    assert (result.texts[3], result.counts) == ("fine\n", {"grids": 1}) and 2 not in result.executed
+    project.run_command("export", project.name, tmp_path / "bundle", "--allow-env", "RECELL_*")
+    # Without a working sbatch, neither another activation nor an unknown prologue loses the reuse.
+    project.write_file("bin/sbatch", f"#!{sys.executable}\nCOUNT('sbatch')\nraise SystemExit(1)").chmod(0o755)
+    project.environment["PATH"] = f"{project.directory / 'bin'}:{os.environ['PATH']}"
+    for other_prologue, is_probed in (
+        (["conda activate other", *prologue], False),
+        (["module load other"], True),
+    ):
+        result = project.run([build_cluster_cell(other_prologue), *cells[:2]])
+        assert result.executed == [1], result.process.stderr
+        assert (result.counts["sbatch"] > 0) == is_probed
 
 
 def test_pbs_cluster_of_a_notebook_keeps_its_resources(cluster, tmp_path):

@@ -60,7 +60,8 @@ class VariableDisclosure:
                 self.add_observations(unpack_observations(item))
             elif item.kind in VARIABLE_KINDS:
                 for name, digest in decode_variable_digests(item).items():
-                    self._add_digest(name, digest)
+                    if digest:  # A variable that a job computes has none.
+                        self._add_digest(name, digest)
             elif (
                 item.kind is ObservationKind.ENVIRONMENT_VARIABLE and item.state and item not in self._checked
             ):

@@ -18,6 +18,10 @@ from recell.tracing.scope import suspend_thread
 WORKERS_COMMAND = (sys.executable, "-P", "-m", "recell", "workers")
 
 
+class NoJobError(RecellError):
+    """No connected worker can run a task, and no job can be submitted for it."""
+
+
 class BatchWorkers:
     """The command ends when the request changes or this process exits. A closed cluster's jobs drain."""
 
@@ -41,7 +45,7 @@ class BatchWorkers:
         """Call this for tasks that no connected worker can run. The next submission restarts the command."""
         if self._failure:
             self._needs_restart = True
-            raise RecellError(self._failure)
+            raise NoJobError(self._failure)
 
     def _run_command(self, request: str, is_withdrawn: threading.Event) -> None:
         suspend_thread()

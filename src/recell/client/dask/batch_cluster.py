@@ -1,23 +1,31 @@
 """What `SLURMCluster()` and `PBSCluster()` of dask-jobqueue return in a recell kernel."""
 
+import contextlib
 import json
 import math
 import os
 import subprocess
+from collections.abc import Collection
 from typing import Any
 
 from dask.utils import parse_bytes
 
-from recell.client.batch_workers import WORKERS_COMMAND
+from recell.client.batch_workers import WORKERS_COMMAND, NoJobError
 from recell.client.dask.attached_cluster import AttachedCluster
 from recell.client.dask.job_options import JobOptions
 from recell.client.dask.job_prologue import (
     compute_prologue_id,
     evaluate_assignments,
+    exclude_login_commands,
     may_export_other_variables,
 )
+from recell.client.session import get_session
+from recell.client.task import Task
+from recell.execution.prologue_probe import list_prologue_exports
 from recell.formats.digest import compute_short_id
+from recell.formats.stopwatch import preparation_time
 from recell.tracing.environment.job_variables import (
+    COMPUTED_NAMES_VARIABLE,
     JOB_CLUSTER_OPTION,
     JOB_PROLOGUE_VARIABLE,
     PROLOGUE_VARIABLE,
@@ -93,7 +101,10 @@ class BatchCluster(AttachedCluster):
         request = os.environ[REQUEST_VARIABLE] = json.dumps(arguments) if job_count else ""
         # Later cells would depend on a value that may be a secret, through this cell's use of libraries.
         public_values.update(filter(None, [assignments.get("PATH")]))
-        values = encode_job_assignments(assignments) | {PROLOGUE_VARIABLE: prologue_id}
+        values = encode_job_assignments(assignments) | {
+            PROLOGUE_VARIABLE: prologue_id,
+            COMPUTED_NAMES_VARIABLE: "",
+        }
         for name, value in values.items():
             if job_count and value:
                 os.environ[name] = value
@@ -102,6 +113,25 @@ class BatchCluster(AttachedCluster):
         # A command may have a secret.
         if not any(item.startswith(("--setup=", "--teardown=")) for item in self._arguments):
             public_values.add(request)
+        if job_count and prologue_id:
+            self._learn_computed_names(assignments)
+
+    def _learn_computed_names(self, assignments: Collection[str]) -> None:
+        """Let lookups reject the results whose libraries lacked a variable that the prologue exports.
+
+        The names are a task's result, so only the first use of a prologue waits for a job. If no job can be
+        submitted, no task can get those variables either.
+        """
+        with suspend_tracing():
+            commands = exclude_login_commands(self._prologue)
+            if not may_export_other_variables(commands, assignments):
+                return
+            commands_id = compute_prologue_id(commands)
+        # Later cells would execute again if the wait or the task were in the running cell's record.
+        with preparation_time, get_session().submitter.record_tasks(), contextlib.suppress(NoJobError):
+            if names := " ".join(Task(list_prologue_exports).submit(commands_id).result()):
+                public_values.add(names)
+                os.environ[COMPUTED_NAMES_VARIABLE] = names
 
     def __repr__(self) -> str:
         return f"<{self._arguments[0].upper()}Cluster: attached to recell>"

@@ -19,6 +19,7 @@ _NAME = re.compile(r"[A-Za-z_]\w*(?==|$)")
 _REFERENCE = re.compile(r"\$\{?(\w+)")
 _EXECUTING_EXPANSION = re.compile(r"`|\$[(\[]|\$\{(?!\w+(\}|:?[-+]))")
 _SOURCED_FILE = re.compile(r"""(?:^|[\s;&|])(?:source|\.)[ \t]+("[^"]*"|'[^']*'|[^\s;&|]+)""")
+_ACTIVATION = re.compile(r"(conda|mamba|micromamba) +(de)?activate( +\S+)?")
 _OPERATOR_CHARACTERS = frozenset("();<>|&")
 
 
@@ -59,12 +60,27 @@ def evaluate_assignments(commands: Sequence[str]) -> dict[str, str | None]:
 
 def compute_prologue_id(commands: Sequence[str]) -> str:
     """Return an id of `commands` and of the files that they source, other than those of a login."""
-    paths = [
-        os.path.abspath(os.path.expanduser(os.path.expandvars(word.strip("'\""))))
-        for word in _SOURCED_FILE.findall("\n".join(commands))
-    ]
+    paths = map(_expand_path, _SOURCED_FILE.findall("\n".join(commands)))
     digests = [hash_file_content(path) for path in paths if os.path.isfile(path) and not _is_login_file(path)]
     return compute_short_id(repr([*commands, *digests]))
+
+
+def exclude_login_commands(commands: Sequence[str]) -> list[str]:
+    """Return `commands` without those that only activate an environment or source a file of the login."""
+
+    def is_login_command(command: str) -> bool:
+        match = _SOURCED_FILE.fullmatch(command)
+        return _is_login_file(_expand_path(match[1])) if match else bool(_ACTIVATION.fullmatch(command))
+
+    return [
+        item
+        for item in commands
+        if not all(map(is_login_command, re.split(r"\s*(?:&&|[;\n])\s*", item.strip())))
+    ]
+
+
+def _expand_path(word: str) -> str:
+    return os.path.abspath(os.path.expanduser(os.path.expandvars(word.strip("'\""))))
 
 
 def _is_login_file(path: str) -> bool:

@@ -55,12 +55,17 @@ def apply_job_exports(view: View) -> View:
     )
 
 
+def select_changed_names(view: View) -> frozenset[str]:
+    """Return the variables that are inputs, and that have other values in this job than in `view`."""
+    return frozenset(name for name in _input_names if _exports[name] != view.environ.get(name))
+
+
 def observe_job_exports(
     log: AccessLog | None, observations: Iterable[Observation], view: View
 ) -> tuple[list[Observation], list[VolatileReason]]:
     """Return the dependence on the prologue, and the volatile reasons, of a task with `observations`."""
     is_dependent, reasons = bool(log and _may_read_export(log, view)), []
-    changed_names = frozenset(name for name in _input_names if _exports[name] != view.environ.get(name))
+    changed_names = select_changed_names(view)
     for item in observations if changed_names and _has_run_prologue(view) else ():
         if item.kind is not ObservationKind.ENVIRONMENT_VARIABLE:
             is_dependent = is_dependent or _has_library_read(item, changed_names, view)

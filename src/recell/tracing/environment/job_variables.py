@@ -16,7 +16,15 @@ ASSIGNMENTS_VARIABLE = "RECELL_JOB_ASSIGNMENTS"
 SESSION_ASSIGNMENTS_VARIABLE = "RECELL_JOB_SESSION_ASSIGNMENTS"
 # In a client: the id of the prologue, if it may export variables that are not among those assignments.
 PROLOGUE_VARIABLE = "RECELL_JOB_PROLOGUE"
-CLIENT_VARIABLES = (REQUEST_VARIABLE, ASSIGNMENTS_VARIABLE, SESSION_ASSIGNMENTS_VARIABLE, PROLOGUE_VARIABLE)
+# In a client: the names of those other variables that libraries may read, separated by spaces.
+COMPUTED_NAMES_VARIABLE = "RECELL_JOB_COMPUTED_NAMES"
+CLIENT_VARIABLES = (
+    REQUEST_VARIABLE,
+    ASSIGNMENTS_VARIABLE,
+    SESSION_ASSIGNMENTS_VARIABLE,
+    PROLOGUE_VARIABLE,
+    COMPUTED_NAMES_VARIABLE,
+)
 # In a job: the id of its prologue, and the names of the variables that it changed, separated by whitespace.
 JOB_PROLOGUE_VARIABLE = "RECELL_JOB_PROLOGUE_ID"
 EXPORTS_VARIABLE = "RECELL_JOB_EXPORTS"

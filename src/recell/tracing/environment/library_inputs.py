@@ -14,6 +14,7 @@ from recell.formats.digest import hash_parts
 from recell.formats.trace import Observation, ObservationKind, View
 from recell.libraries.packages import is_audited
 from recell.tracing.environment.binaries import find_library, list_shared_libraries, select_variables
+from recell.tracing.environment.job_variables import COMPUTED_NAMES_VARIABLE
 from recell.tracing.environment.package_variables import NATIVE_VARIABLES, select_source_variables
 from recell.tracing.environment.programs import find_program
 from recell.tracing.environment.variables import select_library_variables
@@ -35,6 +36,8 @@ _BUILD_VARIABLE = re.compile(
 _GDAL_PACKAGES = ("rasterio", "fiona", "osgeo")
 
 VARIABLE_DIGEST_SIZE = 16
+# With this suffix and an empty digest, a state lists a variable whose value a job's prologue computes.
+_COMPUTED_SUFFIX = " (from job_script_prologue)"
 VARIABLE_KINDS = frozenset({ObservationKind.LIBRARY_VARIABLES, ObservationKind.BINARY_VARIABLES})
 LIBRARY_KINDS = VARIABLE_KINDS | {
     ObservationKind.CONFIGURATION,
@@ -51,6 +54,7 @@ class LibraryInputs:
 
     def __init__(self, view: View) -> None:
         self._view = view
+        self._computed_names = view.environ.get(COMPUTED_NAMES_VARIABLE, "").split()
 
     @cached_property
     def _variables(self) -> dict[str, str]:
@@ -59,7 +63,9 @@ class LibraryInputs:
     @cached_property
     def signature(self) -> bytes:
         """Identifies all the variables. An observation of VARIABLE_KINDS that has it still holds."""
-        return hash_parts(msgspec.msgpack.encode(sorted(self._variables.items())))[:16]
+        return hash_parts(msgspec.msgpack.encode([*sorted(self._variables.items()), *self._computed_names]))[
+            :16
+        ]
 
     def observe_subjects(self, subjects: Iterable[tuple[ObservationKind, str]]) -> list[Observation]:
         """Return the observations of `subjects`, with one for all of LIBRARY_VARIABLES."""
@@ -89,15 +95,20 @@ class LibraryInputs:
             plugins = environment.find_plugins(subject)
             return hash_parts(msgspec.msgpack.encode(plugins)) if plugins else b""
         names = sorted(self.select_read_variables(kind, subject, self._variables.keys()))
-        digests = (
-            hash_parts(f"{name}={self._variables[name]}".encode())[:VARIABLE_DIGEST_SIZE] for name in names
-        )
-        return msgspec.msgpack.encode(dict(zip(names, digests, strict=True)))
+        digests = {
+            name: hash_parts(f"{name}={self._variables[name]}".encode())[:VARIABLE_DIGEST_SIZE]
+            for name in names
+        }
+        if self._computed_names:
+            computed_names = self.select_read_variables(kind, subject, self._computed_names)
+            digests |= {name + _COMPUTED_SUFFIX: b"" for name in computed_names}
+        return msgspec.msgpack.encode(dict(sorted(digests.items())))
 
     def get_present_state(self, observation: Observation) -> bytes:
         """As `get_state`. A saved variable that the subject does not cover keeps its saved digest.
 
-        So does a saved state that the view accepts.
+        So does a saved state that the view accepts. A saved computed variable stays too, since a task that
+        read it depends on the prologue itself.
         """
         kind, subject = observation.kind, observation.subject
         state = self.get_state(kind, subject)
@@ -108,7 +119,7 @@ class LibraryInputs:
         if kind not in VARIABLE_KINDS or state == observation.state:
             return state
         digests = decode_variable_digests(observation)
-        for name in self.select_read_variables(kind, subject, digests.keys()):
+        for name in self.select_read_variables(kind, subject, list(filter(digests.get, digests))):
             del digests[name]
         digests |= msgspec.msgpack.decode(state, type=dict[str, bytes])
         return msgspec.msgpack.encode(dict(sorted(digests.items())))

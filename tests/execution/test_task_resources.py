@@ -2,11 +2,16 @@
 
 import itertools
 import json
+import os
+import subprocess
+import sys
 
 import pytest
 
 import recell
 from tests.execution.test_worker_resources import harness  # noqa: F401
+from tests.support.cluster import RECELL_COMMAND
+from tests.support.kernels import start_kernel
 from tests.support.notebooks import Project
 
 # ruff: noqa: F811
@@ -110,3 +115,48 @@ def test_nested_task_has_its_newest_resources(harness):
             print(parent.submit(cpu_count).result())
     """
     assert harness.run_script(source) == "2\n3"
+
+
+def test_embedded_cluster_has_named_resources_and_refuses_a_larger_task_at_once(tmp_path):
+    environment = {name: value for name, value in os.environ.items() if name != "RECELL_CLUSTER"}
+    environment |= {
+        "RECELL_HOME": str(tmp_path / "home"),
+        "RECELL_WORKERS": "2",
+        "RECELL_RESOURCES": "license=1",
+    }
+    (directory := tmp_path / "project").mkdir()
+    try:
+        with start_kernel(directory, environment) as kernel:
+            source = "import recell\nrecell.task(abs, cpus=2, resources={'license': 1}).submit(-1).result()"
+            assert kernel.execute_cell(source).text.strip() == "1"
+            source = "recell.task(abs, cpus=3).submit(-2).result()"
+            text = kernel.execute_cell(source, expected_status="error").reply["evalue"]
+    finally:
+        subprocess.run([*RECELL_COMMAND, "cluster", "down"], env=environment, check=True)
+    assert "needs cpus=3. The largest workers have cpus=2. RECELL_WORKERS" in text
+
+
+def test_task_that_the_kernel_kills_for_its_memory_is_retried_with_more(harness, capfd):
+    """The worker reads the kernel's count from a file, which the task raises before it kills itself."""
+    count_path = harness.directory / "signals" / "oom_kills"
+    count_path.write_text("0")
+    launcher = (
+        "from recell.execution.worker import process_tree\n"
+        f"process_tree.count_oom_kills = lambda: int(open({str(count_path)!r}).read())\n"
+        "from recell.cli.main import main; main()"
+    )
+    worker = subprocess.Popen([sys.executable, "-c", launcher, "node", "--slots=2"], env=harness.environment)
+    harness.stack.callback(worker.wait)
+    harness.stack.callback(worker.kill)
+    source = """
+        def die_once():
+            if open("signals/oom_kills").read() == "0":
+                with open("signals/oom_kills", "w") as file:
+                    file.write("1")
+                os.kill(os.getpid(), 9)
+            return "finished"
+
+        print(recell.task(die_once).submit().result())
+    """
+    assert harness.run_script(source) == "finished"
+    assert "die_once ran out of memory" in capfd.readouterr().err

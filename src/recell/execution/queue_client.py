@@ -285,9 +285,10 @@ class QueueClient:
         elapsed, reason = now - submission.blockage_time, update.blocked_reason
         if update.has_environment_mismatch and elapsed >= self._environment_timeout:
             self._fail_submission(submission, EnvironmentMismatchError(reason))
-        elif update.lacks_resources and (
-            elapsed >= self._environment_timeout or is_embedded_cluster(self._store.config)
-        ):
+        elif update.lacks_resources and is_embedded_cluster(self._store.config):
+            advice = "RECELL_WORKERS and RECELL_RESOURCES size the embedded cluster when it starts"
+            self._fail_submission(submission, InsufficientResourcesError(f"{reason}. {advice}"))
+        elif update.lacks_resources and elapsed >= self._environment_timeout:
             self._fail_submission(submission, InsufficientResourcesError(reason))
         elif update.lacks_resources or elapsed >= BLOCKAGE_NOTICE_DELAY:
             submission.notify_once(reason)

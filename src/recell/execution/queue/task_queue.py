@@ -450,6 +450,8 @@ class TaskQueue:
     def _report_blockage(self, lane: Lane) -> None:
         candidates = self._list_candidates(lane) if lane.group.resources else []
         lacks_resources = bool(candidates) and not any(item.has_resources(lane) for item in candidates)
+        if lane.group.job_cluster_id and not self._job_shapes.list_shapes(lane):
+            lacks_resources = False  # The notebook's `recell workers` has not reported yet.
         if lacks_resources:
             blockage = explain_lack_of_resources(lane, candidates), False
         elif candidates and lane.group.resources:

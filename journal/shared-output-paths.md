@@ -53,3 +53,28 @@ unread, so two `close` calls looked like the cell's own. In 9,000 races within 3
 
 The rest presumably have both writes before both `close` calls. A second watch on the file itself would separate those, but a new file does
 not exist when its `open` is intercepted. The cost of the added events was not measured by itself.
+
+## Writer locks
+
+[Counting opens](bugs/simultaneous-close.md) left one case: a new file whose two opens, two writes and two closes all merge. The promise check then failed `own-write` once more. Its history was not kept,
+so that this case caused it is an inference. Recent changes to truncation were the first suspect, but they keep only files that are older than the run, and this file is new.
+The client validates a shared task's result on arrival, which excludes that route too. Both were read, not run.
+
+Pairs of processes, each with its own `CloseWatch`, wrote one new file at the same clock tick: 4,500 races, on a shared machine, alternating.
+
+| Version | Losers that were not told |
+| --- | --- |
+| Events only | 59, 71 |
+| With writer locks | 0, 0 |
+
+| Option | Outcome |
+| --- | --- |
+| An extended attribute or a lock on the file | Not built: a new file does not exist when its `open` is intercepted, and a lock on it would disturb SQLite. |
+| Wait for the other writer | Not built: a file can be open for hours. |
+| Hold a lock until the cell ends | Not built: a long cell would make every later writer of its closed files volatile. |
+| A shared lock on one byte of the directory, from `open` until `close` | Chosen. It needs no file and no write permission, and ends with its process. |
+
+Each cell locks, and then tests for another holder, so the later one always sees the earlier. The earlier one tests again when it handles its `close`, which may be after the later one has finished.
+The later one therefore opens and closes the file once more before it unlocks. That open separates two close events, so the earlier cell sees either the lock or a close too many.
+
+It costs four `fcntl` calls for each written file, and one open for each directory. Other programs take no such lock, and a directory's locks are local to a machine, so the manual's limits for those remain.

@@ -15,6 +15,6 @@ file itself puts another event between any two opens or closes. The script then 
 **Not fixed.** A writer is missed if its open merges with the cell's too, which mainly affects a new file before its own watch exists, or if a
 third process keeps the file open. Nothing is detected without inotify, or from another machine while the file is open.
 
-**Test.** `tests/outputs/test_close_watch.py`. The case of a new file with both merges is an expected failure there.
+**Test.** `tests/outputs/test_close_watch.py`. Between two cells, both merges are now covered by [writer locks](../shared-output-paths.md#writer-locks).
 
 **Cost.** Two more system calls for each file that a cell writes, and two events for each read in its directory. Not measured.

@@ -2,7 +2,7 @@
 
 import pytest
 
-from recell.tracing.outputs.close_watch import CloseWatch
+from recell.tracing.outputs.close_watch import CloseWatch, _start_event_reader
 
 
 @pytest.mark.parametrize("is_overwritten", [False, True])
@@ -55,3 +55,36 @@ def test_reader_that_outlasts_the_writer_is_no_conflict(tmp_path, is_reader_clos
         overwritten_paths, versions = watch.close()
     assert not overwritten_paths
     assert list(versions) == [str(path)]
+
+
+def create_independent_watch():
+    """Return a watch with its own inotify instance, as in another process."""
+    _start_event_reader.cache_clear()
+    return CloseWatch()
+
+
+@pytest.mark.parametrize("delayed_index", [0, 1])
+def test_two_cells_see_each_other_although_all_their_events_merge(tmp_path, delayed_index):
+    path, watches = tmp_path / "shared.txt", [create_independent_watch() for _ in range(2)]
+    for watch in watches:
+        watch.add_open(str(path))
+    delayed_watch = watches.pop(delayed_index)
+    with delayed_watch._events:
+        with watches[0]._events, path.open("wb", buffering=0) as first, path.open("wb", buffering=0) as other:
+            first.write(b"first")
+            other.write(b"other")
+        assert watches[0].close()[0] == {str(path)}
+    assert delayed_watch.close()[0] == {str(path)}
+
+
+def test_cell_is_no_conflict_for_other_names_or_after_its_close(tmp_path):
+    earlier_watch, later_watch = create_independent_watch(), create_independent_watch()
+    for name in ("open.txt", "closed.txt", "removed.txt"):
+        earlier_watch.add_open(str(tmp_path / name))
+    (tmp_path / "closed.txt").write_text("first")
+    earlier_watch.add_removal(str(tmp_path / "removed.txt"))
+    for name in ("other.txt", "closed.txt", "removed.txt"):
+        later_watch.add_open(str(tmp_path / name))
+        (tmp_path / name).write_text("other")
+    assert later_watch.close()[0] == set()
+    assert earlier_watch.close()[0] == {str(tmp_path / "closed.txt")}

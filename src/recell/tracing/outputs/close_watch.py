@@ -10,14 +10,19 @@ inotify merges equal consecutive events that are still unread, so another proces
 cell's own. Opens are therefore counted too: if fewer closes are reported, and no process has the file open,
 two were merged. Events of writes, and a second watch on each open file, only separate the counted events.
 
-Without inotify no version is known, and nothing is detected. A process can be missed if both its `open` and
-its `close` merge with the cell's, and so can one on another machine until the `close` is handled.
+Both events can merge, so cells do not rely on them alone: each holds a lock (writer_locks.py) from before its
+`open` until its `close` is handled. The later of two cells sees the lock of the earlier one, and causes one
+more close event before it releases its own. The earlier one sees that lock or that event.
+
+Without inotify no version is known, and nothing is detected. Another program can be missed if both its `open`
+and its `close` merge with the cell's, and so can a process on another machine until the `close` is handled.
 """
 
 import contextlib
 import fcntl
 import functools
 import os
+import posix
 import select
 import signal
 import stat
@@ -31,6 +36,7 @@ from recell.formats.file_locks import open_preserving_locks
 from recell.formats.system_calls import check_result, libc
 from recell.tracing.files.status import fetch_status
 from recell.tracing.locations.paths import is_covered
+from recell.tracing.outputs.writer_locks import WriterLocks
 from recell.tracing.recording.access_log import AccessLog
 from recell.tracing.scope import suspend_thread, suspend_tracing
 
@@ -76,6 +82,8 @@ class CloseWatch:
         self._watches: dict[str, int] = {}
         self._directories: dict[int, str] = {}
         self._file_watches: dict[str, int] = {}
+        self._locks = WriterLocks()
+        self._contended_paths: set[str] = set()
         self._events = _start_event_reader(os.getpid())
         self._events.watch = self
 
@@ -89,11 +97,15 @@ class CloseWatch:
             version = self._check_file(path)
             file = self._files.setdefault(path, _File())
             file.open_count += 1
+            self._locks.acquire_lock(path)
+            if self._locks.has_other_writer(path):
+                self._contended_paths.add(path)
+                self._overwritten_paths.add(path)
             if version:
                 self._watch_file(path)
             file.inode, file.versions = version and version[0], set()
             for alias in self._links.pop(file.inode, set()) - {path}:
-                self._files.pop(alias, None)
+                self._forget_file(alias)
 
     def add_read(self, path: str) -> None:
         with self._events:
@@ -105,7 +117,7 @@ class CloseWatch:
         self.add_read(path)
         self._check_merged_closes([path])
         with self._events:
-            self._files.pop(path, None)
+            self._forget_file(path)
             self._unwatch_file(path)
 
     def add_tree_removal(self, root: str) -> None:
@@ -118,7 +130,7 @@ class CloseWatch:
         """Record that `destination` becomes another name of the file `source`, unless that fails."""
         with self._events:
             replaced_version = self._check_file(destination)
-            self._files.pop(destination, None)
+            self._forget_file(destination)
             file = self._files.get(source)
             if file and file.versions and self._watch_directory(os.path.dirname(destination)):
                 replaced = {replaced_version} - file.versions
@@ -140,6 +152,9 @@ class CloseWatch:
         self._check_merged_closes(self._files)
         with self._events:
             self._events.watch = None
+            for path in list(self._contended_paths):
+                self._release_lock(path)
+            self._locks.close()
             for watch_descriptor in (*self._directories, *self._file_watches.values()):
                 libc.inotify_rm_watch(self._events.descriptor, watch_descriptor)
         versions = {path: list(file.versions) for path, file in self._files.items() if file.versions}
@@ -150,6 +165,7 @@ class CloseWatch:
             return
         if mask & _IN_Q_OVERFLOW:
             self._files.clear()
+            self._locks.close()
         path = os.path.join(self._directories.get(watch_descriptor, ""), name)
         if (file := self._files.get(path)) is None:
             return
@@ -161,6 +177,8 @@ class CloseWatch:
             file.unclosed_count -= 1
         if not mask & (_IN_OPEN | _IN_CLOSE_NOWRITE):
             self._handle_change(path, file, mask)
+        if mask & _IN_CLOSE_WRITE and not file.open_count:
+            self._release_lock(path)
         if not file.open_count and not file.unclosed_count:
             self._unwatch_file(path)
 
@@ -179,8 +197,21 @@ class CloseWatch:
         elif not file.open_count or file.inode not in (None, inode):
             self._overwritten_paths.add(path)
         else:
+            if self._locks.has_other_writer(path):
+                self._overwritten_paths.add(path)
             file.open_count -= 1
             file.versions = set() if file.open_count else {version}
+
+    def _forget_file(self, path: str) -> None:
+        if (file := self._files.pop(path, None)) and file.open_count:
+            self._release_lock(path)
+
+    def _release_lock(self, path: str) -> None:
+        if path in self._contended_paths:
+            self._contended_paths.remove(path)
+            with contextlib.suppress(OSError):  # The open event keeps this close event from merging.
+                posix.close(posix.open(path, os.O_WRONLY | os.O_NONBLOCK | os.O_NOFOLLOW))
+        self._locks.release_lock(path)
 
     def _check_file(self, path: str) -> _Version:
         version, file = read_version(path), self._files.get(path)
@@ -226,6 +257,7 @@ class CloseWatch:
     def forget_directory(self, directory: str) -> None:
         """Record that `directory` is removed or renamed. A watch follows its inode, not its path."""
         with self._events:
+            self._locks.close_directory(directory)
             if (watch_descriptor := self._watches.pop(directory, None)) is not None:
                 self._directories.pop(watch_descriptor, None)
                 libc.inotify_rm_watch(self._events.descriptor, watch_descriptor)

@@ -115,3 +115,7 @@ with `gc.get_referrers`, which found nothing: a dictionary of static types is un
 
 **What cannot be detected.** An `EIO` that a program hides, and that a later read does not meet, leaves no trace in any process of recell. A listing of an
 ignored directory differs between healthy workers too, since logs and local caches are what users ignore.
+
+**A review of the hook.** It was read, not fuzzed. Addresses are read through `/proc`, and the one direct access follows a check of the object's type, so a changed layout makes the hook absent, and
+`test_task_that_catches_a_device_error_is_repeated_on_another_worker` fail. `sys.settrace` would slow every call, and Python 3.11 has no `sys.monitoring`. The hook also fires for an `EIO` that Python code
+constructs. Among the installed libraries, s3fs does so for each error code that it does not know. A task that caught one had used the network, and so would have failed as on a sick worker. s3fs is now exempt.

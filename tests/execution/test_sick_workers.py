@@ -1,5 +1,6 @@
 """Real workers that lack a mount, hang on it or get no CPU time, beside healthy ones."""
 
+import errno
 import json
 import os
 import socket
@@ -172,6 +173,17 @@ def test_fallback_for_a_device_error_of_every_worker_stands_and_is_not_saved(sit
     (site.root / "logs" / "offset").unlink()
     (site.root / "logs" / "offset").write_text("0")
     assert site.run_script(source) == EXPECTED
+
+
+def test_unknown_error_code_of_s3_is_no_device_error(site):
+    pytest.importorskip("s3fs")
+    source = define_task(
+        "import botocore.exceptions, s3fs.errors\n"
+        "error = botocore.exceptions.ClientError({'Error': {'Code': 'Unknown'}}, 'GetObject')\n"
+        "return [s3fs.errors.translate_boto_error(error).errno, time.perf_counter()]"
+    )
+    results = site.run_script(source)
+    assert results[0][0] == errno.EIO and site.run_script(source) == results
 
 
 def test_missing_working_directory_moves_tasks_to_other_workers(site):

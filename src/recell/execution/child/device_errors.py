@@ -13,8 +13,8 @@ from recell.tracing.scope import is_recording, mark_volatile
 
 DEVICE_ERROR_NUMBERS = (errno.EIO, errno.ESTALE)
 _MAX_STATE_WORD_COUNT = 2**14
-# These take the EIO of a pseudo-terminal for the end of its output.
-_TERMINAL_PACKAGES = frozenset({"pexpect", "pty", "ptyprocess", "sh"})
+# s3fs raises EIO for a server's error. The others take that of a pseudo-terminal for the end of its output.
+_EXEMPT_PACKAGES = frozenset({"pexpect", "pty", "ptyprocess", "s3fs", "sh"})
 
 
 class _ErrorNumberKey:
@@ -29,7 +29,7 @@ class _ErrorNumberKey:
     def __eq__(self, other: object) -> bool:
         if type(other) is int and is_recording():
             caller = sys._getframe().f_back
-            if not (caller and get_package(caller.f_globals.get("__name__")) in _TERMINAL_PACKAGES):
+            if not (caller and get_package(caller.f_globals.get("__name__")) in _EXEMPT_PACKAGES):
                 mark_volatile(_describe_error(self._error_number), VolatileKind.DEVICE_ERROR)
         return False
 

@@ -55,3 +55,8 @@ no code read the variable. The value now also needs a run of 12 characters that 
 
 A script has no notebook code, so there a project name of 16 characters in both a variable and a URL makes a colleague without that variable repeat the task.
 A file that a script's module read is unknown, since the import may precede `import recell`. A token that was transformed, or has under 12 characters, is not quoted.
+
+## A threshold beside the URL
+
+An independent test kept a public URL and a threshold in one `config.json`, which a module read at import. The whole file was the key of the URL, so an edit of the
+threshold repeated the download. The key now comes from the fields that the URL quotes, and a 3-byte tag of each finds it again. Lines would not do, since JSON may have only one.

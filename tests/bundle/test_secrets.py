@@ -431,6 +431,26 @@ def test_unquoted_file_of_an_import_is_no_source_of_a_url(author):
         assert colleague.run([*cells, "threshold = 2"]).executed == [2, 4]
 
 
+def test_threshold_in_the_file_of_a_url_repeats_no_download(cluster, author):
+    secret = f"s{os.urandom(16).hex()}"
+    author.write_file("settings.py", "import json\nCONFIG = json.load(open('config.json'))")
+    cells = [
+        "import fsspec, recell, settings",
+        "@recell.task\ndef download():\n    COUNT('download')\n"
+        "    return fsspec.filesystem('http').cat_file(settings.CONFIG['url'])",
+        "print(download.submit().result(), settings.CONFIG['threshold'])",
+    ]
+    bodies = {f"/stations/{secret}": b"1"}
+    with run_http_server(bodies) as url:
+        for threshold, body, expected_count in ((1, b"1", 1), (20, b"1", 0), (20, b"2", 1)):
+            bodies[f"/stations/{secret}"] = body
+            config = {"url": f"{url}/stations/{secret}", "threshold": threshold}
+            author.write_file("config.json", json.dumps(config))
+            result = author.run(cells)
+            assert (result.texts[2], result.counts["download"]) == (f"{body} {threshold}\n", expected_count)
+    assert secret.encode() not in read_stores(cluster)
+
+
 def test_unread_variable_that_names_a_part_of_a_url_is_no_input(author):
     project_name = author.environment["PROJECT"] = "era5-surface-temperature"
     with run_http_server({f"/{project_name}/mean.txt": b"1"}) as url:

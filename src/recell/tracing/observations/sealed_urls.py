@@ -26,7 +26,9 @@ from recell.tracing.locations.paths import PathMapper
 from recell.tracing.observations.url_sources import (
     has_common_excerpt,
     list_import_files,
+    list_quoted_fields,
     list_quoted_variables,
+    select_fields,
 )
 from recell.tracing.observations.urls import HTTP_PREFIXES, VersionUnavailableError, describe_url
 from recell.tracing.scope import suspend_tracing
@@ -34,7 +36,8 @@ from recell.tracing.scope import suspend_tracing
 MAX_CREDENTIAL_FILE_SIZE = 64 * 1024
 MAX_SOURCE_FILE_COUNT = 16
 
-_Source = tuple[ObservationKind, str]
+# A kind and a subject. Any further items are the tags of a file's fields, which then stand for the file.
+_Source = tuple[ObservationKind, str, *tuple[str, ...]]
 # The URLs that this process has decrypted, by sealed subject. A cell seals those of its tasks again.
 _opened_urls: dict[str, str] = {}
 
@@ -46,7 +49,7 @@ def is_sealed(subject: str) -> bool:
 def list_source_files(subject: str) -> list[str]:
     """Return the subjects of the files among the sources of `subject`, if it is sealed."""
     sources = json.loads(subject.split("\n")[1]) if is_sealed(subject) else []
-    return [name for kind, name in sources if kind == ObservationKind.FILE]
+    return [name for kind, name, *_ in sources if kind == ObservationKind.FILE]
 
 
 def open_subject(subject: str, view: View, file_contents: Mapping[str, bytes] = MappingProxyType({})) -> str:
@@ -90,7 +93,8 @@ def seal_urls(
         if has_changed_input:
             return observations.difference(plain_urls)
         sources = list(_iterate_sources(observations.intersection(own), view)) if plain_urls else []
-        sources += sorted(_find_quoted_sources(plain_urls.values(), view).difference(sources))
+        quoted_sources = _find_quoted_sources(plain_urls.values(), view)
+        sources += sorted(item for item in quoted_sources if item[:2] not in sources)
         key = _derive_key(sources, view, {})
         return observations.difference(plain_urls).union(
             replace(item, subject=_seal_url(url, sources, key) if sources else url)
@@ -133,21 +137,24 @@ def _find_quoted_sources(urls: Iterable[str], view: View) -> set[_Source]:
     if not (text := "\0".join(url.partition("://")[2].partition("/")[2] for url in urls)):
         return set()
     mapper = PathMapper(view)
-    return {(ObservationKind.ENVIRONMENT_VARIABLE, name) for name in list_quoted_variables(text, view)} | {
-        (ObservationKind.FILE, subject)
-        for subject in list_import_files(view)
-        if has_common_excerpt(text, read_small_text(mapper.to_path(subject) or ""))
+    sources: set[_Source] = {
+        (ObservationKind.ENVIRONMENT_VARIABLE, name) for name in list_quoted_variables(text, view)
     }
+    for subject in list_import_files(view):
+        # The file is no input of the work, so an edit of its other fields must not change the key.
+        if has_common_excerpt(text, content := read_small_text(mapper.to_path(subject) or "")):
+            sources.add((ObservationKind.FILE, subject, *list_quoted_fields(text, content)))
+    return sources
 
 
 def _derive_key(sources: Iterable[_Source], view: View, file_contents: Mapping[str, bytes]) -> bytes:
     """The key depends on the contents themselves, so it does not follow from their saved digests."""
     mapper = PathMapper(view)
     contents = (
-        (file_contents.get(name) or read_small_text(mapper.to_path(name) or ""))
+        select_fields(file_contents.get(name) or read_small_text(mapper.to_path(name) or ""), tags)
         if kind == ObservationKind.FILE
         else os.fsencode(view.environ.get(name, ""))
-        for kind, name in sources
+        for kind, name, *tags in sources
     )
     return hash_parts(b"URL key", *contents)
 

@@ -2,11 +2,12 @@
 
 import os
 import re
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import Any
 
 from msgspec.structs import replace
 
+from recell.formats.digest import hash_parts
 from recell.formats.trace import View
 from recell.tracing.environment.variables import copy_environ, is_session_variable
 from recell.tracing.hooks.callers import get_library_prefixes
@@ -20,6 +21,7 @@ MIN_EXCERPT_LENGTH = 12
 MAX_IMPORT_FILE_COUNT = 64
 
 _WORD = re.compile(r"[A-Za-z0-9]+")
+_FIELD = re.compile(rb"""[^\s"',]+""")
 
 
 def record_import_read(path: Any, mode: object, flags: int) -> None:
@@ -60,6 +62,26 @@ def list_import_files(view: View) -> list[str]:
     recorded_paths = set(map(mapper.to_path, context.import_subjects))
     other_paths = (path for path in context.import_paths if path not in recorded_paths)
     return [*context.import_subjects, *map(mapper.to_subject, other_paths)]
+
+
+def list_quoted_fields(text: str, content: bytes) -> list[str]:
+    """Return the tags of the fields of `content` that `text` quotes. A space, quote or comma ends one."""
+    excerpts = set(_iterate_excerpts(os.fsencode(text)))
+    fields = (item for item in _FIELD.findall(content) if not excerpts.isdisjoint(_iterate_excerpts(item)))
+    return sorted(set(map(_compute_tag, fields)))
+
+
+def select_fields(content: bytes, tags: Collection[str]) -> bytes:
+    """Return the fields of `content` that have `tags`, or all of it without `tags`."""
+    if not tags:
+        return content
+    fields = {item for item in _FIELD.findall(content) if len(item) >= MIN_EXCERPT_LENGTH}
+    return b"\n".join(sorted(item for item in fields if _compute_tag(item) in tags))
+
+
+def _compute_tag(field: bytes) -> str:
+    """A tag is stored. It tests a guess of `field` no better than the ciphertext does."""
+    return hash_parts(b"URL source", field)[:3].hex()
 
 
 def has_common_excerpt(text: str, content: bytes) -> bool:

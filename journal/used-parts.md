@@ -63,7 +63,7 @@ maps, nested tasks, returned closures, delayed calls, array and dataframe blocks
 | Stale: a function in a class body shadowed the global that the analysis followed | Such definitions count as bound names. |
 | A named tuple among the globals failed with `NameError`, also in 0.3.0 | It is built with `tuple.__new__`, since the globals of its `__new__` are bound later. |
 
-A function that reads its own docstring through `co_consts` stays stale. Methods, defaults, closures and local aliases still count whole.
+A function that read its own docstring through `co_consts` was stale too; that name now keeps all docstrings. Methods, defaults, closures and local aliases still count whole.
 
 ## Not covered
 

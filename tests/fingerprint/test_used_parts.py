@@ -108,6 +108,7 @@ OBSERVED_EDITS = {
     "attribute __doc__": DOCUMENTED + "def run(): return helper(), helper.__doc__",
     "library reads docstring": DOCUMENTED
     + "import pydoc\ndef run(): return helper(), pydoc.render_doc(helper)",
+    "constants of a frame": "import sys\ndef run(): 'EDIT'; return sys._getframe().f_code.co_consts",
     "inner docstring": "import pydoc\ndef run():\n 'A.'\n def f(): 'EDIT'\n return pydoc.render_doc(f)",
     "constant equal to docstring": "def run(): 'EDIT'; return 'EDIT'",
     "body of documented function": "def run(): 'A.'; return EDIT",

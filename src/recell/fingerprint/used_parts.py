@@ -54,7 +54,7 @@ class PartSelector:
             *(analyze_code(code).written_globals | find_attribute_names(code).stored for code in codes)
         )
         names = set[str]().union(*(find_attribute_names(code).accessed for code in codes))
-        self._reads_docstrings = not names.isdisjoint({"__doc__", "getdoc"})
+        self._reads_docstrings = not names.isdisjoint({"__doc__", "getdoc", "co_consts"})
 
     def is_valid(self, findings: Findings) -> bool:
         """Return whether the encoding of the selection, which has `findings`, reached no container whole."""

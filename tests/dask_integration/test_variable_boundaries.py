@@ -61,9 +61,12 @@ def test_saving_a_variable_does_not_repeat_the_calls_that_use_it(project):
     assert result.counts == {"smooth": 8}
 
 
-def test_partner_without_the_input_edits_the_threshold(project, create_cluster):
-    project.run(build_cells(GRADIENT, 0.5))
+@pytest.mark.parametrize(
+    "definition", [GRADIENT, "derived = tas.rolling(time=3).mean()"], ids=["values", "parts"]
+)
+def test_partner_without_the_input_edits_the_threshold(project, create_cluster, definition):
+    project.run(build_cells(definition, 0.5))
     partner = import_for_partner(project, create_cluster, "--thin", "--editable-from", "4")
-    assert not (partner.directory / "data.zarr").exists()
-    cells = build_cells(GRADIENT, 0.6)
+    assert not list(partner.directory.glob("data.zarr/**/*"))
+    cells = build_cells(definition, 0.6)
     assert partner.run(cells).texts == project.check(cells).texts

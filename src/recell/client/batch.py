@@ -47,6 +47,8 @@ class Batch(ResultColumn):
     `written_files` are those of that log. `subtrees` are the task trees of the calls that submitted tasks.
     `withdrawn_indices` are calls that the submitter then made itself.
     `legacy_indices` are calls that were offered an imported result of 0.3.0.
+    If it `uses_transient_values`, its inputs or the parts of its results may stand for values that only
+    workers hold. A batch that `is_repetition` executes such calls again, and saves nothing.
     With `samples`, equal calls that draw unseeded random numbers do not share a result.
     """
 
@@ -71,6 +73,8 @@ class Batch(ResultColumn):
         self.variants = [b""] * task_count
         self.samples: SampleRanks | None = None
         self.affinities: Sequence[tuple[int, int] | None] = ()
+        self.uses_transient_values = False
+        self.is_repetition = False
         self.is_logged = False
         self.written_files: WrittenFiles | None = None
         self.discard_results: ResultDiscarder | None = None

@@ -3,9 +3,13 @@
 import asyncio
 import collections
 import contextlib
+import functools
+import time
 import weakref
 from collections.abc import Callable
-from typing import NamedTuple
+from typing import Any, NamedTuple
+
+from msgspec.structs import replace
 
 from recell.client.batch import Batch
 from recell.client.failures import ResultDivergedError
@@ -40,6 +44,9 @@ class Lineage:
         self._start_batch = start_batch
         self._columns: weakref.WeakSet[ResultColumn] = weakref.WeakSet()
         self._recoveries: dict[tuple[Batch, int], asyncio.Task[None]] = {}
+        # By column, the digests of the parts of a result, and when its task last finished executing again.
+        self._part_digests = weakref.WeakKeyDictionary[ResultColumn, set[Digest]]()
+        self._repetition_times = weakref.WeakKeyDictionary[ResultColumn, float]()
         self._recent_calls: collections.deque[_CallColumns] = collections.deque()
         self._recent_call_count = 0
 
@@ -76,6 +83,37 @@ class Lineage:
             await self.recover_results(error)
         return await self._store.contents.get(contents)
 
+    async def recover_inputs(self, error: ContentMissingError, submission_time: float) -> None:
+        """As `recover_results`, for a task enqueued at `submission_time` that may use transient values.
+
+        Equal values each have their own uses, so every producer of one executes again.
+        """
+        lost, transient = set(error.digests), set[Digest]()
+        producers: dict[Batch, set[int]] = {}
+        columns = []
+        for column in list(self._columns):
+            batch, index = column.parent or (None, 0)
+            if isinstance(batch, Batch) and batch.uses_transient_values and all(column.results):
+                if column not in self._part_digests:
+                    inline_parts = (item for item in column.results if item and not is_stored(item))
+                    self._part_digests[column] = set(map(get_digest, inline_parts))
+                if digests := lost & self._part_digests[column]:
+                    transient |= digests
+                    if self._repetition_times.get(column, 0) < submission_time:
+                        producers.setdefault(batch, set()).add(index)
+                        columns.append(column)
+
+        def record_repetition(column: ResultColumn, recovery: asyncio.Task[None]) -> None:
+            if not recovery.cancelled() and not recovery.exception():
+                self._repetition_times[column] = time.time()
+
+        recoveries = self._start_recoveries(producers, is_transient=True)
+        for column in columns:
+            recoveries[column.parent].add_done_callback(functools.partial(record_repetition, column))
+        await asyncio.gather(*set(recoveries.values()))
+        if lost - transient:
+            await self.recover_results(ContentMissingError(str(error), tuple(lost - transient)))
+
     async def recover_results(self, error: ContentMissingError, requires_all: bool = True) -> None:
         """Rerun the producers of `error.digests`. With `requires_all`, raises `error` if one has none."""
         lost = set(error.digests)
@@ -94,20 +132,27 @@ class Lineage:
         if lost and requires_all:
             await self.flag_incomplete_calls()
             raise error
+        await asyncio.gather(*set(self._start_recoveries(producers, is_transient=False).values()))
+
+    def _start_recoveries(
+        self, producers: dict[Batch, set[int]], is_transient: bool
+    ) -> dict[Any, asyncio.Task[None]]:
+        """Return the recovery of each of `producers`, by batch and index."""
         for batch, indices in producers.items():
             if new_indices := sorted(index for index in indices if (batch, index) not in self._recoveries):
-                recovery = asyncio.create_task(self._recompute_tasks(batch, new_indices))
+                recovery = asyncio.create_task(self._recompute_tasks(batch, new_indices, is_transient))
                 self._recoveries.update({(batch, index): recovery for index in new_indices})
-        await asyncio.gather(
-            *{self._recoveries[batch, index] for batch, indices in producers.items() for index in indices}
-        )
+        calls = [(batch, index) for batch, indices in producers.items() for index in indices]
+        return {call: self._recoveries[call] for call in calls}
 
-    async def _recompute_tasks(self, batch: Batch, indices: list[int]) -> None:
+    async def _recompute_tasks(self, batch: Batch, indices: list[int], is_transient: bool) -> None:
+        """If `is_transient`, the results are intact, and only the values that they stand for are lost."""
         try:
             expected = [batch.results[index] or b"" for index in indices]
             tasks = [(batch.fingerprints[index], batch.variants[index]) for index in indices]
-            await flag_tasks(self._store.client, dict(zip(tasks, expected, strict=True)))
-            rerun = await self._rerun_tasks(batch, indices)
+            if not is_transient:
+                await flag_tasks(self._store.client, dict(zip(tasks, expected, strict=True)))
+            rerun = await self._rerun_tasks(batch, indices, is_transient)
         finally:
             for index in indices:
                 del self._recoveries[batch, index]
@@ -126,11 +171,15 @@ class Lineage:
                 digests,
             )
 
-    async def _rerun_tasks(self, batch: Batch, indices: list[int]) -> Batch:
+    async def _rerun_tasks(self, batch: Batch, indices: list[int], is_transient: bool) -> Batch:
         arguments = [[column[index] for index in indices] for column in batch.arguments]
+        definition = batch.definition
+        if is_transient:
+            definition = replace(definition, group=replace(definition.group, cache=False))
         rerun = Batch(
-            batch.definition, len(indices), list(arguments), batch.keywords, batch.trees, SHARED_NAMESPACE
+            definition, len(indices), list(arguments), batch.keywords, batch.trees, SHARED_NAMESPACE
         )
+        rerun.uses_transient_values, rerun.is_repetition = batch.uses_transient_values, is_transient
         finished = asyncio.Event()
         rerun.listeners.append(lambda _: None if rerun.pending_count else finished.set())
         self._start_batch(rerun)

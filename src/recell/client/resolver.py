@@ -40,6 +40,8 @@ from recell.tracing.scope import suspend_thread
 
 # Times that one task is enqueued again because its inputs were missing, or differed from this client's.
 MAX_RETRY_COUNT = 3
+# Each loss of a worker can take a transient input with it.
+MAX_TRANSIENT_RETRY_COUNT = 16
 MAX_EXPLAINED_CHANGES = 5
 
 _TASK_PREFIX = make_key(EntryKind.TASK, b"")
@@ -320,10 +322,13 @@ class Resolver:
             blocked = [indices[item.index] for item in outcomes.input_missing]
             digests = {digest for item in outcomes.input_missing for digest in item.digests}
             error = ContentMissingError(f"The store lacks an input of a {batch.name} task", tuple(digests))
-            self._background.start_producer(self._recover_inputs(batch, blocked, error), [(batch, blocked)])
+            recovery = self._recover_inputs(batch, blocked, error, submission_time)
+            self._background.start_producer(recovery, [(batch, blocked)])
         self._start_matching()
 
-    async def _recover_inputs(self, batch: Batch, indices: list[int], error: ContentMissingError) -> None:
+    async def _recover_inputs(
+        self, batch: Batch, indices: list[int], error: ContentMissingError, submission_time: float
+    ) -> None:
         if batch.has_legacy_fingerprints and not (
             indices := await self._offer_legacy_results(batch, indices, lacks_arguments=True)
         ):
@@ -334,7 +339,7 @@ class Resolver:
         await self._store.contents.put_trees(batch.trees)
         uploaded = {tree.nodes[-1].digest for tree in batch.trees}
         if lost := tuple(digest for digest in error.digests if digest not in uploaded):
-            await self._lineage.recover_results(ContentMissingError(str(error), lost))
+            await self._lineage.recover_inputs(ContentMissingError(str(error), lost), submission_time)
         await self._enqueue_misses({batch: dict.fromkeys(indices, ())})
 
     def _start_matching(self) -> None:
@@ -485,4 +490,6 @@ def _record_written_files(candidates: list[Candidate]) -> None:
 def _count_retry(batch: Batch, index: int) -> bool:
     """Record a retry and return whether it is allowed."""
     batch.retry_counts[index] += 1
-    return batch.retry_counts[index] < MAX_RETRY_COUNT
+    return batch.retry_counts[index] < (
+        MAX_TRANSIENT_RETRY_COUNT if batch.uses_transient_values else MAX_RETRY_COUNT
+    )

@@ -404,6 +404,19 @@ def create_completion(
     return completion
 
 
+class TransientLocation(msgspec.Struct, array_like=True):
+    """`holders` has the size of each worker's copy by address, newest first. `content` is a stored copy."""
+
+    holders: dict[str, int]
+    content: Content
+
+
+class TransientRange(msgspec.Struct, array_like=True):
+    digest: Digest
+    offset: int
+    size: int
+
+
 class FindSourcesRequest(msgspec.Struct, array_like=True):
     """The worker at `address` is about to fetch `digests`, and will serve them to others."""
 
@@ -441,6 +454,11 @@ END_RACE = Method("queue.end_race", EndRaceRequest, bool)
 """Returns whether the sender has the task's claim. If so, the queue has revoked any other attempt."""
 FIND_SOURCES = Method("queue.find_sources", FindSourcesRequest, list[str])
 GET_PEER_BLOBS = Method("worker.get_blobs", list[Digest], list[Blob])
+ADD_TRANSIENTS = Method("queue.add_transients", list[tuple[Digest, TransientLocation]], list[bool])
+FIND_TRANSIENTS = Method("queue.find_transients", list[Digest], list[TransientLocation | None])
+REPORT_UNREACHABLE = Method("queue.report_unreachable", list[Digest], list[None])
+READ_TRANSIENTS = Method("worker.read_transients", list[TransientRange], list[bytes])
+RELEASE_TRANSIENTS = Method("worker.release_transients", list[Digest], None)
 LIST_OWN_ABANDONED_WRITERS = Method("worker.list_abandoned_writers", str, list[AbandonedWriter])
 WAKE = Method("worker.wake", bool, None)
 """True asks the worker to pull from the sender next, because no other queue has tasks of that map."""

@@ -21,6 +21,7 @@ from recell.execution.proxy import LocalIndex, Proxy, publish_results
 from recell.execution.queue.records import Lookup
 from recell.execution.queue.shared_modules import SharedModules
 from recell.execution.queue.task_queue import MAX_CALL_COUNT, TaskQueue
+from recell.execution.transient_directory import TransientDirectory
 from recell.execution.worker_queries import WorkerQueries
 from recell.formats.batches import split_by_size
 from recell.formats.digest import hash_parts
@@ -103,6 +104,7 @@ class QueueService:
         server.register(
             protocol.END_RESERVATIONS, lambda ids, peer: self._edit_queue().end_reservations(peer, ids)
         )
+        TransientDirectory().register(server)
         server.register(protocol.FIND_SOURCES, self._find_sources)
         server.register(protocol.GET_QUEUE_STATUS, lambda *_: self.get_status())
 

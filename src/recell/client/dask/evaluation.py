@@ -26,6 +26,7 @@ from recell.client.dask.planning.subtrees import UntranslatedSubtreeError
 from recell.client.dask.submission import Submission
 from recell.client.dask.summaries.index import load_summaries
 from recell.client.dask.summaries.reuse import SavedBlocks, withdraw_batches
+from recell.client.failures import ResultDivergedError
 from recell.client.refs import Ref, RefList
 from recell.client.session import get_session
 from recell.formats.cyclic_gc import pause_cyclic_gc
@@ -121,6 +122,7 @@ def _evaluate_graph(
     source.saved_blocks = saved_blocks if saved_blocks.layers else None
     source.variable_names = list_variable_names(nearest)
     source.grids |= saved_blocks.grids
+    has_diverged = False
     while True:
         submission = Submission(source, saved_blocks, shared)
         try:
@@ -135,7 +137,9 @@ def _evaluate_graph(
                 source.saved_blocks = None
         except BaseException as error:
             submission.cancel_tasks()
-            if not (
+            if isinstance(error, ResultDivergedError) and not has_diverged:
+                has_diverged = True  # Another processor may round a lost transient value differently.
+            elif not (
                 isinstance(error, ContentMissingError | UntranslatedSubtreeError) and saved_blocks.batches
             ):
                 raise

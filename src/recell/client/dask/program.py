@@ -22,18 +22,19 @@ from recell.client.dask.local.mutation import Watch, call_watched
 from recell.client.dask.local.process_use import SharedProcess, forbid_file_updates, observe_process
 from recell.client.dask.planning.read_windows import ReadWindow, read_window
 from recell.client.dask.reducers import register_dask_reducers
+from recell.client.dask.transient_blocks import BlockDigest, TransientInputs, keep_blocks
 from recell.client.failures import InputMismatchError
 from recell.client.task_logging import forward_log_records
 from recell.client.task_records import forward_warnings
 from recell.fingerprint.values import hash_value
-from recell.formats.digest import Digest
 from recell.tracing.scope import ignore_reads
 
 # An encoded Program and its inputs.
 Recipe: TypeAlias = tuple[bytes, list[Any]]
-# What an opaque call receives besides its identity: a Recipe for each input that is a BlockDigest, by index,
-# and the fields of a SharedProcess if the client expects Dask's threads.
-CallOptions: TypeAlias = tuple[dict[int, Recipe], tuple[Any, ...] | None]
+# What a call receives besides its identity. An opaque one has a Recipe, by index, for each BlockDigest that
+# is not transient, and the fields of a SharedProcess if the client expects Dask's threads. Any other call has
+# the number of uses of each transient output.
+CallOptions: TypeAlias = tuple[dict[int, Recipe], tuple[Any, ...] | None, tuple[int, ...]]
 
 _LAZY_ITERATOR_TYPES = (types.GeneratorType, map, filter, zip, enumerate, itertools.chain, itertools.islice)
 
@@ -41,7 +42,7 @@ _LAZY_ITERATOR_TYPES = (types.GeneratorType, map, filter, zip, enumerate, iterto
 class ResultMode(enum.IntEnum):
     VALUE = 0  # The value of the only output.
     DIGEST = 1  # Its BlockDigest.
-    PARTS = 2  # A list with a Ref for each output.
+    PARTS = 2  # A list with a Ref for each output, or for its BlockDigest if it is transient.
 
 
 class Program(msgspec.Struct, array_like=True):
@@ -62,13 +63,7 @@ class Program(msgspec.Struct, array_like=True):
     occurrence: int = 0
     repetition: int = 0
     watch: Watch | None = None
-
-
-@dataclass(frozen=True)
-class BlockDigest:
-    """Stands for a block that is cheaper to recompute than to store."""
-
-    digest: Digest
+    transient_positions: list[int] = []
 
 
 @dataclass(frozen=True)
@@ -97,13 +92,15 @@ class ProgramRunner:
 
     def __call__(self, code: bytes, inputs: list[Any], options: CallOptions | None) -> Any:
         """Run the encoded Program `code`."""
-        recipes, process_fields = options or ({}, None)
+        recipes, process_fields, use_counts = options or ({}, None, ())
+        transients = TransientInputs()
         for index, recipe in recipes.items():
-            inputs[index] = _recompute_block(recipe, inputs[index])
+            inputs[index] = _recompute_block(recipe, inputs[index], transients)
+        transients.load_blocks(inputs)
         program, start_time = _decode_program(code), time.monotonic()
         with contextlib.ExitStack() as stack:
             stack.enter_context(forward_warnings())
-            if options:
+            if options and not use_counts:
                 shared = SharedProcess(*process_fields) if process_fields else None
                 stack.enter_context(observe_process(shared))
                 stack.enter_context(report_compilations())
@@ -112,13 +109,19 @@ class ProgramRunner:
                     stack.enter_context(forbid_file_updates())
                 program.watch = program.watch or (Watch() if shared else None)
             outputs = _run_program(program, self.functions, inputs)
+        transients.release_blocks()
         if program.mode is ResultMode.PARTS:
             from recell.client.task import put_many
 
+            if positions := program.transient_positions:
+                blocks = [_drain_iterator(outputs[position]) for position in positions]
+                for position, block_digest in zip(positions, keep_blocks(blocks, use_counts), strict=True):
+                    outputs[position] = block_digest
             return put_many(outputs)
         if program.mode is ResultMode.DIGEST:
             duration, digest = time.monotonic() - start_time, hash_value(outputs[0])
-            cache_block(outputs[0], digest, duration)
+            if not transients.uses:  # Those are kept until the call has loaded them too.
+                cache_block(outputs[0], digest, duration)
             return BlockDigest(digest)
         return _drain_iterator(outputs[0])
 
@@ -153,7 +156,7 @@ def _run_program(program: Program, functions: Sequence[Any], inputs: Sequence[An
     return [values[index] for index in program.outputs]
 
 
-def _recompute_block(recipe: Recipe, expected: BlockDigest) -> Any:
+def _recompute_block(recipe: Recipe, expected: BlockDigest, transients: TransientInputs) -> Any:
     """Return the block that `recipe` computes. Its reads are not inputs, because its digest is one."""
     code, inputs = recipe
     if not (program := _decode_program(code)).steps:  # The block is a saved result.
@@ -161,6 +164,7 @@ def _recompute_block(recipe: Recipe, expected: BlockDigest) -> Any:
     with ignore_reads(), warnings.catch_warnings(action="ignore"):
         if (block := take_block(expected.digest)) is not None:
             return block
+        transients.load_blocks(inputs)
         (block,) = _run_program(program, (), inputs)
         if hash_value(block) != expected.digest:
             raise InputMismatchError(

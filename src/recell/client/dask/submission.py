@@ -2,7 +2,7 @@
 
 import dataclasses
 import importlib
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Container
 from typing import Any
 
@@ -31,7 +31,14 @@ from recell.client.dask.planning.saved_nodes import (
     plan_graph,
     propagate_local_nodes,
 )
-from recell.client.dask.planning.stages import Part, Source, Stage, StageBuilder, identify_functions
+from recell.client.dask.planning.stages import (
+    Part,
+    Source,
+    Stage,
+    StageBuilder,
+    count_transient_uses,
+    identify_functions,
+)
 from recell.client.dask.planning.subtrees import SubtreePlanner, UntranslatedSubtreeError
 from recell.client.dask.planning.tiles import group_small_results
 from recell.client.dask.program import CallOptions, ProgramRunner, ResultMode
@@ -184,6 +191,7 @@ class Submission:
             self._builder.stages[self._submitted_count :],
             len(self._builder.stages),
         )
+        use_counts = count_transient_uses(new_stages)
         for stage in sorted(new_stages, key=lambda stage: stage.depth):
             scheduling = self._annotations.collect_options(stage.root)
             batches[stage.depth, stage.functions, stage.packages, scheduling].append(stage)
@@ -196,9 +204,10 @@ class Submission:
             refs = ProgramTask(runner, name=name, **scheduling.get_task_options()).map_programs(
                 [stage.code for stage in stages],
                 [list(map(self._get_argument, stage.inputs)) for stage in stages],
-                [self._collect_options(stage) for stage in stages],
+                [self._collect_options(stage, use_counts) for stage in stages],
                 assign_affinities(stages),
                 sample_counts.get_sequence(identify_functions(functions)) if functions else SampleSequence(),
+                bool(use_counts) or any(stage.transient_positions for stage in stages),
             )
             for stage, ref in zip(stages, refs, strict=True):
                 self._refs[stage] = ref
@@ -209,7 +218,9 @@ class Submission:
     def _get_argument(self, source: Source) -> Any:
         return source.argument if isinstance(source, CapturedConstant) else self._refs[source]
 
-    def _collect_options(self, stage: Stage) -> CallOptions | None:
+    def _collect_options(self, stage: Stage, use_counts: Counter[Source]) -> CallOptions | None:
+        if positions := stage.transient_positions:
+            return {}, None, tuple(use_counts[Part(stage, position)] for position in positions)
         if stage.root.kind is not Kind.OPAQUE:
             return None
         recipes = {
@@ -217,7 +228,7 @@ class Submission:
             for index, source in enumerate(stage.inputs)
             if isinstance(source, Stage) and source.mode is ResultMode.DIGEST
         }
-        return recipes, tuple(self._shared) if self._shared else None
+        return recipes, tuple(self._shared) if self._shared else None, ()
 
 
 def _list_unsubmitted_nodes(nodes: list[Node], submitted: Container[Node]) -> list[Node]:

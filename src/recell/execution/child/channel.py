@@ -233,6 +233,49 @@ class TakeBlockFile(_Message):
     digest: Digest
 
 
+class CreateTransientFile(_Message):
+    """Answered with the path at which to write transient values, or with "" if they do not fit."""
+
+    size: int
+
+
+class TransientValue(msgspec.Struct, array_like=True):
+    """A value that tasks will load `use_count` times. It is in the store if it has a `content`."""
+
+    digest: Digest
+    size: int
+    use_count: int
+    content: Content = b""
+
+
+class AddTransients(_Message):
+    """Lists that file's values in order. Answered with whether they must be put in the store too."""
+
+    values: list[TransientValue]
+
+
+class TransientCopy(msgspec.Struct, array_like=True):
+    """An unverified range of a file, with a value of the worker `holder`. Or else a stored `content`."""
+
+    holder: str = ""
+    path: str = ""
+    offset: int = 0
+    size: int = 0
+    content: Content = b""
+
+
+class GetTransients(_Message):
+    """Answered with a TransientCopy, or None, for each of `digests`."""
+
+    digests: list[Digest]
+
+
+class ReleaseTransients(_Message):
+    """Counts one use of each value, given by its holder and digest."""
+
+    uses: list[tuple[str, Digest]]
+
+
 class UploadResultFile(_Message):
     """Answered with whether the worker has started to upload that file and the other `blobs` of `content`."""
 
@@ -285,6 +328,10 @@ StoreRequest: TypeAlias = (
     | UploadResultFile
     | CreateBlockFile
     | TakeBlockFile
+    | CreateTransientFile
+    | AddTransients
+    | GetTransients
+    | ReleaseTransients
     | PutFile
     | GetFile
     | FindMissing

@@ -97,6 +97,19 @@ class WorkerStore:
     def take_block_file(self, digest: bytes) -> str:
         return self._send_request(channel.TakeBlockFile(digest), str)
 
+    def create_transient_file(self, size: int) -> str:
+        return self._send_request(channel.CreateTransientFile(size), str)
+
+    def add_transients(self, values: list[channel.TransientValue]) -> bool:
+        return self._send_request(channel.AddTransients(values), bool)
+
+    def get_transients(self, digests: list[bytes]) -> list[channel.TransientCopy | None]:
+        """The worker keeps the files of the copies until the next call, or the end of the lease."""
+        return self._send_request(channel.GetTransients(digests), list[channel.TransientCopy | None])
+
+    def release_transients(self, uses: list[tuple[str, bytes]]) -> None:
+        self._send_request(channel.ReleaseTransients(uses), NoneType)
+
     def find_missing(self, contents: Sequence[Content]) -> list[Content]:
         return self._send_request(channel.FindMissing(list(contents)), list[Content])
 

@@ -124,6 +124,10 @@ class DiskCache:
     def list_contents(self) -> list[Content]:
         return list(self._files)
 
+    def get_unlisted_size(self) -> int:
+        """Return the size of the live files from `create_file` that were not passed to `add_file`."""
+        return sum(list(self._unwritten_sizes.values()))
+
     def take_update(self) -> CacheUpdate:
         """Return the changes since the last call."""
         update = CacheUpdate([], [])
@@ -162,7 +166,7 @@ class DiskCache:
     async def evict_files(self, required_size: int = 0) -> int:
         """Restore both bounds with room for `required_size` more bytes. Return the disk's free bytes."""
         while True:
-            unwritten_size = sum(list(self._unwritten_sizes.values()))
+            unwritten_size = self.get_unlisted_size()
             free_size = self._measure_free_size() - unwritten_size
             self._reserved_size = max(self._reserved_size, (free_size + self.size) // 2)
             room = min(free_size - self._reserved_size, self.capacity - self.size - unwritten_size)

@@ -40,6 +40,7 @@ from recell.execution.worker.scratch import create_cluster_file, create_scratch_
 from recell.execution.worker.slots import Slots
 from recell.execution.worker.stall_watch import SAMPLE_INTERVAL, StallWatch
 from recell.execution.worker.store_access import StoreAccess
+from recell.execution.worker.transient_values import TransientValues
 from recell.fingerprint.environment import get_installed_versions
 from recell.formats.resources import GPU
 from recell.rpc.background import BackgroundTasks, wait_for_tick
@@ -135,8 +136,15 @@ class Worker:
         pool.register(PRELOAD, lambda names, _: processes.preload_in_background(names))
         self._links = QueueLinks(client, pool, info, listener, random.Random())
         self._peers = PeerBlobs(client, options.address, self._counters)
+        self._transients = TransientValues(client, options.address, self._disk, self._counters)
         store = StoreAccess(
-            client, options.node_id, self._peers, self._disk, self._counters, self._announce_cache
+            client,
+            options.node_id,
+            self._peers,
+            self._transients,
+            self._disk,
+            self._counters,
+            self._announce_cache,
         )
         claims, arbiter = self._links.claims, self._links.arbiter
         self._resources = WorkerResources(
@@ -157,6 +165,7 @@ class Worker:
 
     def register(self, server: HandlerTable) -> None:
         server.register(GET_PEER_BLOBS, self._peers.serve_blobs)
+        self._transients.register(server)
 
     async def run(self) -> None:
         try:
@@ -183,6 +192,7 @@ class Worker:
         save_modules(self._options.data_directory, self._resources.processes.preloaded_modules)
         self._resources.processes.close()
         self._peers.close()
+        self._transients.close()
 
     def get_metrics(self) -> dict[str, float]:
         gauges = {
@@ -191,6 +201,7 @@ class Worker:
             "busy_extra_slots": len(self._resources.slots.extra_leases),
             "claimed_tasks": len(self._links.claims.task_ids),
             "preloaded_modules": len(self._resources.processes.preloaded_modules),
+            "transient_values": len(self._transients),
             "cache_bytes": self._disk.size,
             "quarantined": self._links.quarantine.is_active(self._loop.time()),
             "quarantines_total": self._links.quarantine.count,
@@ -251,6 +262,7 @@ class Worker:
             await wait_for_tick(CACHE_CHECK_INTERVAL)
             if not self._runs:
                 self._resources.shared_inputs = []
+            self._transients.remove_idle_values()
             await self._disk.evict_files()
             self._announce_cache(QUEUES_PER_CACHE_CHECK)
 

@@ -17,6 +17,7 @@ from recell.execution.worker.block_files import BlockFiles
 from recell.execution.worker.disk_cache import CacheFile, DiskCache, Extent
 from recell.execution.worker.input_cache import Input, InputCache, describe_input
 from recell.execution.worker.peer_blobs import PeerBlobs
+from recell.execution.worker.transient_values import TransientValues
 from recell.execution.worker.uploads import Uploader
 from recell.formats.content import Content, get_size
 from recell.formats.errors import ContentMissingError, RecellError
@@ -39,6 +40,7 @@ class LeaseFiles(msgspec.Struct):
     in_memory: deque[CacheFile] = msgspec.field(default_factory=lambda: deque(maxlen=MAX_MEMORY_FILE_COUNT))
     result: CacheFile | None = None
     block: CacheFile | None = None
+    transients: list[CacheFile] = []
     mapped: weakref.WeakSet[CacheFile] = msgspec.field(default_factory=weakref.WeakSet)
 
     def describe_input(self, item: Input) -> channel.LocalContent:
@@ -55,6 +57,7 @@ class StoreAccess(EventLoopStore):
         client: StoreClient,
         node_id: str,
         peers: PeerBlobs,
+        transients: TransientValues,
         disk: DiskCache,
         counters: Counter[str],
         on_cached_result: Callable[[], None],
@@ -66,6 +69,7 @@ class StoreAccess(EventLoopStore):
         self.digests = FileDigests(self, ClusterFileWorkers(self, node_id))
         self.uploader = Uploader(client)
         self._disk = disk
+        self._transients = transients
         self._blocks = BlockFiles(disk)
         self._on_cached_result = on_cached_result
         self._background = BackgroundTasks()
@@ -125,6 +129,19 @@ class StoreAccess(EventLoopStore):
             case channel.TakeBlockFile(digest):
                 files.block = self._blocks.take_file(digest)
                 return files.block.path if files.block else ""
+            case channel.CreateTransientFile(size):
+                files.block = await self._transients.create_file(size)
+                return files.block.path if files.block else ""
+            case channel.AddTransients(values):
+                file, files.block = files.block, None
+                return await self._transients.add_values(None if values[0].content else file, values)
+            case channel.GetTransients(digests):
+                files.transients = []
+                copies, files.transients = await self._transients.get_values(digests)
+                return copies
+            case channel.ReleaseTransients(uses):
+                files.transients = []
+                await self._transients.release_uses(uses)
             case channel.GetContents(contents):
                 files.requested = await self.inputs.get_contents(contents)
                 return [files.describe_input(files.requested[content]) for content in contents]

@@ -148,7 +148,9 @@ class SamplingResolver(Resolver):
         reused = {
             task: task.saved.result
             for task in tasks
-            if task.saved and not task.has_changed_inputs and fingerprints[task.index] not in self._sample
+            if task.saved
+            and not (task.has_changed_inputs or batch.is_repetition)
+            and fingerprints[task.index] not in self._sample
         }
         await self._start_tasks(batch, [task for task in tasks if task not in reused])
         await self._call_in_sandbox(self._install_files, batch, list(reused))

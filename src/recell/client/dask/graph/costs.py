@@ -19,6 +19,8 @@ from recell.formats.module_names import get_package
 # The unit of cost is one pass over one byte, about 0.5 ns.
 SAVE_COST_PER_BYTE = 32
 FETCH_COST_PER_BYTE = 4
+# Leaving a transient value on a worker hashes and writes it, but neither compresses nor replicates it.
+KEEP_COST_PER_BYTE = 6
 STEP_COST = 20_000
 PART_COST = 1_000_000
 FILE_OPEN_COST = 6_000_000
@@ -33,8 +35,8 @@ MIN_MERGED_BLOCK_SIZE = 2**20
 MAX_MERGED_COST = 2 * MAX_SERIAL_COST
 # A variable is saved if its steps make more than this many passes over their inputs (planning/variables.py).
 MIN_VARIABLE_PASS_COUNT = 2
-# Unless it has more than this many times their bytes.
-MAX_VARIABLE_EXPANSION = 2
+# A value with more than this many times the bytes of its inputs is a poor one to save.
+MAX_EXPANSION = 2
 # The cheap blocks of a variable share tasks of up to this cost.
 VARIABLE_TASK_COST = 4 * MIN_TASK_COST
 # The broadcast blocks with one operation are saved by about this many tasks.
@@ -57,6 +59,8 @@ MAX_WINDOW_LENGTH = 8 * WINDOW_LENGTH
 MIN_SUBTREE_LENGTH = 16
 # A smaller input of an opaque function is saved, because that is cheaper than reading it twice.
 MIN_DIGEST_ONLY_SIZE = FILE_OPEN_COST // SAVE_COST_PER_BYTE
+# Smaller values that connect tasks are saved, instead of being transient.
+MIN_TRANSIENT_SIZE = 2**17
 # A smaller block is always read whole.
 MIN_WINDOWED_READ_SIZE = 2**20
 # The size assumed for a block or partition whose shape is unknown.

@@ -56,6 +56,9 @@ class Node(msgspec.Struct, eq=False):
     `is_exact` says that doing so twice gives equal bytes, and `is_saved` that the value is in the store,
     at the price of `task_cost`. Tasks whose roots have one `level` (grouping.py) are independent.
     `is_always_saved` says that the choice did not depend on how many steps of this graph use the node.
+    A saved value that `is_transient` has a task too, but stays on its worker. One that `is_large` is not much
+    smaller than the data that it is computed from, and one that `is_shared` is transient for several uses.
+    `source_size` estimates that data too. Unlike `loaded_size`, it counts operands of one shape only once.
     `work_cost` is the part of `cost` that is neither reading nor fetching.
     A block of a variable with a `task_tile` shares a task with the others of that tile (variables.py).
     `tile` has most of the saved bytes that a consumer loads. A saved partial result with a `pack_tile` shares
@@ -81,6 +84,10 @@ class Node(msgspec.Struct, eq=False):
     tile: Tile | None = None
     pack_tile: Tile | None = None
     pack_depth: int = 0
+    is_transient: bool = False
+    is_large: bool = False
+    is_shared: bool = False
+    source_size: int = 0
     is_variable: bool = False
     is_library_step: bool = False
     work_cost: int = 0

@@ -137,7 +137,7 @@ def _can_retry_locally(graph: Graph, node: Node, error: BaseException, exception
 def _retry_locally(graph: Graph, refs: dict[Node, Ref], node: Node) -> None:
     """Evaluate `node` now, so that an error in its code is raised without waiting for the other tasks."""
     _withdraw_task(refs[node], _TASK_ONLY_FAILURE_REASON)
-    other_refs = {other: ref for other, ref in refs.items() if other is not node}
+    other_refs = {other: ref for other, ref in refs.items() if other is not node and not other.is_transient}
     # The operands are kept too, because the call may mutate them.
     graph.local_values = evaluate_nodes(graph, other_refs, [*node.operands, node])
 

@@ -13,7 +13,12 @@ from dataclasses import dataclass
 from recell.client.dask.graph import costs
 from recell.client.dask.graph.costs import Kind
 from recell.client.dask.graph.nodes import Graph, Node
-from recell.client.dask.planning.saved_nodes import estimate_save_cost, mark_saved
+from recell.client.dask.planning.saved_nodes import (
+    can_be_transient,
+    estimate_save_cost,
+    mark_saved,
+    mark_transient,
+)
 from recell.client.dask.planning.variables import merge_variable_tasks
 
 
@@ -31,6 +36,8 @@ def group_saved_nodes(
     slice_kind, opaque_kind = Kind.SLICE, Kind.OPAQUE
     for node in reversed(graph.nodes):
         roots = task_roots.pop(node, None)
+        if node.is_saved and (roots is not None or node in slices):
+            grouping.revise_boundary(node, {*(roots or ()), *slicing_roots.get(node, ())})
         if roots is None and not node.is_saved and node not in slices:
             grouping.mergeable_roots.add(node)
             roots = frozenset([node])
@@ -45,11 +52,24 @@ def group_saved_nodes(
             for operand in node.operands:
                 if (
                     operand.kind
-                    and not operand.is_saved
+                    and (not operand.is_saved or operand.is_large or operand.is_transient)
                     and task_roots.setdefault(operand, roots) is not roots
                 ):
                     task_roots[operand] |= roots
     return merge_variable_tasks(grouping.list_tasks(graph))
+
+
+def _find_variable_sources(graph: Graph) -> set[Node]:
+    """Return the nodes that unsaved variables are computed from, up to the nearest ones in the store."""
+    sources: set[Node] = set()
+    for node in reversed(graph.nodes):
+        if (node.is_variable or node in sources) and (node.is_transient or not node.is_saved):
+            sources.update(node.operands)
+    return sources
+
+
+def _estimate_keep_cost(size: int) -> int:
+    return costs.MIN_TASK_COST + size * costs.KEEP_COST_PER_BYTE
 
 
 @dataclass(eq=False)
@@ -71,6 +91,11 @@ class _Grouping:
         local_kind, opaque_kind = Kind.LOCAL, Kind.OPAQUE
         local_nodes = (node for node in graph.nodes if node.kind is local_kind)
         self._client_nodes = {*graph.outputs, *(operand for node in local_nodes for operand in node.operands)}
+        self._submitted = submitted
+        self._opaque_operands = {
+            item for node in graph.nodes if node.kind is opaque_kind for item in node.operands
+        }
+        self._variable_sources = _find_variable_sources(graph)
         self._tasks: dict[Node, _Task] = {}
         self._open_tasks: dict[tuple[int, bytes], _Task] = {}
         self._split_parts: set[Node] = set()
@@ -80,14 +105,48 @@ class _Grouping:
                 if (level := operand.level + (node.kind is opaque_kind or operand in roots)) > node.level:
                     node.level = level
 
+    def revise_boundary(self, node: Node, roots: Set[Node]) -> None:
+        """Decide whether the saved `node` is stored, transient or fused, given its consumers' `roots`."""
+        if node in self._submitted or node.kind >= Kind.PERSISTED or node.is_variable:
+            return
+        if node in self._client_nodes:
+            node.is_transient = False
+        elif (
+            node.is_large
+            and node not in self._opaque_operands
+            and node not in self._variable_sources
+            and roots
+            and all(root.is_variable and root.is_large for root in roots)
+        ):  # The variable holds as much, and an edit starts at that.
+            node.is_transient, node.is_always_saved = True, False
+        elif (
+            node.is_shared
+            and node not in self._opaque_operands
+            and len(tasks := set(map(self._get_task, roots))) == 1
+        ):
+            task = tasks.pop()
+            if task.cost + node.task_cost <= costs.MAX_SERIAL_COST:  # All its uses are in one task.
+                task.cost += node.task_cost
+                node.is_saved = node.is_transient = False
+                node.cost, node.task_cost = node.task_cost, 0
+                self.mergeable_roots.discard(node)
+
     def plan_sliced_node(self, node: Node, parts: list[Node], roots: set[Node]) -> set[Node]:
         """Given the `roots` of the tasks that need `parts` of `node`, return those that compute `node`."""
         if len(roots) == 1:
             return roots
         tasks = set(map(self._get_task, roots))
         repeat_cost = (len(tasks) - 1) * node.cost
-        whole_cost = estimate_save_cost(node.size) + len(tasks) * node.size * costs.FETCH_COST_PER_BYTE
-        split_cost = estimate_save_cost(sum(part.size for part in parts)) + len(parts) * costs.PART_COST
+        is_transient = node.is_transient or node.is_large or (not node.is_saved and can_be_transient(node))
+        estimate_cost = _estimate_keep_cost if is_transient else estimate_save_cost
+        whole_cost = (
+            estimate_cost(0 if node.is_saved else node.size)
+            + len(tasks) * node.size * costs.FETCH_COST_PER_BYTE
+        )
+        parts_size = sum(part.size for part in parts)
+        split_cost = (
+            estimate_cost(parts_size) + parts_size * costs.FETCH_COST_PER_BYTE + len(parts) * costs.PART_COST
+        )
         gain = repeat_cost - (whole_cost - costs.MIN_TASK_COST) - len(tasks) * costs.PART_COST
         if (
             node in self._broadcast_nodes
@@ -100,7 +159,8 @@ class _Grouping:
         if split_cost < whole_cost:
             self._split_parts.update(parts)
         for saved_node in parts if split_cost < whole_cost else [node]:
-            mark_saved(saved_node)
+            is_kept = is_transient and not saved_node.is_saved and saved_node not in self._client_nodes
+            (mark_transient if is_kept else mark_saved)(saved_node)
         return {node}
 
     def _get_task(self, root: Node) -> _Task:

@@ -22,6 +22,7 @@ class ProgramTask(Task[..., Any]):
         options: Sequence[CallOptions | None],
         affinities: Sequence[tuple[int, int] | None],
         samples: SampleSequence,
+        uses_transient_values: bool,
     ) -> RefList:
         """As `map`, with the same fingerprints. The blocks of a layer mostly share one code."""
         session = get_session()
@@ -40,12 +41,12 @@ class ProgramTask(Task[..., Any]):
             return PendingComposite(templates[len(arguments)].template, refs)
 
         def capture_options(item: CallOptions | None) -> Unhashed:
-            recipes, process_fields = item or ({}, None)
+            recipes, *fields = item or ({},)
             refs = [argument for _, arguments in recipes.values() for argument in arguments]
             if not {Ref}.issuperset(map(type, refs)):
                 return Unhashed(capture.capture_arguments([item])[0])
             shapes = [(index, code, len(arguments)) for index, (code, arguments) in recipes.items()]
-            if (key := item and (*shapes, process_fields)) not in templates:
+            if (key := item and (*shapes, *fields)) not in templates:
                 (templates[key],) = capture.capture_arguments([item])
             template = templates[key]
             return Unhashed(PendingComposite(template.template, _merge_refs(refs)) if refs else template)
@@ -58,6 +59,7 @@ class ProgramTask(Task[..., Any]):
         trees = definition.trees + capture.trees
         batch = Batch(definition.definition, len(codes), columns, {}, trees, session.namespace)
         batch.samples, batch.affinities = samples.add_batch(batch.fingerprints, batch.results), affinities
+        batch.uses_transient_values = uses_transient_values
         session.submitter.add_batch(batch)
         return RefList.from_column(batch)
 

@@ -14,7 +14,7 @@ from recell.client.dask.graph.costs import Kind
 from recell.client.dask.graph.nodes import Graph, Node
 from recell.client.dask.layers.writer import get_key_name
 from recell.client.dask.planning.tiles import find_tile, is_reduced
-from recell.client.dask.planning.variables import find_task_tile, is_faster_to_load
+from recell.client.dask.planning.variables import find_task_tile, is_expanded, is_faster_to_load
 
 # On Python 3.11, reading a member from its enum class takes 70 ns.
 _SLICE, _READ, _INEXACT = Kind.SLICE, Kind.READ, Kind.INEXACT
@@ -87,10 +87,12 @@ def plan_graph(graph: Graph, combined_nodes: Iterable[Node] = ()) -> dict[Node, 
             mark_saved(node)
             continue
         gain_per_use = node.cost - node.size * costs.FETCH_COST_PER_BYTE
-        if gain_per_use > (save_cost := estimate_save_cost(node.size)):
+        save_cost = estimate_save_cost(node.size)
+        if gain_per_use > save_cost and (not is_expanded(node) or node.cost > costs.MAX_SERIAL_COST):
             mark_always_saved(node, graph)
         elif gain_per_use * use_counts.get(node, 1) > save_cost:
-            mark_saved(node)
+            node.is_shared = can_be_transient(node)
+            (mark_transient if node.is_shared else mark_saved)(node)
     return slices
 
 
@@ -106,11 +108,28 @@ def _reduces_saved_results(node: Node) -> bool:
     )
 
 
+def can_be_transient(node: Node) -> bool:
+    """Return whether the unsaved library step `node` would be large for the store."""
+    return node.size >= costs.MIN_TRANSIENT_SIZE and not is_reduced(node)
+
+
+def mark_transient(node: Node) -> None:
+    """`loaded_size`, `work_cost` and `is_exact` keep describing the way from the values in the store."""
+    node.fetch_count, node.tile = 1, None
+    node.task_cost = node.task_cost or node.cost
+    node.is_saved = node.is_transient = True
+    node.cost = node.size * costs.FETCH_COST_PER_BYTE
+    node.work_cost += node.cost + node.size * costs.KEEP_COST_PER_BYTE
+
+
 def mark_saved(node: Node) -> None:
+    if node.is_transient:
+        return
+    node.is_large = node.is_large if node.is_saved else can_be_transient(node)
     node.fetch_count = 1
     node.task_cost = node.task_cost or node.cost
     node.is_saved = node.is_exact = True
-    node.loaded_size, node.work_cost = node.size, 0
+    node.loaded_size, node.source_size, node.work_cost = node.size, node.size, 0
     node.cost = node.size * costs.FETCH_COST_PER_BYTE
     if not node.is_always_saved:
         node.tile = None
@@ -137,6 +156,7 @@ def _plan_slice(node: Node, sibling_count: int) -> None:
     node.work_cost = source.work_cost * min(node.size, source.size) // max(source.size, 1)
     if node.size * costs.MIN_TREE_WIDTH <= source.size:  # Obtaining a small part costs at least a transfer.
         node.work_cost += node.size * costs.FETCH_COST_PER_BYTE
+    node.source_size = source.source_size * min(node.size, source.size) // max(source.size, 1)
     node.is_exact = source.is_exact
     node.fetch_count, node.tile, node.pack_depth = source.fetch_count, source.tile, source.pack_depth
     node.loaded_size = source.loaded_size // sibling_count
@@ -181,7 +201,11 @@ def _plan_step(node: Node, graph: Graph) -> None:
             node.pack_depth = operand.pack_depth
     if input_cost > costs.MAX_SERIAL_COST and len(operands) >= costs.MIN_TREE_WIDTH:
         for operand in operands:
-            if operand.kind and operand.is_exact:
+            if operand.kind and not operand.is_saved and can_be_transient(operand):
+                mark_transient(operand)
+            elif operand.is_transient:
+                continue
+            elif operand.kind and operand.is_exact:
                 mark_saved(operand)
             elif operand.kind:
                 mark_always_saved(operand, graph)
@@ -200,12 +224,12 @@ def _plan_step(node: Node, graph: Graph) -> None:
     if 0 < node.size * costs.MIN_REDUCTION_RATIO * len(operands) < input_size and _combines_one_layer(
         node, operands
     ):
-        node.size = input_size // len(
-            operands
-        )  # The layer's annotation omits an axis, such as flox's groups.
+        # The annotation of the layer omits an axis, such as the groups of flox.
+        node.size = max(operand.size for operand in operands)
     node.size = math.ceil((node.size or input_size) * profile.size_factor)
     node.is_exact = is_exact
     node.loaded_size = loaded_size or max(input_size, node.size)
+    node.source_size = _estimate_source_size(node, operands)
     if node.kind is _READ:
         node.cost = input_cost + costs.FILE_OPEN_COST + node.size
         return
@@ -217,6 +241,20 @@ def _plan_step(node: Node, graph: Graph) -> None:
     node.work_cost = step_cost + sum([operand.work_cost for operand in operands])
     if len(operands) >= costs.MIN_TREE_WIDTH and all(operand.kind is _SLICE for operand in operands):
         node.work_cost += node.size * costs.FETCH_COST_PER_BYTE  # The slices come from other tasks.
+
+
+def _estimate_source_size(node: Node, operands: set[Node]) -> int:
+    total_size = max_size = max_operand_size = 0
+    for operand in operands:
+        total_size += operand.source_size
+        if operand.source_size > max_size:
+            max_size = operand.source_size
+        if operand.size > max_operand_size:
+            max_operand_size = operand.size
+    if node.kind is _READ or node.operation.profile.is_reader:
+        return node.size
+    # A step that is larger than each of its operands may join them.
+    return min(total_size, max(max_size, max_size * node.size // max(max_operand_size, 1)))
 
 
 def _combines_one_layer(node: Node, operands: set[Node]) -> bool:

@@ -1,7 +1,7 @@
 """Compiles the nodes of a planned graph into stages, each of which becomes one task."""
 
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple, TypeAlias
 
@@ -35,6 +35,7 @@ class Stage:
     inputs: tuple["Source", ...]
     digest: Digest
     affinity: tuple[int, int] | None = None
+    transient_positions: Collection[int] = ()
     packages: frozenset[str] = field(init=False)
     depth: int = field(init=False)
 
@@ -88,8 +89,9 @@ class StageBuilder:
     def add_tasks(self, tasks: list[list[Node]]) -> None:
         """Build a stage for the saved nodes of each of `tasks`, which are in dependency order."""
         for nodes in tasks:
-            if len(nodes) > 1:
+            if len(nodes) > 1 or nodes[0].is_transient:
                 stage = self._build_pure_stage(nodes, ResultMode.PARTS)
+                stage.transient_positions = dict.fromkeys(_list_transient_positions(nodes))
                 self.sources.update({node: Part(stage, position) for position, node in enumerate(nodes)})
             elif not nodes[0].pack_tile:  # The stage of its consumer adds that of a tile.
                 self.get_source(nodes[0])
@@ -97,6 +99,8 @@ class StageBuilder:
     def get_source(self, node: Node) -> Source:
         """Return where the value of `node` is stored, adding a stage for it if there is none."""
         source = self.sources.get(node)
+        if source is not None and node.is_transient:
+            return self._build_copying_stage(node, source, ResultMode.VALUE)
         if source is None:
             if node.kind is Kind.PERSISTED:
                 source = self._constants[node.operation.constants[0]]
@@ -112,6 +116,10 @@ class StageBuilder:
         return self._add_pure_stage(
             stage.root, stage.code, stage.mode, stage.part_count, stage.functions, inputs
         )
+
+    def _build_copying_stage(self, node: Node, source: Source, mode: ResultMode) -> Stage:
+        code = msgspec.msgpack.encode(Program([], [], [~0], mode, {}))
+        return self._add_pure_stage(node, code, mode, 1, (), (source,))
 
     def _build_pure_stage(self, outputs: Sequence[Node], mode: ResultMode) -> Stage:
         program, functions, inputs = self._build_program(outputs, mode, {})
@@ -161,8 +169,9 @@ class StageBuilder:
             return self.get_source(operand)
         if operand.is_exact and not operand.is_saved:
             return self._build_pure_stage([operand], ResultMode.DIGEST)
-        code = msgspec.msgpack.encode(Program([], [], [~0], ResultMode.DIGEST, {}))
-        return self._add_pure_stage(operand, code, ResultMode.DIGEST, 1, (), (self.get_source(operand),))
+        if operand.is_exact and operand.is_transient:  # Its part is a BlockDigest.
+            return self.sources[operand]
+        return self._build_copying_stage(operand, self.get_source(operand), ResultMode.DIGEST)
 
     def _get_packed_items(self, saved_nodes: list[Node]) -> dict[Node, Node]:
         """Return the steps that read the partial results among `saved_nodes`, adding their tiles' stages."""
@@ -205,9 +214,29 @@ class StageBuilder:
         steps = [[positions[node.operation], *map(get_index, node.operands)] for node in nodes]
         windows = {indices[read]: window for read, window in find_read_windows(nodes, outputs).items()}
         program = Program(list(encodings), steps, list(map(get_index, outputs)), mode, windows)
+        if mode is ResultMode.PARTS:
+            program.transient_positions = _list_transient_positions(outputs)
         if self._forbids_mutation and outputs[0].kind is Kind.OPAQUE:
             program.watch = _create_watch(program, nodes, constants, functions)
         return program, functions, tuple(table.inputs)
+
+
+def _list_transient_positions(outputs: Sequence[Node]) -> list[int]:
+    return [position for position, node in enumerate(outputs) if node.is_transient]
+
+
+def is_transient_part(source: Source) -> bool:
+    return type(source) is Part and source.position in source.stage.transient_positions
+
+
+def count_transient_uses(stages: Iterable[Stage]) -> Counter[Source]:
+    """Return how often `stages` load each transient part. A call repeats the steps of its digests."""
+    use_counts = Counter[Source]()
+    for stage in stages:
+        recipes = (item for item in stage.inputs if type(item) is Stage and item.mode is ResultMode.DIGEST)
+        for user in (stage, *recipes):
+            use_counts.update(filter(is_transient_part, user.inputs))
+    return use_counts
 
 
 def _create_watch(

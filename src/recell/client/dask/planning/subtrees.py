@@ -163,8 +163,10 @@ class SubtreePlanner:
             mark_saved(root)
         if not root.is_saved or _has_inner_reduction(steps) or self._has_other_consumers(graph, steps):
             return None
-        if any(node.is_variable and node.is_saved for node in steps if node is not root):
-            return None  # A copy has no nodes that a summary could name.
+        if any(
+            node.is_transient or (node.is_variable and node.is_saved and node is not root) for node in steps
+        ):
+            return None  # A copy has no parts, and no nodes that a summary could name.
         builder.add_tasks([[node] for node in steps if node.is_saved])
         return _Template(root, self._list_sources(subtree), builder.stages)
 

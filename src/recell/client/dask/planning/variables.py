@@ -19,9 +19,14 @@ def is_faster_to_load(node: Node) -> bool:
     load_cost = node.size * costs.FETCH_COST_PER_BYTE + costs.PART_COST
     if is_reduced(node):
         return node.cost > load_cost
-    if node.size > costs.MAX_VARIABLE_EXPANSION * node.loaded_size:  # As for the windows of a rolling mean.
+    if node.size > costs.MAX_EXPANSION * node.loaded_size:
         return False
     return node.work_cost > max(load_cost, node.loaded_size * costs.MIN_VARIABLE_PASS_COUNT)
+
+
+def is_expanded(node: Node) -> bool:
+    """Return whether `node` is much larger than its sources, as rolling windows and counts of a mask are."""
+    return node.size > costs.MAX_EXPANSION * node.source_size > 0
 
 
 def find_task_tile(node: Node, graph: Graph) -> Tile | None:

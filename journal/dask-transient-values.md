@@ -1,0 +1,45 @@
+# Values that only connect two tasks
+
+## Problem
+
+Every value that crossed a task boundary was a task result: compressed, written twice, synced and kept. The plan of
+`xclim_heat_wave` in `benchmarks/geoscience` saved about 16 GB for 2.1 GB of input and a variable of 0.11 GB. Most of it was rechunk slices
+and inner steps of a run-length count. `anomaly_mean` saved flox's partial results, which are larger than the input.
+
+## Design
+
+A producer is an ordinary saved task, but its result has only the digest of each transient block. The blocks stay in one file on its worker.
+So fingerprints, file observations, summaries, GC and bundles need no new case, and a user function has the same identity for a transient,
+a recomputed and a saved input.
+
+| Question | Chosen | Rejected without building it |
+| --- | --- | --- |
+| Finding the holder | A directory in the queues' memory, by digest | An address in the result makes it differ between executions, which `verify` and lost-result recovery both compare. |
+| A lost value | The consumer reports a missing input, and the client executes the producers again without saving anything. Their digests must be equal. | A recipe in each consumer, as for digest inputs: each of 100 consumers would carry, and after a loss repeat, all 100 producers. |
+| Deleting | After the number of uses that the plan has | Least recently used: a shuffle needs its oldest values first. |
+| No room, or a holder that consumers cannot reach | The producer puts the values in the store, unreferenced, for GC to remove | Failing would break clusters whose workers cannot connect to each other. |
+| What may be transient | Library steps only, from 128 KiB, that are not 16 times smaller than their sources | Results of unlisted functions. Entropy use is observed in Python but not in native code, and a recomputation that differs would discard saved work. |
+
+An inexact step can round differently on another processor. Its digest then differs, its entry is discarded, and the graph is submitted once more,
+so no answer mixes two versions. To keep that away from user functions, their inexact inputs are still saved.
+
+## The planner
+
+| Value | Before | Now |
+| --- | --- | --- |
+| Slices, or a block that many tasks slice | Saved | Transient |
+| Operands of a tree level that are cut for parallelism | Saved | Transient unless reduced |
+| A step with several uses | Saved | Fused if all uses are in one task, or else transient |
+| A costly step inside the definition of a saved variable of similar size | Saved twice | Transient |
+| A costly step that is over twice the size of its sources, such as int64 counts of a mask | Saved | Fused into the next narrower step |
+| Any other costly step | Saved | Saved. A script, or a cell that has both the work and the threshold, has no other protection. |
+
+A variable below a transient value inherits its cost, and is therefore saved.
+
+## What failed
+
+- **Counting a use when a value is read.** A consumer that lacked 2 of 12 inputs used up the other 10. The recovery restored the 2, the next attempt
+  lacked the 10, and so on until the retries ended. The test of `verify` found it. A use now counts once the task's steps have finished.
+- **Pricing slices without their fetch.** With keeping at 6 passes instead of 32, the omitted 4 mattered: 20 copies of a broadcast climatology, 2.1 GB, looked cheaper than its one block.
+- **Demoting any inner step of a saved variable.** If that step stands for an earlier variable that is too cheap to save by itself, an edit of the later variable would repeat it.
+  I found that by reading.

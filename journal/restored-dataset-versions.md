@@ -58,3 +58,5 @@ A second independent test compared four notebooks with plain Python. Two printed
 - A closed dataset was read again, which reopens its file in plain Python, and the file was replaced afterwards.
   A close is now ignored once a later cell has used the dataset and read the opened version. That was first dropped, because close, read, close, replace
   then failed with `DatasetVersionError`. The expectation was wrong: xarray ignores a second `close`, so plain Python keeps the old file there too, and prints 3.
+- The same happened to an array that a `with open_dataset(...)` block made, since its graph marks no file: 60 instead of 6. A mark for closed managers did not help, because graphs are encoded apart from variables.
+  For each input of that cell, the first version that a later cell read through the array now counts as the opened one.

@@ -197,6 +197,15 @@ def test_dataset_that_is_closed_at_the_replacement_reads_the_new_file(project):
     assert 2 not in result.executed
 
 
+def test_array_from_a_with_block_that_a_read_reopened_does_not_read_a_replacing_file(project):
+    source = "with xr.open_dataset('data/a.nc', chunks={}) as opened:\n    data = opened * 1"
+    project.write_notebook(
+        [IMPORTS, source, PRINT, REPLACEMENTS["replace"], "print(int((data.t + 0).sum()))"]
+    )
+    process = project.run_command("run", project.notebook_path, "--name", project.name, exit_code=None)
+    assert process.stdout == "3\n3\n" or VERSION_ERROR in process.stderr
+
+
 def test_dataset_that_a_read_reopened_does_not_read_a_replacing_file(project):
     project.run(cells := [*CHUNKED_CELLS[:2], "data.close()"])
     project.write_notebook([*cells, PRINT, REPLACEMENTS["shell"], "print(int((data.t + 0).sum()))"])

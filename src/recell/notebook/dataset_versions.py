@@ -51,7 +51,11 @@ def find_version_error(
         unclosed = [
             item for item in lineage if not any(_is_version_of(other, item) for other in closed_bindings)
         ]
-        if origins and (digests := _load_opened_digests(sequence, unclosed)):
+        digests = _load_opened_digests(sequence, unclosed) if origins else {}
+        for item in () if any(map(_list_marked_files, lineage)) else lineage:
+            if reopened := _load_reopened_digests(sequence, item):
+                digests, origins = reopened | digests, origins or [item.origin]
+        if digests:
             for subject, state in _iterate_read_versions(sequence, digests, opened_versions, tasks):
                 if state != digests.get(subject, state):
                     return DatasetVersionError(
@@ -130,6 +134,27 @@ def _has_read_opened_version(sequence: CellSequence, entry: Entry, binding: Bind
         item.kind is ObservationKind.FILE and digests.get(item.subject) == item.state
         for item in sequence.index.load_observations(entry)
     )
+
+
+def _load_reopened_digests(sequence: CellSequence, binding: Binding) -> dict[str, bytes]:
+    """Return the first version that a later cell read of each file of the lazy array in `binding`.
+
+    Its graph marks no file, so all inputs of its cell count.
+    """
+    if not any("xarray.backends.file_manager" in item.modules for item in binding.group.variables.values()):
+        return {}
+    observations = sequence.index.load_observations(sequence.steps[binding.origin.position].cell.entry)
+    subjects = {item.subject for item in observations if item.kind is ObservationKind.FILE}
+    digests: dict[str, bytes] = {}
+    for step in sequence.steps[binding.origin.position + 1 :] if subjects else ():
+        if len(digests) == len(subjects):
+            break
+        lineages = map(_list_lazy_lineage, step.origin.list_inputs())
+        if not step.is_unchecked and any(binding in lineage for lineage in lineages):
+            for item in sequence.index.load_observations(step.cell.entry):
+                if item.kind is ObservationKind.FILE and item.subject in subjects:
+                    digests.setdefault(item.subject, item.state)
+    return digests
 
 
 def _has_only_files(sequence: CellSequence, binding: Binding, paths: Container[str]) -> bool:

@@ -23,6 +23,7 @@ from recell.storage.durability import create_directory, resize_file, sync_direct
 from recell.storage.range_checksums import (
     RangeChecksums,
     RowChecksum,
+    extract_crcs,
     get_first_key,
     get_range_number,
     select_ranges,
@@ -32,6 +33,7 @@ INITIAL_MAP_SIZE = 1 << 30
 # The index is rewritten if that saves this fraction of the node's disk use, and at least MIN_SAVED_SIZE.
 MIN_SAVED_FRACTION = 0.02
 MIN_SAVED_SIZE = 64 * 1024
+VERIFIED_ROWS_PER_STEP = 512
 COPIED_ROWS_PER_STEP = 2048
 COPY_STEPS_PER_COMMIT = 32
 # LMDB's header and pointer for a row, and the row's share of a full page's header and unused end.
@@ -149,18 +151,17 @@ class LmdbIndex:
             expected_count = environment.stat()["entries"]
             expected_checksum = _read_checksum(transaction, transaction.id())
             previous_key, row_count, checksum = b"", 0, 0
-            checksums = RangeChecksums(_CHECKSUM_KEY)
-
-            def iterate_checksums() -> Iterator[RowChecksum]:
-                nonlocal previous_key, row_count, checksum
-                for key, value in transaction.cursor():
-                    if key <= previous_key:
-                        raise CorruptDataError(f"The keys of index {self._directory} are out of order")
-                    crc = _get_row_crc(key, value)
-                    previous_key, row_count, checksum = key, row_count + 1, checksum + crc
-                    yield get_range_number(key), crc
-
-            checksums.toggle_rows(iterate_checksums())
+            checksums, cursor = RangeChecksums(_CHECKSUM_KEY), iter(transaction.cursor())
+            while rows := list(itertools.islice(cursor, VERIFIED_ROWS_PER_STEP)):
+                keys, crcs = list(map(operator.itemgetter(0), rows)), list(extract_crcs(rows))
+                if len(crcs) != len(keys):
+                    raise CorruptDataError(f"A row of index {self._directory} has no CRC")
+                if not all(map(operator.lt, [previous_key, *keys], keys)):
+                    raise CorruptDataError(f"The keys of index {self._directory} are out of order")
+                if keys[0] <= _CHECKSUM_KEY <= keys[-1] and _CHECKSUM_KEY in keys:
+                    crcs[keys.index(_CHECKSUM_KEY)] = 0
+                checksums.add_sorted_rows(keys, crcs)
+                previous_key, row_count, checksum = keys[-1], row_count + len(keys), checksum + sum(crcs)
         if row_count != expected_count:
             raise CorruptDataError(f"Index {self._directory} has {row_count} rows; expected {expected_count}")
         if expected_checksum not in (None, checksum):

@@ -17,7 +17,7 @@ from recell.formats.errors import (
     SessionExpiredError,
 )
 from tests.support.simulation.cluster import SimulatedCluster
-from tests.support.simulation.loop import get_time, simulated
+from tests.support.simulation.loop import get_time, simulated, wait_until
 from tests.support.simulation.scenarios import FIRST_ENTRY, KEY, SECOND_ENTRY
 from tests.support.simulation.store_workload import check_replicas_equal, create_blob, create_key
 
@@ -56,12 +56,14 @@ async def test_get_children_distinguishes_leaves_from_missing_blobs():
         assert await client.get_children([parent.digest, leaf.digest, bytes(32)]) == [leaf.digest, b"", None]
 
 
+@pytest.mark.parametrize("can_evict", [True, False])
 @simulated
-async def test_results_keep_their_order_across_batches_pages_and_an_empty_disk(monkeypatch):
+async def test_results_keep_their_order_across_batches_pages_and_an_empty_disk(monkeypatch, can_evict):
+    """The refilled disk's median latency equals MIN_SLOW_LATENCY, so its eviction is a matter of chance."""
     monkeypatch.setattr(store_client, "MAX_BATCH_SIZE", 7)
     monkeypatch.setattr(backfill, "PAGE_SIZE", 5)
-    # The refilled disk's median latency is the threshold of eviction, and the backfill must finish on it.
-    monkeypatch.setattr(outliers, "MIN_SLOW_LATENCY", 1.0)
+    if not can_evict:  # The whole backfill then runs on the slow disk.
+        monkeypatch.setattr(outliers, "MIN_SLOW_LATENCY", 1.0)
     for module in (store_messages, backup, primary, reconciler):
         monkeypatch.setattr(module, "BLOB_BATCH_BYTES", 300)
     async with SimulatedCluster() as cluster:
@@ -77,6 +79,12 @@ async def test_results_keep_their_order_across_batches_pages_and_an_empty_disk(m
         expected_blobs = [None if index % 2 else blob for index, blob in enumerate(blobs)]
         assert await client.get_blobs([blob.digest for blob in blobs] * 2) == expected_blobs * 2
         assert await client.lookup(keys[:50]) == [[Entry(b"", key)] for key in keys[:50]]
+        if can_evict:
+            await wait_until(lambda: cluster.placement.is_clean, timeout=120)
+            assert cluster.placement.members[node.id].is_up or node.id in cluster.placement.probations
+            check_replicas_equal(cluster)
+            assert await client.lookup(keys) == [[Entry(b"", key)] for key in keys]
+            node.end_slowness()
         await cluster.wait_until_stable()
         check_replicas_equal(cluster)
         assert await client.lookup(keys) == [[Entry(b"", key)] for key in keys]

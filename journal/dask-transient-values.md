@@ -36,6 +36,15 @@ so no answer mixes two versions. To keep that away from user functions, their in
 
 A variable below a transient value inherits its cost, and is therefore saved.
 
+## Decoding each chunk once
+
+The planner priced a read as one pass, whatever its codec, and so preferred 8 merged tasks that each read all 101 Zarr chunks of `rechunk`.
+A block is now not read repeatedly if its first array is compressed, unless the slices follow the stored chunks, as the months of a yearly file do.
+Merging also ignored the cost of saving its roots, and gave a rechunked variable of 2.1 GB to 4 tasks. It now has 100.
+
+A price for each codec was the alternative. At 4 passes for zstd, the model still reads a block three times, and that needs a table of codecs.
+The cost of the stricter rule is in halos: `map_overlap` now passes whole blocks between workers, instead of decoding each three times.
+
 ## What failed
 
 - **Counting a use when a value is read.** A consumer that lacked 2 of 12 inputs used up the other 10. The recovery restored the 2, the next attempt

@@ -31,5 +31,7 @@ mean is compared, because the threshold could as well be in that mean.
 - **A rechunk's blocks can be aliases** of keys that no layer is named after, which a summary cannot list. Such a node takes the variable's key.
 - **A rechunk looked like one pass**, because a slice paid only its share of its block. For this decision, a small slice and a join
   of slices each cost one more transfer.
+- **A variable was saved in part.** `diff` leaves blocks of 72 days and of 1 day. The short ones were not worth saving, so the edit of `many_chunks` still
+  read 95% of the files. Once a block of a variable is saved, the following ones now are. Slices with literal bounds also have their own sizes, instead of equal shares.
 - **flox declares one group for the levels of its tree**, so 105 MB partial results counted as 0.3 MB. A step that combines blocks of one layer
   now has their size if its declared size is under a sixteenth of that.

@@ -2,8 +2,17 @@
 
 import concurrent.futures
 
+import dask.array as da
+import numpy as np
 import pytest
+import zarr
+from dask.core import flatten
 
+from recell.client.dask.graph.costs import Kind
+from recell.client.dask.graph.nodes import collect_unsaved_nodes
+from recell.client.dask.graph.translation import translate_graph
+from recell.client.dask.planning.grouping import group_saved_nodes
+from recell.client.dask.planning.saved_nodes import plan_graph
 from tests.support.cluster import wait_until
 from tests.support.dask_workloads import IMPORTS
 
@@ -97,3 +106,23 @@ def test_verification_repeats_the_producers_of_sampled_tasks(project, start_clus
     cells[1] = cells[1].replace("default_rng()", "default_rng(block[0])")
     project.run(cells)
     project.run_command("verify", project.notebook_path, "--name", project.name, "--sample", "0.1")
+
+
+@pytest.mark.parametrize(("compressors", "is_read_once"), [("auto", True), (None, False)])
+@pytest.mark.skipif(zarr.__version__ < "3", reason="create_array needs Zarr 3")
+def test_rechunk_reads_each_compressed_chunk_once(tmp_path, compressors, is_read_once):
+    stored = zarr.create_array(
+        tmp_path / "data.zarr",
+        shape=(64, 256, 256),
+        chunks=(16, 256, 256),
+        dtype="f4",
+        compressors=compressors,
+    )
+    array = (
+        da.from_zarr(stored).rechunk((64, 64, 256), threshold=10**6).map_blocks(np.unique, meta=np.empty(0))
+    )
+    graph = translate_graph(array.dask, list(flatten(array.__dask_keys__())))
+    tasks = group_saved_nodes(graph, plan_graph(graph))
+    roots = [node.operands[:1] if node.kind is Kind.OPAQUE else [node, *rest] for node, *rest in tasks]
+    steps = [step for nodes in roots for step in collect_unsaved_nodes(nodes, ())[0]]
+    assert sum(step.kind is Kind.READ for step in steps) == (4 if is_read_once else 16)

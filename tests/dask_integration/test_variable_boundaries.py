@@ -30,8 +30,13 @@ def build_cells(definition, threshold):
 
 @pytest.mark.parametrize(
     "definition",
-    [GRADIENT, "derived = tas.chunk(time=-1, lat=16)", "derived = tas.rolling(time=3).mean()"],
-    ids=["elementwise", "rechunk", "rolling"],
+    [
+        GRADIENT,
+        "derived = tas.chunk(time=-1, lat=16)",
+        "derived = tas.rolling(time=3).mean()",
+        "derived = abs(tas.chunk(lat=32).diff('time')) ** 1.5",
+    ],
+    ids=["elementwise", "rechunk", "rolling", "uneven"],
 )
 def test_edit_starts_at_the_blocks_of_a_variable(project, definition):
     assert count_translated_reads(project, build_cells(definition, 0.5)) == {"read": 8}
@@ -67,6 +72,6 @@ def test_saving_a_variable_does_not_repeat_the_calls_that_use_it(project):
 def test_partner_without_the_input_edits_the_threshold(project, create_cluster, definition):
     project.run(build_cells(definition, 0.5))
     partner = import_for_partner(project, create_cluster, "--thin", "--editable-from", "4")
-    assert not list(partner.directory.glob("data.zarr/**/*"))
+    assert not (partner.directory / "data.zarr").exists()
     cells = build_cells(definition, 0.6)
     assert partner.run(cells).texts == project.check(cells).texts

@@ -117,6 +117,22 @@ def is_fast_to_decode(array: Any) -> bool:
         return False
 
 
+def get_compressed_chunk_shape(array: Any) -> tuple[int, ...]:
+    """Return the shape of the units that reading `array` decompresses, or () if there are none."""
+    array = _unwrap_array(array)
+    if _is_zarr_array(array):
+        is_compressed = array.compressors if hasattr(array, "compressors") else array.compressor
+        return tuple(array.chunks) if is_compressed else ()
+    try:
+        with suspend_tracing():
+            variable = array.get_array() if hasattr(array, "datastore") else array
+            if hasattr(variable, "filters"):  # netCDF4. The others are h5py and h5netcdf.
+                return tuple(variable.chunking()) if (variable.filters() or {}).get("complevel") else ()
+            return tuple(variable.chunks) if variable.compression else ()
+    except (AttributeError, OSError):
+        return ()
+
+
 def _unwrap_array(array: Any) -> Any:
     """Remove xarray's indexing and decoding layers, down to a Zarr array or a netCDF backend array."""
     while get_defining_package(type(array)) == "xarray" and not hasattr(array, "datastore"):

@@ -13,6 +13,7 @@ from dataclasses import dataclass
 from recell.client.dask.graph import costs
 from recell.client.dask.graph.costs import Kind
 from recell.client.dask.graph.nodes import Graph, Node
+from recell.client.dask.planning.decoding import DecodingChecker
 from recell.client.dask.planning.saved_nodes import (
     can_be_transient,
     estimate_save_cost,
@@ -96,6 +97,7 @@ class _Grouping:
             item for node in graph.nodes if node.kind is opaque_kind for item in node.operands
         }
         self._variable_sources = _find_variable_sources(graph)
+        self._decoding = DecodingChecker()
         self._tasks: dict[Node, _Task] = {}
         self._open_tasks: dict[tuple[int, bytes], _Task] = {}
         self._split_parts: set[Node] = set()
@@ -154,7 +156,10 @@ class _Grouping:
         ):
             self._save_with_peers(node)
             return {node}
-        if self._limit_repetition(node, tasks, min(whole_cost, split_cost)):
+        repeats_decoding = (
+            not node.is_saved and len(tasks) > 1 and self._decoding.repeats_decoding(node, parts)
+        )
+        if self._limit_repetition(node, tasks, 0 if repeats_decoding else min(whole_cost, split_cost)):
             return roots
         if split_cost < whole_cost:
             self._split_parts.update(parts)
@@ -165,7 +170,8 @@ class _Grouping:
 
     def _get_task(self, root: Node) -> _Task:
         if root not in self._tasks:
-            self._tasks[root] = _Task([root], root.task_cost or root.cost)
+            save_cost = root.size * costs.SAVE_COST_PER_BYTE * (root.is_large and not root.is_transient)
+            self._tasks[root] = _Task([root], (root.task_cost or root.cost) + save_cost)
         return self._tasks[root]
 
     def _save_with_peers(self, node: Node) -> None:

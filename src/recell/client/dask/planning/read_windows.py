@@ -12,7 +12,7 @@ import msgspec
 
 from recell.client.dask.graph import costs
 from recell.client.dask.graph.costs import Kind
-from recell.client.dask.graph.nodes import Node, evaluate_node
+from recell.client.dask.graph.nodes import Node, Operation, evaluate_node
 
 
 class ReadWindow(msgspec.Struct, array_like=True):
@@ -65,14 +65,10 @@ def read_window(read: Callable[[list[Any]], Any], operands: list[Any], window: R
 
 
 def _find_window(read: Node, consumers: list[Node]) -> ReadWindow | None:
-    if any(consumer.kind is not Kind.SLICE for consumer in consumers) or not read.operands:
+    if any(consumer.kind is not Kind.SLICE for consumer in consumers):
         return None
-    if read.operation.profile.pass_count != 1:  # The step does more than one read.
+    if not (shape := _get_read_shape(read)):
         return None
-    index = evaluate_node(read.operands[-1])
-    if type(index) is not tuple or not all(map(_is_block_slice, index)):
-        return None
-    shape = [int(axis.stop - axis.start) for axis in index]
     # The first and last slices usually span the block, which spares decoding the others.
     for sample in ([consumers[0], consumers[-1]], consumers):
         boxes = [_compute_bounds(_find_index(consumer), shape) for consumer in sample]
@@ -83,6 +79,40 @@ def _find_window(read: Node, consumers: list[Node]) -> ReadWindow | None:
         if not 0 < 2 * math.prod(stop - start for start, stop in bounds) <= math.prod(shape):
             return None
     return ReadWindow(len(read.operands) - 1, bounds)
+
+
+def find_slice_bounds(read: Node, consumer: Node) -> list[tuple[int, int]]:
+    """Return the range on each axis that the slice `consumer` needs of `read`, or [] if it is unknown."""
+    return _compute_bounds(_find_index(consumer), shape) if (shape := _get_read_shape(read)) else []
+
+
+def estimate_slice_sizes(block_size: int, slices: list[Node], extents: dict[Operation, Any]) -> list[int]:
+    """Return the size of each of the `slices` of a block. They are equal unless all bounds are literal.
+
+    `extents` caches the bounds of each operation.
+    """
+    boxes = []
+    for node in slices:
+        if node.operation not in extents:
+            index = _find_index(node) if len(node.operands) == 1 else ()
+            is_box = index and all(map(_is_block_slice, index))
+            extents[node.operation] = [(axis.start, axis.stop) for axis in index] if is_box else []
+        boxes.append(extents[node.operation])
+    if not all(boxes) or len(set(map(len, boxes))) > 1:
+        return [block_size // len(slices) + 1] * len(slices)
+    element_count = math.prod(max(stop for _, stop in axis) for axis in zip(*boxes, strict=True))
+    return [
+        int(block_size * math.prod(stop - start for start, stop in box) / element_count) + 1 for box in boxes
+    ]
+
+
+def _get_read_shape(read: Node) -> list[int]:
+    if not read.operands or read.operation.profile.pass_count != 1:  # The step does more than one read.
+        return []
+    index = evaluate_node(read.operands[-1])
+    if type(index) is not tuple or not all(map(_is_block_slice, index)):
+        return []
+    return [int(axis.stop - axis.start) for axis in index]
 
 
 def _is_block_slice(axis: Any) -> bool:

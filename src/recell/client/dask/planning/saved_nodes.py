@@ -8,11 +8,13 @@ import math
 import operator
 from collections import Counter, defaultdict
 from collections.abc import Iterable
+from typing import Any
 
 from recell.client.dask.graph import costs
 from recell.client.dask.graph.costs import Kind
-from recell.client.dask.graph.nodes import Graph, Node
+from recell.client.dask.graph.nodes import Graph, Node, Operation
 from recell.client.dask.layers.writer import get_key_name
+from recell.client.dask.planning.read_windows import estimate_slice_sizes
 from recell.client.dask.planning.tiles import find_tile, is_reduced
 from recell.client.dask.planning.variables import find_task_tile, is_expanded, is_faster_to_load
 
@@ -57,6 +59,7 @@ def plan_graph(graph: Graph, combined_nodes: Iterable[Node] = ()) -> dict[Node, 
     slices: defaultdict[Node, list[Node]] = defaultdict(list)
     whole_operands: list[Node] = []
     partial_results: set[Node] = set()
+    saved_names: set[str] = set()
     for node in nodes:
         if node.kind is slice_kind:
             slices[node.operands[0]].append(node)
@@ -64,16 +67,23 @@ def plan_graph(graph: Graph, combined_nodes: Iterable[Node] = ()) -> dict[Node, 
             whole_operands += node.operands
             if node.kind is _INEXACT:
                 (partial_results if is_tree_level(node) else combined).update(node.operands)
-    use_counts = Counter(whole_operands)
+    use_counts, extents = Counter(whole_operands), dict[Operation, Any]()
     for node in nodes:
         if node.kind >= persisted_kind:
             mark_always_saved(node, graph)
             continue
         if node.kind is slice_kind:
-            _plan_slice(node, len(slices[node.operands[0]]))
+            source = node.operands[0]
+            if not node.size:
+                sizes = estimate_slice_sizes(source.size, slices[source], extents)
+                for sibling, size in zip(slices[source], sizes, strict=True):
+                    sibling.size = sibling.size or size
+            _plan_slice(node, len(slices[source]))
         else:
             _plan_step(node, graph)
-        if node.is_variable and is_faster_to_load(node):
+        # One small unsaved block of a variable, as at an edge, could make an edit read a whole input block.
+        if node.is_variable and (get_key_name(node.key) in saved_names or is_faster_to_load(node)):
+            saved_names.add(get_key_name(node.key))
             node.task_tile = find_task_tile(node, graph)
             mark_always_saved(node, graph)
             continue
@@ -151,10 +161,9 @@ def estimate_save_cost(size: int) -> int:
 
 def _plan_slice(node: Node, sibling_count: int) -> None:
     source = node.operands[0]
-    node.size = node.size or source.size // sibling_count + 1
     node.cost = source.cost // sibling_count + costs.STEP_COST
     node.work_cost = source.work_cost * min(node.size, source.size) // max(source.size, 1)
-    if node.size * costs.MIN_TREE_WIDTH <= source.size:  # Obtaining a small part costs at least a transfer.
+    if 3 * node.size < source.size:  # Obtaining a small part costs at least a transfer.
         node.work_cost += node.size * costs.FETCH_COST_PER_BYTE
     node.source_size = source.source_size * min(node.size, source.size) // max(source.size, 1)
     node.is_exact = source.is_exact

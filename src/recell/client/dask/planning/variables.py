@@ -1,6 +1,6 @@
 """Saves the blocks of the notebook's lazy variables, so that an edit below one starts at its blocks.
 
-The choice for a block depends only on the steps that compute it. See journal/dask-variable-boundaries.md.
+The choice depends only on the steps that compute the variable. See journal/dask-variable-boundaries.md.
 """
 
 from collections import defaultdict
@@ -19,7 +19,7 @@ def is_faster_to_load(node: Node) -> bool:
     load_cost = node.size * costs.FETCH_COST_PER_BYTE + costs.PART_COST
     if is_reduced(node):
         return node.cost > load_cost
-    if node.size > costs.MAX_EXPANSION * node.loaded_size:
+    if is_expanded(node):
         return False
     return node.work_cost > max(load_cost, node.loaded_size * costs.MIN_VARIABLE_PASS_COUNT)
 

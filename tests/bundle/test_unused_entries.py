@@ -102,3 +102,14 @@ def test_guard_of_a_new_output_passes_beside_unused_entries_of_its_shape(author,
     author.run([setup, "print(1)"])
     share_notebook(author, partner, "--with-inputs")
     assert partner.run([setup, f"{call}\nprint(open('map_30.svg').read())"]).texts[-1] == "1\n"
+
+
+def test_probes_of_libraries_pass_beside_unused_entries_of_their_shape(author, partner):
+    setup = "text = open('input.csv').read()"
+    for name in ("input.csv", "util.py", "environments/base.yml"):
+        author.write_file(name, "1")
+    author.run([setup, "print(1)"])
+    share_notebook(author, partner, "--with-inputs")
+    source = "import dask.array as da, matplotlib.pyplot as plt\nplt.plot([1])\n"
+    source += "print(da.ones(2).map_blocks(lambda block: block + 1).sum().compute())"
+    assert partner.run([setup, source]).texts[-1].startswith("4.0")

@@ -19,6 +19,7 @@ from recell.formats.cached_property import cached_property
 from recell.formats.content import INLINE_TAG, get_digest
 from recell.formats.errors import RecellError
 from recell.formats.trace import Observation, ObservationKind, View
+from recell.libraries.configuration_files import MATPLOTLIB_FILE_NAME
 from recell.tracing.environment.variables import withheld_variables
 from recell.tracing.files.checks import UNAVAILABLE
 from recell.tracing.files.states import (
@@ -419,8 +420,11 @@ class _InputPaths:
     def describe_probed_entry(self, path: str, view: View) -> str | None:
         """Describe the unused entry of the author's that may be or hold `path`, which work found absent.
 
-        A `path` that exists by now passes, so that the guard of a new output does.
+        A `path` that exists by now passes, so that the guard of a new output does. So do the probes of
+        every import for a local module, and that of matplotlib for its configuration.
         """
+        if path.endswith((*_MODULE_SUFFIXES, f"/{MATPLOTLIB_FILE_NAME}")):
+            return None
         entry = None
         for item in (path, *iterate_ancestors(path)):
             if os.path.lexists(item):

@@ -172,7 +172,7 @@ def test_reset_magic_deletes_restored_variables(project):
 def test_forked_workers_read_restored_variables(project):
     fan_out = (
         "import multiprocessing\ndef scale(x): return x * factor\n"
-        "with multiprocessing.Pool(2) as pool:\n    print(pool.map(scale, [1, {}]))"
+        "with multiprocessing.get_context('fork').Pool(2) as pool:\n    print(pool.map(scale, [1, {}]))"
     )
     project.check(["factor = 2", fan_out.format(2)])
     project.check(["factor = 2", fan_out.format(3)], executed=[2])

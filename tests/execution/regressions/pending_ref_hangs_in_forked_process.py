@@ -1,6 +1,6 @@
 """`Ref.result()` never returns in a forked process if the task was still running at the fork.
 
-Trigger: a script calls `map`, and then reads the Refs in a `multiprocessing.Pool`, which forks by default.
+Trigger: a script calls `map`, and then reads the Refs in a `multiprocessing.Pool` of forked workers.
 Cause: client/session.py `_forget_session` drops the session in the child, but the inherited columns stay
 pending, and client/results.py `ResultColumn.wait` waits for an I/O thread that the child lacks.
 Control: the script waits for the tasks before it forks.
@@ -24,7 +24,7 @@ PROGRAM = """
     refs = compute_square.map(range(2))
     if sys.argv[1] == "wait":
         refs.wait()
-    with multiprocessing.Pool(2) as pool:
+    with multiprocessing.get_context("fork").Pool(2) as pool:
         outcome = pool.map_async(read_result, range(2))
         refs.wait()
         outcome.wait(30)

@@ -27,6 +27,7 @@ from recell.tracing.hooks.metadata import install_metadata_hooks
 from recell.tracing.hooks.network import install_network_hooks
 from recell.tracing.hooks.numba_compiler import install_numba_hooks
 from recell.tracing.hooks.path_functions import install_path_hooks
+from recell.tracing.hooks.pool_inputs import collect_pool_inputs, install_pool_hooks
 from recell.tracing.hooks.program_input import install_program_input_hooks
 from recell.tracing.hooks.signals import install_signal_hooks
 from recell.tracing.locations.path_literals import mark_dual_paths, mark_exposed_paths, source_paths
@@ -141,6 +142,8 @@ class Tracer:
         log = self._backend.end_observation()
         if log is None or not log.writes:  # Searching for a staged file costs requests on a shared mount.
             state.staging_directory = ""
+        if log and log.commands and not self._staging_prefix:  # A task's pool ends with the task.
+            collect_pool_inputs(log)
         if log and log.killed_programs:
             record_killed_programs(log)
         if log and log.notes and not exception_info[0]:
@@ -188,6 +191,7 @@ def install_hooks() -> None:
     tempfile.gettempdir()
     install_environ_hooks()
     install_program_input_hooks()
+    install_pool_hooks()
     install_import_hooks()
     install_installation_hooks()
     install_path_hooks()

@@ -1,6 +1,7 @@
 """What executed programs depend on besides the files that they open."""
 
 import contextlib
+import itertools
 import os
 import re
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -46,6 +47,14 @@ def find_program(name: str, environ: Mapping[str, str]) -> str | None:
     """Return the first file called `name` in the PATH of `environ`."""
     candidates = (os.path.join(directory, name) for directory in os.get_exec_path(environ))
     return next(filter(os.path.isfile, candidates), None)
+
+
+def remove_inherited_arguments(arguments: list[str]) -> list[str]:
+    """Return `arguments` without the parent's `sys.argv`, which follows the code of a fork server."""
+    for index, (option, code) in enumerate(itertools.pairwise(arguments)):
+        if option == "-c" and "from multiprocessing.forkserver import main;" in code:
+            return arguments[: index + 2]
+    return arguments
 
 
 def uses_location(commands: Iterable[list[str]]) -> bool:

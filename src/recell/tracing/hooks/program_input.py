@@ -10,6 +10,7 @@ from typing import Any
 
 from recell.tracing.environment.programs import find_command_variables, is_text
 from recell.tracing.hooks.patching import Function, wrap_function
+from recell.tracing.hooks.pool_inputs import record_pool_use
 from recell.tracing.recording.access_log import NoteKind
 from recell.tracing.scope import add_note, is_recording
 
@@ -52,6 +53,7 @@ def _record_input(data: object) -> None:
 
 
 def _send_message(original: Function, connection: Any, data: Any) -> Any:
+    record_pool_use()
     if is_recording() and _PICKLED_ACCESS.search(data):
         for name in [b"*", *_PICKLED_NAME.findall(data)]:
             add_note(NoteKind.VARIABLE, os.fsdecode(name))

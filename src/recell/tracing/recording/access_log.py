@@ -53,6 +53,7 @@ class NoteKind(enum.IntEnum):
     COPY_BEFORE_CHANGE = 60  # the physical path is copied to `detail`, if any, before it is replaced
     DATE = 71  # work computed with the clock; the arguments of `observe_date`
     ABSENT_IGNORED_PATH = 83  # a task did not find the path, which is below RECELL_IGNORE_PATHS
+    POOL_PROGRAM = 91  # the work uses processes of this program, which earlier work started
     KEEP_STAGED = 30  # from now on, a call that would end staging fails
 
 

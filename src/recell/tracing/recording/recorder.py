@@ -143,6 +143,9 @@ class Recorder:
             self.outputs.copy_destinations[note.subject] = note.detail
         elif note.kind == NoteKind.KEEP_STAGED:
             self.log.notes.add(note)
+        elif note.kind == NoteKind.POOL_PROGRAM:
+            self.log.notes.add(note)
+            self.log.commands.append([note.subject])
         elif self.inputs.ignore_depth:
             return
         elif note.kind == NoteKind.WORKING_DIRECTORY:

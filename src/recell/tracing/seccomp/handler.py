@@ -9,7 +9,7 @@ from collections.abc import Callable
 import msgspec
 
 from recell.formats.volatility import VolatileKind
-from recell.tracing.environment.programs import POOL_PROCESS
+from recell.tracing.environment.programs import POOL_PROCESS, remove_inherited_arguments
 from recell.tracing.files.states import get_status
 from recell.tracing.locations.paths import is_utf8
 from recell.tracing.outputs.accounts import AccountError
@@ -300,7 +300,7 @@ class SyscallHandler:
                 self._stop_staging(f"executed {path}, which it had written")
             if self.recorder.policy.is_tracked(path):
                 self._require_access(path, os.X_OK)
-            arguments = call.read_program_arguments()
+            arguments = remove_inherited_arguments(call.read_program_arguments())
             self.recorder.record_execution(path, arguments)
             self._command_callers[call.thread_id] = create_command_caller(path, arguments)
             directory = call.get_descriptor_path(AT_FDCWD)

@@ -84,3 +84,21 @@ Before and after, alternating, on a shared machine with a load of 15 to 25:
 The edits drifted with the load by more than they differ, so I timed the added code by itself: the second walk costs about 15 ms
 in an edit. Computing it only when a cell is saved would remove most of that. The `open` hook cost 1.9 µs a call, before it got
 its early exit.
+
+## Independent test
+
+Real installations with uv, on a notebook of 39 cells: 13 operations, each in two cells and, but for the one with Dask, in a task. `PYTHONTZPATH` was empty.
+
+| Change | Tasks that executed again |
+| --- | --- |
+| Older certifi, click, packaging and typing-extensions | None, and no cell |
+| tzdata 2023.3, which changes the offset of Asia/Almaty | The conversion. Later pandas and xarray cells executed too, with their saved tasks. |
+| Older PyYAML, netCDF4, scipy or numcodecs | Only their users |
+| Older cftime; flox installed | All with xarray |
+| bottleneck or numexpr installed | All with pandas or xarray |
+| Those removed again | None: the first results were restored. |
+| Older numpy | All but PyYAML's |
+
+The second cell of each pair executed with the first. A client with another tzdata was refused by the shared worker, with both versions in the error.
+`accept-environment` accepted numpy, also for nested tasks, and refused tzdata for the task that differed. `--missing-inputs=assume` kept netCDF and Zarr results.
+A search of the sources of Dask, distributed and donfig found PyYAML only in configuration, command-line programs, cluster dumps and tests.

@@ -28,3 +28,23 @@ on 3.14, against 0.2 ms. That matters only for tasks of a few milliseconds.
 
 Dictionary watchers would cost nothing for an unchanged dictionary. They were not built: their callback must be native. One made with ctypes would
 run Python code, and let other threads run, in the middle of a dictionary's update.
+
+## Independent test
+
+The README's installation in a new conda-forge environment got Python 3.15.1, numpy 2.6.0 and xarray 2026.12.0. pip compiled blosc, which had no wheel.
+The demo's edit restored cells 1 to 8 and replayed none. On 3.14, tasks changed their globals or a library in 16 ways, 40 tasks each on one worker.
+The outcomes equalled those of 3.11: 15 were isolated, and a write into a library function's `__kwdefaults__` reached the next task.
+
+### The fork server
+
+3.14 starts a pool's workers from a fork server. A function of the notebook is then not found, under ipykernel too, so the tests that need a fork now ask for one.
+With functions of a local module, there were three faults:
+
+| Fault | Cause | Now |
+| --- | --- | --- |
+| A stale answer after an environment variable changed | Variables and packages of a subprocess counted only for work that executed a program. The server is executed once, by the first cell. joblib had the same fault on every Python. | `tracing/hooks/pool_inputs.py`: work that reaches a pool inherits its program, and the variables and imports of the pools' earlier work. The last two are needed because joblib's workers import a module once. |
+| The first cell with a pool depended on all names in its directory | 3.14 appends `sys.argv` to the server's command line, and a `.py` there made the server look like a script. | Those arguments are left out. |
+| A later cell depends on all names, if the directory changed after the server had listed it | The import system lists it again with one `stat` and one `open`. | Open. User code makes the same calls, so telling them apart needs a hook inside the worker. |
+
+I first followed the server's children as new interpreters, which also removed the listing on 3.11. On 3.14 they inherit the server's listing,
+so their first search-like calls could be the user's own. I dropped that.

@@ -35,3 +35,5 @@ mean is compared, because the threshold could as well be in that mean.
   read 95% of the files. Once a block of a variable is saved, the following ones now are. Slices with literal bounds also have their own sizes, instead of equal shares.
 - **flox declares one group for the levels of its tree**, so 105 MB partial results counted as 0.3 MB. A step that combines blocks of one layer
   now has their size if its declared size is under a sixteenth of that.
+- **Merged blocks took the position of the first in the list of tasks**, before the slices of the others, so a two-stage rechunk to small blocks failed with a `KeyError`.
+  Only the run at 1,000 by 1,000 blocks showed it. 300 random graphs did not.

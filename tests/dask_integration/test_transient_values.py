@@ -126,3 +126,17 @@ def test_rechunk_reads_each_compressed_chunk_once(tmp_path, compressors, is_read
     roots = [node.operands[:1] if node.kind is Kind.OPAQUE else [node, *rest] for node, *rest in tasks]
     steps = [step for nodes in roots for step in collect_unsaved_nodes(nodes, ())[0]]
     assert sum(step.kind is Kind.READ for step in steps) == (4 if is_read_once else 16)
+
+
+def test_future_recovers_values_after_its_graph_is_released(project, start_cluster):
+    start_cluster()
+    project.write_file("gate/open", "")
+    for offset in (0, 1):
+        cells = build_cells(offset)
+        cells[0] += "\nimport distributed, gc\nclient = distributed.Client()"
+        cells[2] = cells[2].replace("actual, expected = dask.compute(", "futures = client.compute((")
+        cells[2] = cells[2].replace(
+            "\nprint(", ")\ngc.collect()\nactual, expected = client.gather(futures)\nprint("
+        )
+        result = project.run(cells)
+    assert (result.texts[2], result.counts) == ("True\n", {})

@@ -22,6 +22,8 @@ def replace_cheap_blocks(needed: list[Node], is_streamed: bool) -> list[Node]:
     if sum(node.size for node in cheap) < costs.MIN_LOCAL_SIZE:
         return needed
     steps, saved_nodes = collect_unsaved_nodes(list(cheap), ())
+    if any(node.is_transient for node in saved_nodes):  # Only tasks can load those.
+        return needed
     if not _are_reads_fast(steps) or (is_streamed and _estimate_peak_size(steps) > costs.MAX_LOCAL_PEAK_SIZE):
         return needed
     return [*(node for node in needed if node not in cheap), *saved_nodes]

@@ -3,8 +3,6 @@
 The choice depends only on the steps that compute the variable. See journal/dask-variable-boundaries.md.
 """
 
-from collections import defaultdict
-
 from recell.client.dask.graph import costs
 from recell.client.dask.graph.nodes import Graph, Node, Tile
 from recell.client.dask.planning.tiles import find_tile, is_reduced
@@ -44,8 +42,8 @@ def find_task_tile(node: Node, graph: Graph) -> Tile | None:
 
 def merge_variable_tasks(tasks: list[list[Node]]) -> list[list[Node]]:
     """Return `tasks`, which are sorted by level, with those of one level and task tile merged."""
-    merged: defaultdict[object, list[Node]] = defaultdict(list)
+    merged: dict[object, list[Node]] = {}
     for index, nodes in enumerate(tasks):
-        is_mergeable = len(nodes) == 1 and nodes[0].task_tile
-        merged[(nodes[0].level, nodes[0].task_tile) if is_mergeable else index] += nodes
-    return sorted(merged.values(), key=lambda nodes: nodes[-1].level)
+        key = (nodes[0].level, nodes[0].task_tile) if len(nodes) == 1 and nodes[0].task_tile else index
+        merged[key] = [*merged.pop(key, ()), *nodes]  # The inputs of every block precede the last one.
+    return list(merged.values())

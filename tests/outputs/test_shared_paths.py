@@ -77,6 +77,23 @@ def test_bytes_of_another_process_are_not_saved(project, writer_and_reader, inte
     assert path.read_text() == "30"
 
 
+def test_cell_sees_the_writer_that_opened_its_path_earlier(project):
+    """The earlier writer causes no event while the later cell runs."""
+    logs, path = project.log_directory, project.directory / "out"
+    definitions, colleague = DEFINITIONS.format(logs=str(logs)), project.copy_for_colleague()
+    project.write_notebook([definitions, "with open('out', 'w'): wait_for_interference()"])
+    cells = [f"open({str(path)!r}, 'w').close()"]
+    with ThreadPoolExecutor(1) as executor:
+        earlier_run = executor.submit(project.run)
+        try:
+            wait_until((logs / "written").exists, background=earlier_run)
+            assert "another process" in colleague.run(cells).get_reason(1)
+        finally:
+            (logs / "continue").touch()
+    assert colleague.run(cells).executed == [1]
+    assert colleague.run(cells).executed == []
+
+
 OWN_SEQUENCES = {
     "times, modes and links": "write_file('1'); os.utime('out', (1, 1)); os.chmod('out', 0o600); "
     "shutil.copy2('out', 'copy'); Path('link').unlink(missing_ok=True); os.link('out', 'link'); "

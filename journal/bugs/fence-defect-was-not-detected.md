@@ -18,3 +18,5 @@ The check draws no random number, so workload, faults and timing are unchanged. 
 `test_results_keep_their_order_across_batches_pages_and_an_empty_disk` refills a disk whose median latency is 100 ms, which later became the threshold of eviction,
 and waits until all nodes are up. Before any change to replication, 2 of 8 other seeds timed out, in probations that doubled. The test now raises that threshold, so the
 backfill must finish on the slow disk, as when the test was written. Its seed, workload, delay and timeout are the same.
+
+**Independent check.** With the monitor disabled, the clients' histories alone detected the missing fence in seeds 2, 5, 9, 12, 13, 15 and 20; the search was stopped before seed 59. All eight seeded defects are found within seeds 0 to 59.

@@ -49,3 +49,36 @@ Hits, and the provisional lookups of a map, cost nothing more. Each key space in
 of its key space (extrapolated). While a node is evicted, a read that misses waits for its answer.
 
 **Tests.** `test_blob_that_an_outdated_page_hides_is_unavailable_and_returns`, `test_intact_index_matches_its_range_checksums` and `test_balanced_reads.py`.
+
+## Growth with the store
+
+The target of a billion entries on 16 nodes, with two copies, is 125 million entries on each. `python -m benchmarks.index_start` builds an index of 500,000 entries and as many blobs.
+With `--density 125000000` its ranges are as full as the target's, 119 rows each. CPU times on a shared machine with a cached index, from three alternating runs of a script that timed the two passes apart:
+
+| Operation | 0.3.0 | Checks row by row | Checks in batches (chosen) |
+| --- | --- | --- | --- |
+| The walk at the start | 0.67 to 0.83 s | 1.61 to 1.88 s | 0.84 to 1.02 s |
+| The scan of blob rows at the start | 1.10 to 1.24 s | 1.82 to 1.96 s | 1.45 to 1.59 s |
+| A checked miss | 6.0 to 6.7 µs | 8.8 to 9.0 µs | 8.3 to 8.9 µs |
+| A checked miss at the target's density | 5.7 to 6.7 µs | 169 to 179 µs | 70 to 85 µs |
+
+- **Memory does not grow.** The checksums took 8.0 MiB for two key spaces, with one million rows and with four million.
+- **The start grows linearly, as it did in 0.3.0.** Four million rows took 6.4 to 7.1 s in 0.3.0, and 12.6 to 15.3 s row by row. Extrapolated to 125 million entries and as many blobs, a start takes 8 minutes
+  in 0.3.0, 15 row by row and 10 in batches. A restarted node of that size does not serve within seconds, with or without the checksums. Its partners serve meanwhile, but after a power loss nobody does.
+- **A miss grows linearly too, which is new.** Every first publish and upload begins with one. At the target a core checks about 13,000 a second instead of 160,000, and reads several leaf pages for each.
+
+The batches compare one XOR for the whole span instead of one for each range, which needs no range number for each row.
+
+**Not built.** A start in seconds needs the checksums saved with each transaction, and a check of each range at its first use instead of the walk. The scan of blob rows would need each pack's expected size.
+With 24 bits a miss would read 7 rows at the target, but 16,000 rows would already touch most of 64 MiB for each key space, so the number of ranges would have to follow the row count.
+
+**The wait for an evicted partner.** Virtual seconds for 20 batches of 20 misses, as the slowest batch of each of three seeds. Before the change it was at most 0.05 s in every row.
+
+| The evicted node | Slowest batch |
+| --- | --- |
+| Has a slow disk | 0.05 to 0.06 |
+| Pauses for 0.5 s at a time | 0.51 to 0.55 |
+| Has just crashed | 2.4 to 2.7 |
+| Has just lost its links | 10.0 |
+
+Reads of an attached bundle begin with a miss, so they have these delays.

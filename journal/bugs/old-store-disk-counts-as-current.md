@@ -109,3 +109,22 @@ The backfill runs it once for 16,384 names instead of once for each page.
 is restored with the machine's image. Clients cannot be asked: they may have exited.
 
 **Not removed.** The announced generations now add little, but they still recognize an old disk of a node that has no partner, or whose partner's marks are damaged.
+
+## Independent test of the marks
+
+The simulation ran 12 random crashes, restarts and power losses under four clients, on one to five nodes with one to three copies.
+
+| Faults | Seeds | Healthy disks accused | Lost writes | Clusters that stayed unavailable |
+| --- | --- | --- | --- | --- |
+| Those alone | 53 | 0 | 0 | 0 |
+| With full disks | 55 | 0 | 0 | 0 |
+| With an old copy | 131 | 0 | 0 | 0 |
+| With a copy under 0.2 s old, and partners that crash during the recovery | 51 | 0 | 0 | 0 |
+
+Only the last row shows that the marks work: without them it lost writes in 2 of 49 seeds, and the row above it in none of 67.
+
+Real clusters of one, two and three nodes, also with three copies, were created by 0.3.0, upgraded, and killed in six random orders under load. No log had an outdated disk or page, and no entry was lost.
+Each cluster of several nodes then recognized a copy that lacked at least 300 entries. An upgrade and a crash on a completely full disk raised no alarm either. With two nodes, reads then failed until space was freed, which is a known issue.
+
+**The test with the raised threshold.** `test_results_keep_their_order_across_batches_pages_and_an_empty_disk` gives a disk exactly the latency of eviction, and then required it to be up. It timed out in 11 of 20 seeds before the marks
+and in 6 of 20 with them, always with clean partitions, right answers and that node evicted. So the test was wrong, but raising the threshold dropped the eviction during a refill. It now runs with both thresholds.

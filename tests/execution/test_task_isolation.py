@@ -36,6 +36,8 @@ def run_script(project, source):
         ("sqlite3.adapt(1.25, sqlite3.PrepareProtocol, 0)", "sqlite3.register_adapter(float, round)"),
         ("slice in copyreg.dispatch_table", "copyreg.pickle(slice, repr)"),
         ("decimal.DefaultContext.prec", "decimal.DefaultContext.prec = 3"),
+        ("json.dumps([1])", "json.dumps.__kwdefaults__['indent'] = 1"),
+        ("numpy.linspace(0, 1).size", "numpy.linspace.__wrapped__.__defaults__ = (3, True, False, None, 0)"),
         ("len(SEEN)", "SEEN.append(1)"),
         ("float(small[0])", "small[0] = 5"),
         ("float(large[0])", "large[0] = 5"),
@@ -43,7 +45,7 @@ def run_script(project, source):
 )
 def test_changed_state_does_not_reach_later_tasks(project, read_state, change_state):
     source = f"""
-        import copyreg, decimal, logging, signal, sqlite3, numpy
+        import copyreg, decimal, json, logging, signal, sqlite3, numpy
         SEEN = []
 
         @recell.task

@@ -30,6 +30,8 @@ from recell.tracing.scope import suspend_tracing
 # With these modules, built-ins and attributes, code can reach a package without importing or naming it.
 _REFLECTIVE_PACKAGES = frozenset({"gc", "inspect", "pkgutil", "pydoc", "sys", "unittest"})
 _REFLECTIVE_NAMES = frozenset({"eval", "exec", "__globals__", "__subclasses__"})
+# The watch does not read these fields of an audited library's functions.
+_DEFAULT_ARGUMENT_NAMES = frozenset({"__defaults__", "__kwdefaults__"})
 
 library_watch = LibraryWatch()
 _is_importing = False
@@ -58,6 +60,7 @@ class LibraryChanges:
         names = {
             name for code in decoded_code.values() for item in iterate_code(code) for name in item.co_names
         }
+        self._can_change_defaults = not _DEFAULT_ARGUMENT_NAMES.isdisjoint(names)
         modules = _find_named_modules({*module_names, *map(get_package, module_names)}, names)
         self._packages = {get_package(module.__name__) for module in modules}
         if names & _REFLECTIVE_NAMES or self._packages & _REFLECTIVE_PACKAGES:
@@ -84,7 +87,7 @@ class LibraryChanges:
     def has_changed(self, packages: frozenset[str]) -> bool:
         """Return whether a task that used `packages`, also indirectly, may have left state in a library."""
         if (key := (packages, len(library_watch.nodes))) not in self._merged_sections:
-            if any(map(library_watch.is_opaque, packages)):
+            if self._can_change_defaults or any(map(library_watch.is_opaque, packages)):
                 return True
             sections = self._sections + library_watch.list_sections(self._packages | packages)
             if any(_can_affect_tasks(change) for section in sections for change in section.find_changes()):

@@ -33,7 +33,7 @@ run Python code, and let other threads run, in the middle of a dictionary's upda
 
 The README's installation in a new conda-forge environment got Python 3.15.1, numpy 2.6.0 and xarray 2026.12.0. pip compiled blosc, which had no wheel.
 The demo's edit restored cells 1 to 8 and replayed none. On 3.14, tasks changed their globals or a library in 16 ways, 40 tasks each on one worker.
-The outcomes equalled those of 3.11: 15 were isolated, and a write into a library function's `__kwdefaults__` reached the next task.
+The outcomes equalled those of 3.11: 15 were isolated, and a write into a library function's `__kwdefaults__` reached the next task. A task that names that field or `__defaults__` now ends its process.
 
 ### The fork server
 

@@ -7,9 +7,11 @@ import os
 import sys
 import tempfile
 import time
+import types
 from pathlib import Path
 
 from benchmarks.harness import check_equal, print_record, summarize_samples
+from recell.formats.merkle import build_tree
 from recell.formats.records import encode_record
 from recell.formats.trace import Observation, ObservationKind
 from recell.tracing.files.digests import FileDigests
@@ -33,14 +35,15 @@ def measure_validation(
     view = capture_view(directory)
     paths = [directory + item.subject[1:] for item in observations]
     stat_seconds, recell_seconds = [], []
-    frames = list(encode_record(observations).frames)
+    payload = encode_record(observations)
+    record, store = build_tree(payload).content, types.SimpleNamespace(get=lambda _: [list(payload.frames)])
     opened_paths.clear()
     for _ in range(REPEAT_COUNT):
         start = time.perf_counter()
         for path in paths:
             os.stat(path)
         middle = time.perf_counter()
-        changes = Validator(view, FileDigests()).find_record_changes(frames, lambda: None)
+        changes = Validator(view, FileDigests()).find_record_changes(record, store, lambda: None)
         recell_seconds.append(time.perf_counter() - middle)
         stat_seconds.append(middle - start)
         check_equal("changed observations", changes, expected)

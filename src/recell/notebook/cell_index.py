@@ -300,7 +300,7 @@ class CellIndex:
         if not observations:
             return []
         validator = self._session.file_view.create_validator()
-        changes = validator.find_record_changes(self._session.store.get([observations])[0], self.on_wait)
+        changes = validator.find_record_changes(observations, self._session.store, self.on_wait)
         if not changes:
             self.used_assumptions |= validator.used_assumptions
             if validator.date_readings:

@@ -33,13 +33,13 @@ class ClusterFileWorkers:
         self._store = store
         self._node_id = node_id
 
-    def send_checks(self, requests: list[bytes], start_time: float) -> list[bytes | None]:
-        return self._store.run(self._send_checks(requests, start_time))
+    def send_checks(self, requests: list[bytes], start_time: float, host: str = "") -> list[bytes | None]:
+        return self._store.run(self._send_checks(requests, start_time, host))
 
     def send_hashes(self, requests: list[bytes]) -> list[bytes | None]:
         return self._store.run(self._send_hashes(requests)) if requests else []
 
-    async def _send_checks(self, bodies: list[bytes], start_time: float) -> list[bytes | None]:
+    async def _send_checks(self, bodies: list[bytes], start_time: float, host: str) -> list[bytes | None]:
         """The slowest shard sets the wait, so one that is far behind the others goes to a second worker."""
         group, send_time = hash_parts(bodies[0]), time.monotonic()
 
@@ -47,7 +47,7 @@ class ClusterFileWorkers:
             body, max_age = bodies[index % len(bodies)], time.monotonic() - start_time
             # The offset keeps a second request from the first one's worker if each worker has one shard.
             request = FileRequest(
-                body, max_age, EXPECTED_CHECK_DURATION, "", group, index + index // len(bodies)
+                body, max_age, EXPECTED_CHECK_DURATION, "", group, index + index // len(bodies), host
             )
             return asyncio.create_task(self._send_request(request))
 

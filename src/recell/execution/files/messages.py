@@ -12,7 +12,7 @@ class FileRequest(msgspec.Struct, array_like=True):
 
     After `expected_duration` seconds, another worker is asked too. The first to be asked is `node_id`.
     Without one, `group` orders the workers, and the request goes to the one at `index`. Requests that differ
-    in `index` are not merged.
+    in `index` are not merged. If `host` is set, only the workers of that machine are asked.
     """
 
     body: bytes
@@ -21,6 +21,7 @@ class FileRequest(msgspec.Struct, array_like=True):
     node_id: str = ""
     group: bytes = b""
     index: int = 0
+    host: str = ""
 
     def compute_key(self) -> Digest:
         """Return the digest that requests share if they may be merged."""

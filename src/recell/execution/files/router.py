@@ -87,7 +87,8 @@ class FileRequestRouter:
         workers = {
             item.info.node_id: item
             for item in self._workers
-            if item.info.owner in (None, user) or item.info.node_id == request.node_id
+            if (item.info.owner in (None, user) or item.info.node_id == request.node_id)
+            and (not request.host or item.info.host == request.host)
         }
         if request.node_id in workers:
             return [workers[request.node_id]]

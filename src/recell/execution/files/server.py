@@ -5,21 +5,23 @@ import os
 from concurrent.futures import ThreadPoolExecutor
 
 from recell.execution.files.messages import PING_FILE_SERVER, SELECT_PRESENT_PATHS, SERVE_FILE_REQUEST
+from recell.formats.content import ContentStore
 from recell.rpc.connection import Connection
 from recell.rpc.handlers import HandlerTable
-from recell.tracing.files.serving import serve_request
+from recell.tracing.files.record_serving import FileServer
 
 # A check must not wait behind the ranges of a large file, of which a sender has fewer than this in flight.
 MAX_THREAD_COUNT = 96
 
 
-def register_file_server(handlers: HandlerTable) -> None:
+def register_file_server(handlers: HandlerTable, store: ContentStore, slot_count: int) -> None:
+    server = FileServer(store, slot_count)
     executor = ThreadPoolExecutor(MAX_THREAD_COUNT, "file-server")
 
-    async def serve(body: bytes, store: Connection) -> bytes | None:
-        return await asyncio.wrap_future(executor.submit(serve_request, body))
+    async def serve(body: bytes, peer: Connection) -> bytes | None:
+        return await asyncio.wrap_future(executor.submit(server.serve_request, body))
 
-    async def select_present_paths(paths: list[str], store: Connection) -> list[str]:
+    async def select_present_paths(paths: list[str], peer: Connection) -> list[str]:
         return await asyncio.wrap_future(executor.submit(lambda: list(filter(os.path.exists, paths))))
 
     handlers.register(SELECT_PRESENT_PATHS, select_present_paths)

@@ -12,7 +12,6 @@ from msgspec.structs import replace
 from recell.cluster.node_connections import NodeConnections
 from recell.cluster.store_client import StoreClient
 from recell.execution import protocol
-from recell.execution.files.server import register_file_server
 from recell.execution.protocol import Lease, TaskId
 from recell.execution.worker.announcements import CacheAnnouncer
 from recell.execution.worker.arbiter import AttemptArbiter
@@ -95,7 +94,6 @@ class QueueLinks:
         # A busy worker waits for no wake-up, and probing two connections per store node would slow its tasks.
         pool.is_expecting_push = lambda: listener.has_free_slot() and not self._pulls
         store.pool.is_expecting_push = lambda: False
-        register_file_server(pool)
         pool.register(protocol.LIST_OWN_ABANDONED_WRITERS, lambda item, _: self.writers.list_abandoned(item))
         pool.register(protocol.RECORD_FAULT, self._handle_fault)
         pool.register(protocol.WAKE, self._handle_wake)

@@ -14,6 +14,7 @@ from recell.cluster.concurrency import Notifier
 from recell.cluster.deployment.machine import get_usable_memory
 from recell.cluster.key_access import can_read_keys
 from recell.cluster.store_client import StoreClient
+from recell.execution.files.server import register_file_server
 from recell.execution.protocol import (
     GET_PEER_BLOBS,
     PRELOAD,
@@ -146,6 +147,7 @@ class Worker:
             self._counters,
             self._announce_cache,
         )
+        register_file_server(pool, store, options.slot_count)
         claims, arbiter = self._links.claims, self._links.arbiter
         self._resources = WorkerResources(
             store,

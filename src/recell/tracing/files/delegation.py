@@ -57,8 +57,8 @@ class FileWorkers(Protocol):
 
     is_worker: bool
 
-    def send_checks(self, requests: list[bytes], start_time: float) -> list[bytes | None]:
-        """Each check begins after `start_time` on this process's monotonic clock."""
+    def send_checks(self, requests: list[bytes], start_time: float, host: str = "") -> list[bytes | None]:
+        """Each check begins after `start_time` on this process's monotonic clock, on `host` if set."""
 
     def send_hashes(self, requests: list[bytes]) -> list[bytes | None]:
         """Equal requests from the whole cluster are computed once."""
@@ -74,9 +74,7 @@ def check_on_workers(
 ) -> dict[str, bytes]:
     """Return the stamps that the workers found and that hold here too, and add to `link_components`."""
     nested_paths = get_mount_table().list_nested_paths(mount)
-    shards = list(
-        _split_into_shards(names_by_directory, MOOSEFS_SHARD_COUNT if mount.is_moosefs else SHARD_COUNT)
-    )
+    shards = list(_split_into_shards(names_by_directory, _get_max_shard_count(mount)))
     try:
         requests = [msgspec.msgpack.encode(CheckRequest(mount, nested_paths, shard)) for shard in shards]
     except UnicodeEncodeError:
@@ -87,8 +85,7 @@ def check_on_workers(
         if data
     ]
     examples = {key: example for _, response in responses for key, example in response.examples.items()}
-    own_stamps = map_on_threads(check_here, [path for path, _ in examples.values()])
-    confirmed = {key for key, stamp in zip(examples, own_stamps, strict=True) if stamp == examples[key][1]}
+    confirmed = confirm_access_classes(examples, check_here)
     stamps: dict[str, bytes] = {}
     for shard, response in responses:
         if confirmed.issuperset(response.examples):
@@ -98,6 +95,23 @@ def check_on_workers(
     if UNAVAILABLE in stamps.values():
         return {path: stamp for path, stamp in stamps.items() if stamp != UNAVAILABLE}
     return stamps
+
+
+def confirm_access_classes(
+    examples: Mapping[bytes, tuple[str, bytes]], check_here: Callable[[str], bytes]
+) -> set[bytes]:
+    """Return the keys of those `examples` whose paths have the same stamps for this process."""
+    own_stamps = map_on_threads(check_here, [path for path, _ in examples.values()])
+    return {key for key, stamp in zip(examples, own_stamps, strict=True) if stamp == examples[key][1]}
+
+
+def get_shard_count(mount: Mount, path_count: int) -> int:
+    preferred_count = min(path_count // MIN_SHARD_LENGTH, _get_max_shard_count(mount))
+    return max(preferred_count, -(-path_count // MAX_SHARD_LENGTH))
+
+
+def _get_max_shard_count(mount: Mount) -> int:
+    return MOOSEFS_SHARD_COUNT if mount.is_moosefs else SHARD_COUNT
 
 
 def hash_on_workers(workers: FileWorkers, ranges: Sequence[FileRange]) -> dict[FileRange, FileVersion | None]:

@@ -3,15 +3,14 @@
 import collections
 import contextlib
 import os
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from operator import attrgetter
 from typing import Protocol
 
 from recell.formats.content import INLINE_TAG
-from recell.formats.digest import Buffer, Digest, hash_parts
+from recell.formats.digest import Digest, hash_parts
 from recell.formats.entry import Entry, EntryKind, Key, make_key
-from recell.formats.errors import StorageFullError
-from recell.formats.records import decode_record
+from recell.formats.errors import ContentMissingError, StorageFullError
 from recell.formats.trace import Observation, ObservationKind
 from recell.tracing.files.activity import report_activity
 from recell.tracing.files.checks import check_path, is_signature
@@ -32,6 +31,11 @@ from recell.tracing.files.timestamps import READ_RATE
 MIN_SHARED_BYTES = 4 * 1024 * 1024
 MAX_CACHED_DIGESTS = 500_000
 MAX_UNDECODED_RECORDS = 64
+# Hashing this many bytes takes about as long as fetching and decoding one byte of a record.
+RECORD_BYTE_COST = 4
+
+
+RecordLoader = Callable[[], list[Observation]]
 
 
 class DigestIndex(Protocol):
@@ -48,7 +52,8 @@ class FileDigests:
         self._index = index
         self._digests: dict[tuple[str, bytes], Digest] = {}
         self._recorded: dict[bytes, Observation] = {}
-        self._undecoded_records = collections.deque[list[Buffer]](maxlen=MAX_UNDECODED_RECORDS)
+        self._undecoded_records = collections.deque[RecordLoader](maxlen=MAX_UNDECODED_RECORDS)
+        self._hashing_allowance = 0
 
     def get_versions(self, paths: Sequence[str]) -> list[FileVersion | None]:
         """Check each file now. Return its version, or None if it is absent, unreadable or being written."""
@@ -107,9 +112,13 @@ class FileDigests:
             self._recorded = {}
         self._recorded.update(zip(map(attrgetter("signature"), observations), observations, strict=True))
 
-    def add_record(self, frames: list[Buffer]) -> None:
-        """As `add_observations`, for a record that is decoded only if a digest is needed."""
-        self._undecoded_records.append(frames)
+    def add_record(self, load_record: RecordLoader, size: int) -> None:
+        """As `add_observations`, for a record of `size` bytes.
+
+        It is loaded only once hashing the files without a known digest would have cost as much.
+        """
+        self._undecoded_records.append(load_record)
+        self._hashing_allowance += size * RECORD_BYTE_COST
 
     def add_installed_files(self, files: Sequence[tuple[str, os.stat_result, Digest]]) -> None:
         """Record the path, status and digest of files just installed, so that no hit reads them again."""
@@ -125,9 +134,12 @@ class FileDigests:
         name = path.rpartition("/")[2]
         if digest := self._digests.get((name, signature)):
             return digest
-        while self._undecoded_records and signature not in self._recorded:
-            with contextlib.suppress(IndexError):  # Another thread took the last record.
-                self.add_observations(decode_record(self._undecoded_records.pop(), list[Observation]))
+        if self._undecoded_records and signature not in self._recorded:
+            self._hashing_allowance = max(self._hashing_allowance - estimate_cost([signature]), 0)
+        while self._undecoded_records and not self._hashing_allowance and signature not in self._recorded:
+            # An IndexError means that another thread took the last record.
+            with contextlib.suppress(IndexError, ContentMissingError):
+                self.add_observations(self._undecoded_records.pop()())
         recorded = self._recorded.get(signature)
         if recorded and recorded.kind is ObservationKind.FILE and recorded.subject.rpartition("/")[2] == name:
             return recorded.state

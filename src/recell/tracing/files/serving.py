@@ -7,8 +7,6 @@ import stat
 import threading
 import time
 
-import msgspec
-
 from recell.formats.digest import hash_parts
 from recell.tracing.files.checks import (
     LISTING_SEPARATOR,
@@ -36,24 +34,24 @@ _ACL_ATTRIBUTES = {
     "smb3": ("system.cifs_acl",),
 }
 # Each request has threads of its own.
-_limits = {CheckRequest: threading.Semaphore(4), HashRequest: threading.Semaphore(8)}
+_check_limit, _hash_limit = threading.Semaphore(4), threading.Semaphore(8)
 _cached_acls: dict[tuple[int, int, int], bytes] = {}
 
 
-def serve_request(data: bytes) -> bytes | None:
-    """Return the encoded response, or None if this machine does not have the files. This blocks."""
-    request = msgspec.msgpack.decode(data, type=CheckRequest | HashRequest)
-    with _limits[type(request)]:
-        response = _hash_ranges(request) if isinstance(request, HashRequest) else _check_paths(request)
-    return None if response is None else msgspec.msgpack.encode(response)
-
-
-def _hash_ranges(request: HashRequest) -> list[bytes] | None:
+def hash_requested_ranges(request: HashRequest) -> list[bytes] | None:
+    with _hash_limit:
+        parts = hash_ranges(request.ranges, math.inf)
     digests = [
         part.digest if part and part.is_settled and part.signature == item.signature else b""
-        for item, part in zip(request.ranges, hash_ranges(request.ranges, math.inf), strict=True)
+        for item, part in zip(request.ranges, parts, strict=True)
     ]
     return digests if any(digests) else None
+
+
+def check_shared_paths(request: CheckRequest) -> CheckResponse | None:
+    """Return None if this machine does not have the files."""
+    with _check_limit:
+        return _check_paths(request)
 
 
 def _check_paths(request: CheckRequest) -> CheckResponse | None:

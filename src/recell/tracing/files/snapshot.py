@@ -16,10 +16,12 @@ import itertools
 import posix
 import threading
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 from recell.formats.command_start import take_command_start
-from recell.formats.trace import Observation
+from recell.formats.content import Content
+from recell.formats.errors import ContentMissingError
+from recell.formats.trace import Observation, ObservationKind
 from recell.tracing.files.activity import report_activity
 from recell.tracing.files.change_feed import ChangeFeed
 from recell.tracing.files.checks import (
@@ -31,14 +33,15 @@ from recell.tracing.files.checks import (
     group_by_directory,
     is_signature,
 )
-from recell.tracing.files.delegation import MAX_SHARD_LENGTH, MIN_SHARD_LENGTH, check_on_workers
+from recell.tracing.files.delegation import MAX_SHARD_LENGTH, MIN_SHARD_LENGTH, FileWorkers, check_on_workers
 from recell.tracing.files.digests import FileDigests
 from recell.tracing.files.hashing import FileVersion, estimate_cost
 from recell.tracing.files.mounts import Mount, get_mount_table
+from recell.tracing.files.record_checks import RecordPlan, check_record_shards, plan_record_check
 from recell.tracing.files.signatures import UNVERIFIABLE_SIGNATURE_SIZE, is_verifiable, mark_unverifiable
-from recell.tracing.files.stamp_cache import StampCache
+from recell.tracing.files.stamp_cache import DeferredStamps, StampCache
 from recell.tracing.files.status import StatusReader
-from recell.tracing.locations.paths import is_utf8
+from recell.tracing.locations.paths import PathMapper, is_utf8
 from recell.tracing.scope import state, suspend_tracing
 
 # Once separate calls have asked about this many names of a directory, and that is at least this fraction of
@@ -119,10 +122,33 @@ class FileSnapshot:
             stamps = self._find_remembered(paths)
             if len(stamps) < len(paths):
                 with report_activity("checking", len(paths) - len(stamps)), self._check_lock:
+                    if self._cache:
+                        self._cache.load_deferred_stamps(len(paths) - len(stamps))
                     stamps = self._find_remembered(paths)  # Another thread may have checked the same paths.
                     checked = self._check_paths([path for path in paths if path not in stamps], self._cache)
                     stamps = stamps | checked if stamps else checked
             return list(map(stamps.__getitem__, paths))
+
+    def find_unproven_observations(
+        self, record: Content, mapper: PathMapper, load_record: Callable[[], list[Observation]]
+    ) -> list[Observation] | None:
+        """Return the observations of `record`, without the files that workers find unchanged.
+
+        Return None if they cannot check it, or if this period has checked files of its directories before.
+        """
+        with suspend_tracing(), contextlib.suppress(OSError):
+            workers = self.digests.workers
+            if not (workers and (plan := plan_record_check(workers, record, mapper))):
+                return None
+            with report_activity("checking", plan.file_count):
+                if plan.mount:
+                    with self._check_lock:
+                        unproven = self._check_shared_record(workers, plan, mapper, load_record)
+                else:
+                    response = check_record_shards(workers, plan, time.monotonic(), lambda _: UNAVAILABLE)
+                    unproven = [item for item, _ in response.unproven] if response else None
+            return None if unproven is None else unproven + plan.summary.others
+        return None
 
     def check_listings(self, listing_paths: list[str]) -> dict[str, bytes]:
         """Return the stamps of `listing_paths` (checks.py). They are not remembered."""
@@ -141,6 +167,38 @@ class FileSnapshot:
             self.discard_stamps(changed_paths)
             versions.update(zip(changed_paths, self.digests.get_versions(changed_paths), strict=True))
         return list(map(versions.get, paths))
+
+    def _check_shared_record(
+        self,
+        workers: FileWorkers,
+        plan: RecordPlan,
+        mapper: PathMapper,
+        load_record: Callable[[], list[Observation]],
+    ) -> list[Observation] | None:
+        (generation, start_time, reader), cache = self._get_generation(), self._cache
+        change_time = cache.get_unwritten_start_time() if cache else start_time
+        if change_time is None or (cache and not cache.checked_locations.isdisjoint(plan.locations.values())):
+            return None
+        if plan.mount and plan.mount.timestamp_delay and self._awaits_timestamps:
+            start_time = max(start_time, change_time + plan.mount.timestamp_delay)
+            time.sleep(max(start_time - time.monotonic(), 0))
+        response = check_record_shards(
+            workers, plan, start_time, functools.partial(check_path, reader=reader)
+        )
+        if response is None:
+            return None
+        if cache:
+            link_components = response.link_components | reader.link_components
+            stamps = _select_available(
+                {mapper.to_path(item.subject) or "": stamp for item, stamp in response.unproven}
+            )
+            directories = {*group_by_directory(stamps), *plan.locations.values()}
+            cache.add_stamps(stamps, directories, link_components, generation)
+            excluded = {*plan.summary.others, *(item for item, _ in response.unproven)}
+            load_stamps = functools.partial(_load_proven_stamps, load_record, excluded, mapper)
+            deferred = DeferredStamps(plan.file_count, load_stamps, link_components)
+            cache.defer_stamps(deferred, plan.locations.values(), generation)
+        return [item for item, _ in response.unproven]
 
     def _find_remembered(self, paths: Sequence[str]) -> dict[str, bytes]:
         stamps = self._cache.get_stamps() if self._cache else {}
@@ -180,16 +238,8 @@ class FileSnapshot:
             stamps |= check(mount, names_by_directory, start_time, reader)
         stamps |= {alias: stamps[path] for alias, path in aliases.items()}
         if cache and stamps:
-            available = stamps
-            if not {len(UNAVAILABLE), UNVERIFIABLE_SIGNATURE_SIZE}.isdisjoint(map(len, stamps.values())):
-                available = {
-                    path: stamp
-                    for path, stamp in stamps.items()
-                    if stamp != UNAVAILABLE and is_verifiable(stamp)
-                }
-            cache.add_stamps(
-                available, directories, reader.link_components | locator.link_components, generation
-            )
+            link_components = reader.link_components | locator.link_components
+            cache.add_stamps(_select_available(stamps), directories, link_components, generation)
         local_stamps = check_paths(local_paths, StatusReader(refreshes_fuse_names=True))
         stamps.update(zip(local_paths, local_stamps, strict=True))
         return stamps
@@ -242,6 +292,31 @@ class FileSnapshot:
             return []
         self._listings[directory], stamps = [], cache.get_stamps()
         return [name for name in set(entries).difference(names) if f"{directory}/{name}" not in stamps]
+
+
+def _select_available(stamps: dict[str, bytes]) -> dict[str, bytes]:
+    if {len(UNAVAILABLE), UNVERIFIABLE_SIGNATURE_SIZE}.isdisjoint(map(len, stamps.values())):
+        return stamps
+    return {path: stamp for path, stamp in stamps.items() if stamp != UNAVAILABLE and is_verifiable(stamp)}
+
+
+def _load_proven_stamps(
+    load_record: Callable[[], list[Observation]], excluded: set[Observation], mapper: PathMapper
+) -> dict[str, bytes]:
+    try:
+        files = [item for item in load_record() if item.kind is ObservationKind.FILE]
+    except ContentMissingError:
+        return {}
+    excluded_subjects, map_directory = (
+        {item.subject for item in excluded},
+        functools.cache(mapper.require_path),
+    )
+    stamps = {}
+    for item in files:
+        if item.subject not in excluded_subjects:
+            directory, _, name = item.subject.rpartition("/")
+            stamps[f"{map_directory(directory + '/').rstrip('/')}/{name}"] = item.signature
+    return stamps
 
 
 @functools.cache

@@ -13,10 +13,29 @@ import posix
 import stat
 import threading
 import time
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
+from dataclasses import dataclass, field
 
 from recell.formats.untraced_files import UNTRACED_DESCRIPTOR, stat_untraced
 from recell.tracing.files.change_feed import ChangeFeed, FileOpened, PathChanging, PeerContacted, WorkEnded
+
+# Loading the stamps of this many files of a record costs as much as checking one file again.
+LOADED_STAMPS_PER_CHECK = 16
+
+
+@dataclass(eq=False)
+class DeferredStamps:
+    """The stamps of `file_count` files that workers have proven, which `load_stamps` takes from a record.
+
+    The last three fields collect what has happened since that check.
+    """
+
+    file_count: int
+    load_stamps: Callable[[], dict[str, bytes]]
+    link_components: set[str]
+    missed_count: int = 0
+    changed_names: set[str] = field(default_factory=set)
+    opened_files: set[tuple[str, bytes]] = field(default_factory=set)
 
 
 class StampCache:
@@ -42,6 +61,9 @@ class StampCache:
         self._write_times: dict[str, float] = {}
         # The running cell has a connection, or writes to a file that has several hard links.
         self._may_change_any_file = False
+        self._deferred: list[DeferredStamps] = []
+        # The directories below which a record was checked.
+        self.checked_locations: set[str] = set()
 
     def get_stamps(self) -> dict[str, bytes]:
         """Return the stamps that hold after the writes so far. The caller must not change the result."""
@@ -74,6 +96,46 @@ class StampCache:
             self._directory_names.update("/".join(directories).split("/"))
             self._link_components.update(link_components)
 
+    def defer_stamps(self, deferred: DeferredStamps, locations: Iterable[str], generation: int) -> None:
+        """As `add_stamps`, for a check of the files below `locations` that began before any write."""
+        with self._lock:
+            if self.get_unwritten_start_time() is not None and generation == self.generation:
+                self._deferred.append(deferred)
+                self.checked_locations.update(locations)
+
+    def load_deferred_stamps(self, missed_count: int) -> None:
+        """Count paths that have no stamp, and load the deferred stamps once checks have cost as much."""
+        for deferred in self._deferred.copy():
+            deferred.missed_count += missed_count
+            if deferred.missed_count * LOADED_STAMPS_PER_CHECK < deferred.file_count:
+                continue
+            stamps = deferred.load_stamps()
+            directories = {path.rpartition("/")[0] for path in stamps}
+            components = deferred.link_components.union("/".join(directories).split("/"))
+            with self._lock:
+                self._apply_events()
+                if deferred not in self._deferred:
+                    continue
+                self._deferred.remove(deferred)
+                if (names := deferred.changed_names).isdisjoint(components) and all(
+                    stamps.get(path, signature).startswith(signature)
+                    for path, signature in deferred.opened_files
+                ):
+                    if names:
+                        stamps = {
+                            path: item
+                            for path, item in stamps.items()
+                            if path.rpartition("/")[2] not in names
+                        }
+                    self.add_stamps(stamps, directories, deferred.link_components, self.generation)
+
+    def get_unwritten_start_time(self) -> float | None:
+        """As `get_last_change_time` for any names, or None if that depends on them."""
+        with self._lock:
+            self._apply_events()
+            has_writes = self._write_times or self._written_names or self._may_change_any_file
+            return None if has_writes else self._invalidation_time
+
     def get_last_change_time(self, names: Iterable[str]) -> float:
         """Return the time of the last change that a check of the files with `names` has to notice."""
         with self._lock:
@@ -90,6 +152,8 @@ class StampCache:
             self.generation += 1
             for path in paths:
                 self._stamps.pop(path, None)
+                for deferred in self._deferred:
+                    deferred.changed_names.add(path.rpartition("/")[2])
 
     def invalidate(self, changed_paths: Iterable[str]) -> None:
         """Forget every stamp that creating, replacing or removing `changed_paths` may affect."""
@@ -98,12 +162,15 @@ class StampCache:
             if not (names.isdisjoint(self._directory_names) and names.isdisjoint(self._link_components)):
                 self.invalidate_all()
             self.discard_stamps(self._take_named_paths(names))
+            for deferred in self._deferred:
+                deferred.changed_names |= names
 
     def invalidate_all(self) -> None:
         with self._lock:
             self.generation += 1
             self._invalidation_time = time.monotonic()
             self._stamps, self._unindexed_paths, self._paths_by_name = {}, [], {}
+            self._deferred, self.checked_locations = [], set()
             self._unindexed_directories, self._directory_names, self._link_components = set(), set(), set()
 
     def reset(self, start_time: float) -> None:
@@ -125,6 +192,9 @@ class StampCache:
                     signature
                 ):
                     self.invalidate_all()  # Somebody is changing the inputs during the run.
+                case FileOpened(path, signature):
+                    for deferred in self._deferred:
+                        deferred.opened_files.add((path, signature))
                 case PeerContacted():
                     self._may_change_any_file = True
                     self.invalidate_all()
@@ -136,7 +206,7 @@ class StampCache:
                     self._unexamined_writes, self._may_change_any_file = open_paths, False
                     if is_volatile:
                         self.invalidate_all()
-        if self._stamps:
+        if self._stamps or self._deferred:
             self._examine_writes()
 
     def _examine_writes(self) -> None:

@@ -1,17 +1,20 @@
 """Checks recorded observations against the present state of one view."""
 
 import errno
+import functools
 import os
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from typing import TypeVar
 
 import msgspec
 
 from recell.formats.cached_property import cached_property
+from recell.formats.content import Content, ContentStore, get_size
 from recell.formats.digest import Buffer, hash_parts
 from recell.formats.errors import InvalidInputError
 from recell.formats.idle_work import run_idle_work
-from recell.formats.records import decode_record
+from recell.formats.records import decode_record, load_record
 from recell.formats.trace import Observation, ObservationKind, View
 from recell.tracing.dates.readings import get_date_state
 from recell.tracing.environment.binaries import list_shared_libraries
@@ -33,6 +36,7 @@ from recell.tracing.files.local_records import (
     decode_unproven_observations,
 )
 from recell.tracing.files.mounts import get_mount_table
+from recell.tracing.files.record_checks import MIN_DELEGATED_RECORD_SIZE
 from recell.tracing.files.snapshot import FileSnapshot
 from recell.tracing.files.states import (
     ABSENT,
@@ -75,6 +79,8 @@ _SAMPLE_COUNT = 16
 # Unlike UNAVAILABLE, an import does not take this state for an absent input.
 _UNVERIFIABLE_VERSION = b"unverifiable version"
 
+T = TypeVar("T")
+
 
 class Validator:
     """Blocking and batched. The states of files are those of `files`, or the present ones for a FileDigests.
@@ -107,24 +113,33 @@ class Validator:
         states = self._find_changed_states(observations)
         return [item for item, state in states.items() if not self._apply_assumption(item, state)]
 
-    def find_record_changes(self, frames: list[Buffer], on_wait: Callable[[], object]) -> list[Observation]:
-        """As `find_changes`, for a cell's record. `on_wait` is called while other processes check it."""
-        changes = self._check_record(frames, on_wait)
+    def find_record_changes(
+        self, record: Content, store: ContentStore, on_wait: Callable[[], object]
+    ) -> list[Observation]:
+        """As `find_changes`, for a cell's `record`. `on_wait` is called while other processes check it."""
+        load_observations = functools.partial(load_record, store, record, list[Observation])
+        unproven = None
+        if get_size(record) >= MIN_DELEGATED_RECORD_SIZE and not is_foreign(self._view.account):
+            unproven = _call_while_waiting(
+                lambda: self._files.find_unproven_observations(record, self._mapper, load_observations),
+                on_wait,
+            )
+        if unproven is None:
+            changes = self._check_record(store.get([record])[0], on_wait)
+        else:
+            self._files.digests.add_record(load_observations, get_size(record))
+            changes = self.find_changes(unproven)
         if changes or not self._assumptions:
             return changes
-        observations = decode_record(frames, list[Observation])
-        return list(self._assumptions.find_missed_inputs(observations, self._view))
+        return list(self._assumptions.find_missed_inputs(load_observations(), self._view))
 
     def _check_record(self, frames: list[Buffer], on_wait: Callable[[], object]) -> list[Observation]:
+        decode_observations = functools.partial(decode_record, frames, list[Observation])
         if self._count_shared_files(frames):
-            with ThreadPoolExecutor(1, "recell-validation") as pool:
-                changes = pool.submit(self.find_changes, decode_record(frames, list[Observation]))
-                on_wait()
-                run_idle_work(changes.done)
-                return changes.result()
+            return _call_while_waiting(functools.partial(self.find_changes, decode_observations()), on_wait)
         if len(frames[0]) < MIN_PARALLEL_RECORD_SIZE:
-            return self.find_changes(decode_record(frames, list[Observation]))
-        self._files.digests.add_record(frames)
+            return self.find_changes(decode_observations())
+        self._files.digests.add_record(decode_observations, len(frames[0]))
         return self.find_changes(decode_unproven_observations(frames, self._mapper.root_directories, on_wait))
 
     def observe_again(self, changes: list[Observation]) -> list[Observation]:
@@ -372,6 +387,15 @@ class Validator:
             self.used_assumptions.add(observation)
             return True
         return self._assumptions.omitted_outputs.is_absent(observation, state)
+
+
+def _call_while_waiting(check: Callable[[], T], on_wait: Callable[[], object]) -> T:
+    """Return `check()`, which mostly waits. This thread calls `on_wait` and does idle work meanwhile."""
+    with ThreadPoolExecutor(1, "recell-validation") as pool:
+        outcome = pool.submit(check)
+        on_wait()
+        run_idle_work(outcome.done)
+        return outcome.result()
 
 
 def _get_field(observation: Observation) -> str:

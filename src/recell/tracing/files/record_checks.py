@@ -1,0 +1,96 @@
+"""A client's side of having workers check the files of a record that they hold (record_shards.py).
+
+The response has only what may have changed. On a shared mount, it is accepted under the rules of
+delegation.py. Local files are checked by the workers of this machine that have the client's account.
+"""
+
+import collections
+import math
+import os
+from collections.abc import Callable
+from typing import NamedTuple
+
+import msgspec
+
+from recell.formats.content import Content
+from recell.formats.trace import Observation
+from recell.tracing.files.delegation import FileWorkers, confirm_access_classes, get_shard_count
+from recell.tracing.files.mounts import Mount, get_mount_table
+from recell.tracing.files.record_shards import (
+    RecordSummary,
+    ShardRequest,
+    ShardResponse,
+    SummaryRequest,
+    hash_process_context,
+)
+from recell.tracing.files.status import StatusReader
+from recell.tracing.locations.paths import PathMapper, is_utf8
+
+# The size of a record of about 5,000 files. A client checks fewer local ones within two round trips.
+MIN_DELEGATED_RECORD_SIZE = 2**19
+LOCAL_SHARD_LENGTH = 2500
+MAX_LOCAL_SHARD_COUNT = 16
+
+
+class RecordPlan(NamedTuple):
+    """`locations` has the path of each anchor of `record` that is on `mount`, or local if that is None.
+
+    That is the file system with most of the files. `link_components` are those on the way to the anchors.
+    """
+
+    record: Content
+    summary: RecordSummary
+    mount: Mount | None
+    locations: dict[str, str]
+    link_components: set[str]
+
+    @property
+    def file_count(self) -> int:
+        return sum(self.summary.file_counts.values())
+
+
+def plan_record_check(workers: FileWorkers, record: Content, mapper: PathMapper) -> RecordPlan | None:
+    """Return None if no worker answers, or if `record` has no file that one could check."""
+    (data,) = workers.send_checks([msgspec.msgpack.encode(SummaryRequest(record))], -math.inf)
+    if not data:
+        return None
+    summary, locator = msgspec.msgpack.decode(data, type=RecordSummary), StatusReader()
+    locations = collections.defaultdict[Mount | None, dict[str, str]](dict)
+    for anchor in summary.file_counts:
+        if path := mapper.to_path(f"{anchor}/"):
+            location, mount = locator.locate_directory(path.rstrip("/"))
+            # Users whose links lead to the same directories then share a check.
+            is_equivalent = mount or (os.path.exists(path) and os.path.realpath(path) == location)
+            if is_utf8(location := location if is_equivalent else path.rstrip("/")):
+                locations[mount][anchor] = location
+    if not locations:
+        return None
+    mount = max(locations, key=lambda item: sum(map(summary.file_counts.__getitem__, locations[item])))
+    return RecordPlan(record, summary, mount, locations[mount], locator.link_components)
+
+
+def check_record_shards(
+    workers: FileWorkers, plan: RecordPlan, start_time: float, check_here: Callable[[str], bytes]
+) -> ShardResponse | None:
+    """Return the merged responses, or None unless each shard was checked in a way that holds here too."""
+    if mount := plan.mount:
+        shard_count = get_shard_count(mount, plan.file_count)
+        nested_paths, context = get_mount_table().list_nested_paths(mount), b""
+    else:
+        shard_count = min(-(-plan.file_count // LOCAL_SHARD_LENGTH), MAX_LOCAL_SHARD_COUNT)
+        nested_paths, context = [], hash_process_context()
+    requests = [
+        msgspec.msgpack.encode(
+            ShardRequest(plan.record, index, shard_count, plan.locations, mount, nested_paths, context)
+        )
+        for index in range(shard_count)
+    ]
+    encoded_responses = workers.send_checks(requests, start_time, "" if mount else os.uname().nodename)
+    responses = [msgspec.msgpack.decode(data, type=ShardResponse) for data in encoded_responses if data]
+    examples = {key: example for response in responses for key, example in response.examples.items()}
+    if len(responses) < shard_count or len(confirm_access_classes(examples, check_here)) < len(examples):
+        return None
+    unproven: list[tuple[Observation, bytes]] = [pair for response in responses for pair in response.unproven]
+    return ShardResponse(
+        unproven, {}, plan.link_components.union(*(item.link_components for item in responses))
+    )

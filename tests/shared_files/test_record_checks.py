@@ -1,0 +1,169 @@
+"""Workers check a large record by its digest, with the outcome that the client's own check would have."""
+
+import contextlib
+import os
+import signal
+import tempfile
+import types
+from pathlib import Path
+
+import pytest
+
+from recell.formats.records import encode_record
+from recell.formats.trace import Observation, ObservationKind
+from recell.tracing.files.digests import FileDigests
+from recell.tracing.files.record_shards import DecodedRecord
+from recell.tracing.files.snapshot import FileSnapshot
+from recell.tracing.observations import validation
+from recell.tracing.view import capture_view
+from tests.shared_files.test_worker_checks import NAMES, act_as_user, change_files, connect_snapshot
+from tests.support.network_file_system import can_mount, mount_network_file_system
+from tests.support.notebooks import Project
+
+CHANGED_SUBJECTS = sorted(f"./data/{NAMES[index]}" for index in (0, 300, 500, -1))
+
+
+@pytest.fixture(params=["local", "shared"])
+def site(request, monkeypatch):
+    """`source` has the files, which the notebook's directory `root` reaches through the link `data`."""
+    monkeypatch.setattr(validation, "MIN_DELEGATED_RECORD_SIZE", 1)
+    with contextlib.ExitStack() as stack:
+        root = Path(stack.enter_context(tempfile.TemporaryDirectory(dir="/tmp")))
+        root.chmod(0o755)
+        source, mount = root / "source", None
+        for name in NAMES[:-1]:
+            (source / name).parent.mkdir(parents=True, exist_ok=True)
+            (source / name).write_text("old")
+        if request.param == "shared":
+            if not can_mount():
+                pytest.skip("needs root and /dev/fuse")
+            mount = stack.enter_context(mount_network_file_system(source, root / "mount", cache_timeout=600))
+        (root / "data").symlink_to("mount" if mount else "source")
+        versions = FileDigests().get_versions([str(source / name) for name in NAMES[:-1]])
+        observations = [
+            Observation(ObservationKind.FILE, f"./data/{name}", version.digest, version.signature)
+            for name, version in zip(NAMES, versions, strict=False)
+        ]
+        observations.append(Observation(ObservationKind.PROBE, f"./data/{NAMES[-1]}", b""))
+        yield types.SimpleNamespace(root=root, source=source, mount=mount, observations=observations)
+
+
+def check_record(site, files, observations=None):
+    """Return the changed subjects, and whether the client fetched the record."""
+    store, fetched = files.digests.workers._store, []
+    (record,) = store.put([encode_record(observations or site.observations)])
+    counting_store = types.SimpleNamespace(get=lambda items: fetched.append(items) or store.get(items))
+    validator = validation.Validator(capture_view(site.root), files)
+    changes = validator.find_record_changes(record, counting_store, lambda: None)
+    return sorted(item.subject for item in changes), bool(fetched)
+
+
+def test_client_learns_the_changes_without_the_record(cluster, site):
+    with connect_snapshot(cluster, 2) as files:
+        assert check_record(site, files) == ([], False)
+        change_files(site.source)
+        assert check_record(site, files)[0] == CHANGED_SUBJECTS
+
+
+def test_replaced_link_to_the_files_is_noticed(cluster, site):
+    with connect_snapshot(cluster, 2) as files:
+        assert check_record(site, files) == ([], False)
+        (site.root / "data").unlink()
+        assert len(check_record(site, files)[0]) == len(NAMES) - 1
+
+
+@pytest.mark.parametrize("path", ["3/3.nc", "3"])
+def test_file_that_only_the_workers_may_read_counts_as_changed(cluster, site, path):
+    if os.geteuid():
+        pytest.skip("needs root")
+    (site.source / path).chmod(0o700)
+    (version,) = FileDigests().get_versions([str(site.source / "3/3.nc")])
+    site.observations[3] = Observation(
+        ObservationKind.FILE, "./data/3/3.nc", version.digest, version.signature
+    )
+    with connect_snapshot(cluster, 2) as files:
+        assert check_record(site, files) == ([], False)
+        with act_as_user(54321):
+            assert "./data/3/3.nc" in check_record(site, files)[0]
+
+
+def test_changes_are_noticed_after_record_processes_and_workers_are_killed(create_cluster, site):
+    cluster = create_cluster(stores=2, workers=2)
+    with connect_snapshot(cluster, 2) as files:
+        assert check_record(site, files) == ([], False)
+        change_files(site.source)
+        process_ids = list_record_processes(cluster)
+        assert site.mount or process_ids
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGKILL)
+        assert check_record(site, files)[0] == CHANGED_SUBJECTS
+        cluster.kill_nodes("worker-0", "worker-1")
+        assert check_record(site, files) == (CHANGED_SUBJECTS, True)
+
+
+def list_record_processes(cluster):
+    """Return the ids of those whose parent is a node of `cluster`."""
+    process_ids = []
+    for directory in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            if b"files.record_process" in (directory / "cmdline").read_bytes():
+                parent_id = (directory / "stat").read_text().rpartition(")")[2].split()[1]
+                parent_command = Path(f"/proc/{parent_id}/cmdline").read_bytes()
+                if os.fsencode(Path(cluster.cluster_file).parent) in parent_command:
+                    process_ids.append(int(directory.name))
+    return process_ids
+
+
+@pytest.mark.parametrize("site", ["shared"], indirect=True)
+def test_shared_file_is_checked_once_per_period_unless_the_run_changes_it(cluster, site):
+    paths = [f"{site.root}/data/{name}" for name in NAMES[:-1]]
+    with connect_snapshot(cluster, 2) as files:
+        files.begin_period()
+        assert check_record(site, files) == ([], False)
+        (site.source / NAMES[1]).write_text("new")
+        files.invalidate([paths[1]])
+        site.mount.take_request_counts()
+        assert check_record(site, files, site.observations[1:-1])[0] == [f"./data/{NAMES[1]}"]
+        expected = FileSnapshot(FileDigests()).get_stamps([f"{site.source}/{name}" for name in NAMES[:-1]])
+        assert files.get_stamps(paths) == expected
+        assert set(site.mount.take_request_counts(".nc")["getattr"]) == {f"/{NAMES[1]}"}
+
+
+@pytest.mark.parametrize("site", ["shared"], indirect=True)
+def test_directory_that_the_run_replaces_loses_its_proof(cluster, site):
+    with connect_snapshot(cluster, 2) as files:
+        files.begin_period()
+        assert check_record(site, files) == ([], False)
+        (site.source / "3").rename(site.source / "moved")
+        files.invalidate([f"{site.root}/data/3"])
+        stamps = files.get_stamps([f"{site.root}/data/{name}" for name in NAMES[:-1]])
+        assert [stamp == b"" for stamp in stamps] == [name.startswith("3/") for name in NAMES[:-1]]
+
+
+def test_shards_and_others_partition_a_record():
+    subjects = [f"./data/{index % 90}/{index}" for index in range(500)]
+    subjects += ["./../up", "./data/1/../2/x", "/top", "./data/", "archive/a//b"]
+    observations = [
+        Observation(ObservationKind.FILE, subject, b"digest", b"signature") for subject in subjects
+    ]
+    record = DecodedRecord(encode_record(observations).frames)
+    groups = [group for index in range(7) for group in record.select_shard(index, 7)]
+    assert sorted(record.others + [item for group in groups for item in group.observations]) == sorted(
+        observations
+    )
+    for anchor, suffix, names, items in groups:
+        assert [f"{anchor}{suffix}/{name}" for name in names] == [item.subject for item in items]
+        assert ".." not in suffix
+    assert len(record.summarize().file_counts) < 10
+
+
+def test_run_executes_a_cell_after_one_of_its_many_files_changes(cluster, tmp_path):
+    project = Project(tmp_path)
+    for index in range(6000):
+        project.write_file(f"data/a_long_name_of_an_input_{index}", "1")
+    cells = ["import glob\nprint(sum(int(open(path).read()) for path in glob.glob('data/*')))"]
+    assert project.run(cells).texts == ["6000\n"]
+    assert project.run().executed == []
+    assert list_record_processes(cluster)
+    project.write_file("data/a_long_name_of_an_input_5999", "2")
+    assert project.run().texts == ["6001\n"]

@@ -14,6 +14,8 @@ from dask.highlevelgraph import HighLevelGraph
 
 import recell
 from recell.client.dask.graph import costs
+from recell.client.session import get_session
+from recell.fingerprint.variables import serialize_variables
 from tests.support.dask_workloads import ARRAY_STEPS, XARRAY_ANALYSES, write_netcdf_files, write_zarr_store
 
 pytestmark = pytest.mark.usefixtures("session")
@@ -65,6 +67,24 @@ def test_random_array_graph_under_random_task_boundaries(seed, monkeypatch):
     for index in generator.integers(len(ARRAY_STEPS), size=6):
         arrays.append(ARRAY_STEPS[index](arrays[-1], arrays[generator.integers(len(arrays))]))
     np.testing.assert_equal(dask.compute(arrays[3::3]), dask.compute(arrays[3::3], scheduler="sync"))
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_random_variables_over_transient_values(seed, monkeypatch):
+    generator = np.random.default_rng(seed)
+    monkeypatch.setattr(costs, "MIN_TRANSIENT_SIZE", 0)
+    for name in ("MIN_TASK_COST", "MAX_SERIAL_COST", "PART_COST", "MIN_DIGEST_ONLY_SIZE"):
+        monkeypatch.setattr(costs, name, int(generator.choice([0, 100_000])))
+    monkeypatch.setattr(costs, "WINDOW_LENGTH", int(generator.choice([7, 10_000])))
+    arrays = [da.from_array(generator.random((24, 24)), chunks=(6, 8))]
+    for index in generator.integers(len(ARRAY_STEPS), size=4):
+        arrays.append(ARRAY_STEPS[index](arrays[-1], arrays[generator.integers(len(arrays))]))
+        if generator.random() < 0.5:
+            with get_session().submitter.record_tasks():
+                serialize_variables({"array": arrays[-1]}, {"__name__": "__main__"})
+    for threshold in (0.5, 0.6):
+        results = [(arrays[-1] > threshold).sum(axis=0), arrays[2].max(axis=1)]
+        np.testing.assert_equal(dask.compute(results), dask.compute(results, scheduler="sync"))
 
 
 @pytest.mark.parametrize("seed", range(8))

@@ -45,6 +45,26 @@ Merging also ignored the cost of saving its roots, and gave a rechunked variable
 A price for each codec was the alternative. At 4 passes for zstd, the model still reads a block three times, and that needs a table of codecs.
 The cost of the stricter rule is in halos: `map_overlap` now passes whole blocks between workers, instead of decoding each three times.
 
+## Measured
+
+Single runs with 3 store nodes and 4 workers, on a 32-core machine that was shared, at load 15 to 45. The times are therefore only indicative.
+`python -m benchmarks.geoscience NAME --workers 4 --edits 1`, with the options in the table. Disk includes the input, two copies and the workers' caches.
+
+| Workload | First run, s: recell / Dask | Edit, s: recell / Dask | Stored per copy | Peak disk, GB: recell / Dask |
+| --- | --- | --- | --- | --- |
+| `xclim_heat_wave --scale 0.2`, before chunks were decoded once | 73.5 / 46.4 | 30.6 / 26.2 | 0.39 GB; 1.24 GB in 0.3.0 | 3.7 / 0.4; 11.3 in 0.3.0 |
+| `anomaly_mean --scale 0.2` | 18.3 / 18.9 | 7.5 / 10.1 | 0.06 GB | 2.7 / 0.4 |
+| `rolling_mean --scale 0.2`, before chunks were decoded once | 8.3 / 13.7 | 3.6 / 5.1 | 0.25 GB | 1.1 / 0.3 |
+| `rechunk --scale 0.2` | 7.3 / 5.8 | 3.2 / 3.7 | 0.27 GB | 1.4 / 0.8 |
+| `rechunk --chunk-divisor 10`: 1,044 by 1,000 blocks, 2.1 GB. The systems ran ten minutes apart. | 19.5 / 28.5 | 5.3 / 13.7 | 1.34 GB | 7.0 / 3.8 |
+| The same with `--scale 0.4 --workers 3 --worker-memory-gb 1` | 13.3 / its P2P workers were killed | | 1.14 GB | 4.5 / 1.4 |
+
+The figures of 0.3.0 are from a run with six workers. `dataframe_set_index` of `benchmarks/dask_graphs.py --years 3 --workers 4` took 1.73 s against Dask's 1.83 s, and 0.3.0 took 1.76 s
+against 1.47 s, so no gain is shown for dataframes. A rechunk still follows Dask's plan for tasks, which moves the data twice at these sizes.
+
+`regrid` still stores 2.5 times its variable, because both interpolations are unlisted functions. A task could keep such a result transient if it measured
+that the call was faster than saving. That was not built, for the reason in the first table.
+
 ## What failed
 
 - **Counting a use when a value is read.** A consumer that lacked 2 of 12 inputs used up the other 10. The recovery restored the 2, the next attempt

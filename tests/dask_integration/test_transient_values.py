@@ -88,6 +88,25 @@ def test_killing_workers_during_a_shuffle_keeps_the_answer_and_the_random_blocks
     assert sum_metric(cluster, "transient_bytes_total")
 
 
+def test_value_that_is_recomputed_differently_is_not_mixed_with_the_old_ones(project, start_cluster):
+    cluster = start_cluster()
+    path = project.directory / "data.zarr"
+    da.ones((BLOCK_COUNT, 1200, 1200), dtype="i4", chunks=(1, -1, -1)).to_zarr(path, compute=False)
+    stored = zarr.open_array(path)
+    values = np.random.default_rng(0).integers(0, 1000, stored.shape, dtype="i4")
+    stored[:] = values
+    cells = build_cells()
+    cells[1] = "import os, time\nnoise = da.from_zarr('data.zarr')"
+    cells[2] += "print(actual.sum())"
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        run = executor.submit(project.run, cells)
+        wait_until((project.directory / "gate/entered").exists, timeout=120, background=run)
+        stored[:] = values + 1
+        cluster.kill_nodes("worker-1", "worker-2")
+        project.write_file("gate/open", "")
+    assert run.result().texts[2].split() == ["True", str((values + 1)[:, :, ::100].sum())]
+
+
 def test_values_that_fit_no_cache_pass_through_the_store(project, start_cluster):
     cluster = start_cluster()
     cluster.stop()

@@ -7,12 +7,15 @@ import posix
 import threading
 import weakref
 from collections.abc import Callable, Iterator
-from typing import Protocol
+from typing import TYPE_CHECKING, Protocol
 
 from recell.formats import untraced_files
 from recell.formats.trace import AbandonedFile, Sandbox, UrlContext, View
 from recell.formats.volatility import VolatileKind
 from recell.tracing.recording.access_log import Note, NoteKind
+
+if TYPE_CHECKING:
+    from recell.tracing.observations.s3_outputs import S3Outputs
 
 AnyPath = str | bytes | os.PathLike[str] | os.PathLike[bytes]
 
@@ -51,6 +54,7 @@ class TracingState:
         self.send_note: Callable[[Note], None] = lambda note: None
         self.sent_notes: set[Note] = set()
         self.url_versions: dict[tuple[NoteKind, str], str | None] = {}
+        self.s3_outputs: S3Outputs | None = None  # Only a cell has them.
         self.staging_directory = ""
         self.change_feed_path = ""
         self.previous_entry_directory = ""  # If set, PreviousEntries captures what a cell replaces.
@@ -70,7 +74,7 @@ class TracingState:
     @contextlib.contextmanager
     def pause_observation(self) -> Iterator[None]:
         """Give the fields of the observation in progress their initial values meanwhile."""
-        names = ("view", "sent_notes", "url_versions", "staging_directory", "path_origins")
+        names = ("view", "sent_notes", "url_versions", "s3_outputs", "staging_directory", "path_origins")
         fields, initial_fields = {name: vars(self)[name] for name in names}, vars(TracingState())
         try:
             vars(self).update({name: initial_fields[name] for name in names})

@@ -33,6 +33,7 @@ from recell.tracing.hooks.signals import install_signal_hooks
 from recell.tracing.locations.path_literals import mark_dual_paths, mark_exposed_paths, source_paths
 from recell.tracing.locations.path_origins import apply_origins
 from recell.tracing.observations.identity import WORKING_DIRECTORY
+from recell.tracing.observations.s3_outputs import S3Outputs
 from recell.tracing.observations.url_recheck import recheck_urls
 from recell.tracing.outputs.update_gate import UpdateGate
 from recell.tracing.recording.access_log import AccessLog, Note, NoteKind, PausedWork
@@ -129,6 +130,7 @@ class Tracer:
         state.staging_directory = self._staging_prefix and f"{self._staging_prefix}{number}"
         if state.sent_notes:
             state.sent_notes, state.url_versions = set(), {}
+        state.s3_outputs = None if self._staging_prefix else S3Outputs()
         if state.path_origins:
             state.path_origins = {}
         if self._early_threads.names:
@@ -146,6 +148,8 @@ class Tracer:
             collect_pool_inputs(log)
         if log and log.killed_programs:
             record_killed_programs(log)
+        if state.s3_outputs:
+            state.s3_outputs.update_log(log := log or AccessLog())
         if log and log.notes and not exception_info[0]:
             recheck_urls(log)
         if self._early_threads.names and (reasons := self._early_threads.list_volatile_reasons()):

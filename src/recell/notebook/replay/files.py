@@ -29,6 +29,12 @@ from recell.notebook.replay.input_copies import input_copies
 from recell.notebook.state import Origin
 from recell.notebook.temporary_directories import list_directory_paths
 from recell.tracing.locations.paths import PathMapper, format_subject, is_covered, is_utf8
+from recell.tracing.observations.urls import (
+    VersionUnavailableError,
+    fetch_version,
+    get_url,
+    is_output_subject,
+)
 from recell.tracing.observations.withheld import get_assumed_subject
 from recell.tracing.outputs.effects import discard_staged
 from recell.tracing.outputs.log_files import mute_log_files
@@ -65,6 +71,7 @@ def isolate_files(
         yield
     if has_task_outputs:
         sequence.install_effects([step.cell])
+    _check_s3_outputs(sequence, step, "wrote other content to {}")
 
 
 def check_replay_files(sequence: CellSequence, origin: Origin) -> dict[str, str]:
@@ -89,6 +96,7 @@ def check_replay_files(sequence: CellSequence, origin: Origin) -> dict[str, str]
         if item in sequence.index.used_assumptions:
             raise UnavailableInputError(f"{format_subject(get_assumed_subject(item))} is absent", [origin])
     _reject_updates(sequence, step)
+    _check_s3_outputs(sequence, step, "would overwrite {}, which has changed since it ran")
     # A reused task installs its saved files outside the staging area.
     has_task_outputs = bool(written_paths and origin.record.task_count)
     may_be_replaced = bool(written_paths) and _may_have_written(sequence, later_steps, written_paths)
@@ -151,6 +159,16 @@ def _stage_copy(location: str, path: str, origin: Origin) -> None:
             shutil.copyfile(location, path)
             return
     raise ReplayError(f"{path} has changed since it ran", [origin])
+
+
+def _check_s3_outputs(sequence: CellSequence, step: Step, description: str) -> None:
+    """Raise ReplayError if an S3 output of `step` has changed. Such writes are repeated, not staged."""
+    for item in sequence.index.load_observations(step.cell.entry):
+        if item.kind is ObservationKind.URL_LISTING and is_output_subject(item.subject):
+            with contextlib.suppress(VersionUnavailableError):
+                if fetch_version(item.subject, is_listing=True).encode() == item.state:
+                    continue
+            raise ReplayError(f"it {description.format(get_url(item.subject))}", [step.origin])
 
 
 def _reject_updates(sequence: CellSequence, step: Step) -> None:

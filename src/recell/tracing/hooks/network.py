@@ -20,6 +20,7 @@ from recell.formats.context_variables import use_value
 from recell.formats.volatility import VolatileKind
 from recell.libraries.import_hooks import call_after_import
 from recell.tracing.hooks.patching import Function, call_untraced, wrap_function
+from recell.tracing.hooks.s3_writes import get_s3_outputs, install_s3_write_hooks
 from recell.tracing.observations.urls import (
     ABSENT_STATUSES,
     ABSENT_VERSION,
@@ -72,6 +73,7 @@ def install_network_hooks() -> None:
     wrap_function("urllib.request", "OpenerDirector.open", _open_urllib_request)
     wrap_function("requests.sessions", "Session.send", _send_requests_request)
     wrap_function("aiohttp.client", "ClientSession._request", _send_aiohttp_request)
+    install_s3_write_hooks(_record_version)
     for module_name, class_name in _FILE_SYSTEMS:
         wrap_function(module_name, f"{class_name}._open", _open_object)
         for name in _READ_METHODS + _LISTING_METHODS:
@@ -87,7 +89,7 @@ def _rebind_blocking_methods(class_name: str, module: ModuleType) -> None:
     from fsspec.asyn import sync_wrapper
 
     owner = getattr(module, class_name)
-    for name in _READ_METHODS + _LISTING_METHODS:
+    for name in vars(owner).keys() & {*_READ_METHODS, *_LISTING_METHODS, "_call_s3"}:
         coroutine_function = getattr(owner, name)
         if getattr(vars(owner).get(name[1:]), "__wrapped__", None) is coroutine_function.__wrapped__:
             setattr(owner, name[1:], sync_wrapper(coroutine_function))
@@ -258,6 +260,13 @@ def _record_version(file_system: Any, path: str, listing_extent: str = "") -> st
             VolatileKind.EXTERNAL_ACCESS,
         )
         return None
+    if is_s3 and (outputs := get_s3_outputs()):
+        version = outputs.find_version(
+            file_system.storage_options, url.removeprefix("s3://"), bool(listing_extent)
+        )
+        if version is not None:
+            file_system.dircache.clear()  # Another instance may have made the writes.
+            return version
     kind = NoteKind.URL_LISTING if listing_extent and is_s3 else NoteKind.URL
     subject = make_url_subject(url, file_system.storage_options, listing_extent)
     versions = state.url_versions

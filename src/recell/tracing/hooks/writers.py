@@ -7,7 +7,9 @@ from collections.abc import Iterator
 from typing import Any
 
 from recell.fingerprint.files import PortablePath
+from recell.formats.context_variables import use_value
 from recell.tracing.hooks.patching import Function, call_untraced, wrap_function, wrap_permanently
+from recell.tracing.hooks.s3_writes import is_removal_optional
 from recell.tracing.outputs.log_files import emit_log_record
 from recell.tracing.recording.access_log import Note, NoteKind
 from recell.tracing.scope import (
@@ -83,7 +85,8 @@ async def _clear_fsspec_store(original: Function, store: Any, prefix: str) -> No
         # fsspec refuses to remove the working directory.
         if store.path and is_recording() and os.path.normpath(path) != os.path.normpath(make_absolute("")):
             shutil.rmtree(path, ignore_errors=True)
-    await original(store, prefix)
+    with use_value(is_removal_optional, FileNotFoundError in store.allowed_exceptions):
+        await original(store, prefix)
 
 
 def _open_raster(original: Function, fp: Any, mode: Any = "r", *args: Any, **kwargs: Any) -> Any:

@@ -1,11 +1,16 @@
-"""Checks that the remote objects which work has read did not change before it ended.
+"""Checks that the remote objects which work has read or written did not change before it ended.
 
 It runs in the process of the work, which alone has its credentials.
 """
 
 from recell.formats.volatility import VolatileKind
 from recell.tracing.files.threads import map_file_operation
-from recell.tracing.observations.urls import VersionUnavailableError, describe_url, fetch_version
+from recell.tracing.observations.urls import (
+    VersionUnavailableError,
+    describe_url,
+    fetch_version,
+    is_output_subject,
+)
 from recell.tracing.recording.access_log import AccessLog, Note, NoteKind
 
 
@@ -21,4 +26,5 @@ def _describe_change(note: Note) -> str:
         version = fetch_version(note.subject, note.kind == NoteKind.URL_LISTING)
     except VersionUnavailableError as error:
         return str(error)
-    return "" if version == note.detail else f"read {describe_url(note.subject)}, which then changed"
+    verb = "wrote" if is_output_subject(note.subject) else "read"
+    return "" if version == note.detail else f"{verb} {describe_url(note.subject)}, which then changed"

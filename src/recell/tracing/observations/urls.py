@@ -2,7 +2,7 @@
 
 The subject of an S3 URL has up to three lines: the URL, its non-secret options and, for a listing, its
 extent. The extent is "ls", or the arguments of `find`. A listing is checked by repeating it with the same
-extent.
+extent. The subject of an output is a listing with one of the WRITTEN extents, which compares ETags.
 """
 
 import contextlib
@@ -27,6 +27,8 @@ ABSENT_STATUSES = (404, 410)
 EMPTY_LISTING_VERSION = hash_parts(b"[]").hex()
 CREDENTIAL = re.compile(r"//[^/]*@|[?&][^=&]*(token|key|sig|secret|passw|auth|credential)", re.IGNORECASE)
 DELIMITED_EXTENT = "ls"
+WRITTEN_OBJECT_EXTENT = "written object"
+WRITTEN_PREFIX_EXTENT = "written prefix"
 HTTP_PREFIXES = ("http://", "https://")
 MIN_CREDENTIAL_LENGTH = 8
 REQUEST_TIMEOUT = 30.0
@@ -75,6 +77,15 @@ def may_have_credential(url: str) -> bool:
 
 def get_url(subject: str) -> str:
     return subject.partition("\n")[0]
+
+
+def is_output_subject(subject: str) -> bool:
+    return subject.endswith((f"\n{WRITTEN_OBJECT_EXTENT}", f"\n{WRITTEN_PREFIX_EXTENT}"))
+
+
+def hash_etags(etags: Mapping[str, str]) -> str:
+    """Return the version of outputs by path. It is never that of an absent input, which an import assumes."""
+    return hash_parts(b"outputs", json.dumps(sorted(etags.items())).encode()).hex()
 
 
 def describe_url(subject: str) -> str:
@@ -183,6 +194,12 @@ def _fetch_s3_version(url: str, encoded_options: str, is_listing: bool) -> str:
     options = _private_options.get(encoded_options) or json.loads(encoded_options)
     overrides = {"asynchronous": False, "loop": _start_event_loop(os.getpid()), "use_listings_cache": False}
     file_system = fsspec.filesystem("s3", **{**options, **overrides})
+    if extent in (WRITTEN_OBJECT_EXTENT, WRITTEN_PREFIX_EXTENT):
+        entries: Iterable[Any] = []
+        with contextlib.suppress(FileNotFoundError):
+            is_prefix = extent == WRITTEN_PREFIX_EXTENT
+            entries = file_system.find(url, detail=True).values() if is_prefix else [file_system.info(url)]
+        return hash_etags({item["name"]: item["ETag"] for item in entries if item["type"] == "file"})
     if is_listing:
         if extent == DELIMITED_EXTENT:
             entries = file_system.ls(url, detail=True)

@@ -67,6 +67,7 @@ from recell.tracing.observations.urls import (
     VersionUnavailableError,
     fetch_version,
     get_url,
+    is_output_subject,
 )
 from recell.tracing.observations.withheld import LIBRARY_READER_KINDS, add_withheld_variables
 from recell.tracing.outputs.accounts import AccountError, find_denied_input, is_foreign
@@ -177,6 +178,8 @@ class Validator:
                 return f"program {subject}"
             case ObservationKind.ENVIRONMENT_VARIABLE:
                 return f"environment variable {subject}"
+            case ObservationKind.URL_LISTING if is_output_subject(subject):
+                return f"output {get_url(subject)}"
             case ObservationKind.URL | ObservationKind.URL_LISTING:
                 return f"{get_url(subject)} {'version' if kind == ObservationKind.URL else 'listing'}"
             case ObservationKind.LOCATION:

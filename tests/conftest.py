@@ -2,16 +2,19 @@
 
 import os
 import signal
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Iterator
 from pathlib import Path
 
 import hypothesis
 import pytest
 
 from tests.support.cluster import LocalCluster
+from tests.support.preloading import stop_servers
 
 # Otherwise every process that imports numpy spins one idle OpenBLAS thread per core for 0.1 s.
 os.environ.setdefault("OPENBLAS_THREAD_TIMEOUT", "20")
+# A server with libraries serves one notebook. Set RECELL_PRELOAD=libraries to run any test with those too.
+os.environ.setdefault("RECELL_PRELOAD", "engine")
 # Users do not set this, and it would hide the bugs that need a __pycache__.
 os.environ.pop("PYTHONDONTWRITEBYTECODE", None)
 # A shell starts a background job with SIGINT ignored, which the tested processes would inherit.
@@ -21,6 +24,20 @@ hypothesis.settings.register_profile(
     "deterministic", deadline=None, derandomize=True, suppress_health_check=[hypothesis.HealthCheck.too_slow]
 )
 hypothesis.settings.load_profile("deterministic")
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_pyfunc_call() -> Generator[None, object, object]:
+    """A preload server serves only commands with its own variables, so all tests get the same ones."""
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        for name in ("PYTEST_CURRENT_TEST", "PYTEST_XDIST_WORKER", "PYTEST_XDIST_TESTRUNUID"):
+            monkeypatch.delenv(name, raising=False)
+        return (yield)
+
+
+def pytest_unconfigure(config: pytest.Config) -> None:
+    if not hasattr(config, "workerinput"):
+        stop_servers()
 
 
 @pytest.fixture(scope="session", autouse=True)

@@ -4,17 +4,26 @@ import os
 import sys
 
 from recell.notebook.controller.launcher import DESCRIPTORS_VARIABLE, CellProcess, exit_with_controller
+from recell.notebook.controller.servers import SERVER_VARIABLE, find_servers
+
+TYPE_CHECKING = False
+
+if TYPE_CHECKING:
+    from recell.notebook.preloading.libraries import PreloadedLibraries
 
 
 def main() -> None:
     if descriptors := os.environ.pop(DESCRIPTORS_VARIABLE, ""):
         _run_cell_process(list(map(int, descriptors.split())))
         return
+    if specification := os.environ.pop(SERVER_VARIABLE, ""):
+        _run_preload_server(specification)
+        return
     subcommand = _find_subcommand(sys.argv[1:])
     # Restored and executed cells must iterate over a set of strings in the same order.
     if subcommand in ("plan", "verify") and os.environ.get("PYTHONHASHSEED") != "0":
         os.execve(sys.executable, [sys.executable, *sys.orig_argv[1:]], {**os.environ, "PYTHONHASHSEED": "0"})
-    process = CellProcess() if subcommand == "run" else None
+    process = CellProcess(find_servers(), sys.argv[2:]) if subcommand == "run" else None
 
     from recell.formats.cyclic_gc import pause_cyclic_gc
     from recell.formats.frame_stack import call_with_large_stack
@@ -27,7 +36,18 @@ def main() -> None:
     call_with_large_stack(run_command, obj=process)
 
 
-def _run_cell_process(descriptors: list[int]) -> None:
+def _run_preload_server(specification: str) -> None:
+    from recell.formats.cyclic_gc import pause_cyclic_gc
+    from recell.formats.frame_stack import call_with_large_stack
+    from recell.libraries.thread_spinning import limit_thread_spinning
+
+    limit_thread_spinning()
+    with pause_cyclic_gc():
+        from recell.notebook.preloading.server import PreloadServer
+    _run_cell_process(*call_with_large_stack(PreloadServer(specification).serve_requests))
+
+
+def _run_cell_process(descriptors: list[int], libraries: "PreloadedLibraries | None" = None) -> None:
     from recell.formats.command_start import record_command_start
     from recell.formats.cyclic_gc import pause_cyclic_gc
     from recell.formats.frame_stack import call_with_large_stack
@@ -38,7 +58,7 @@ def _run_cell_process(descriptors: list[int]) -> None:
     limit_thread_spinning()
     with pause_cyclic_gc():
         from recell.notebook.cell_process import run_cell_process
-    call_with_large_stack(run_cell_process, *descriptors)
+    call_with_large_stack(run_cell_process, *descriptors, libraries)
 
 
 def _find_subcommand(arguments: list[str]) -> str:

@@ -28,6 +28,7 @@ from tests.promises.inspection import inspect_directory
 from tests.promises.operations import find_commits, group_operations, is_topic_reclaimed
 from tests.promises.tasks import FIRST_LONG_TOPIC, VARIANTS
 from tests.promises.user import OPERATION_TIMEOUT, Result, User, format_cells, is_running_after
+from tests.support.preloading import find_cell_processes
 
 MAIN_SITE, PARTNER_SITE = "main", "partner"
 EXPORT_ATTEMPTS = 3
@@ -396,10 +397,8 @@ def create_private_topic() -> int:
 
 
 def list_cell_processes(process: subprocess.Popen) -> list[psutil.Process]:
-    """Return the child that is the cluster's client, if `process` is the controller of a `recell run`."""
-    with contextlib.suppress(psutil.NoSuchProcess):
-        return psutil.Process(process.pid).children() if "run" in process.args else []
-    return []
+    """Return the cluster's client, if `process` is the controller of a `recell run`."""
+    return find_cell_processes(process.pid) if "run" in process.args else []
 
 
 def pause_exporter(process: subprocess.Popen, bundle: Path) -> None:

@@ -24,6 +24,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
 
+from tests.support.preloading import wait_for_servers
 from tests.support.reference_runner import hash_images
 
 _REFERENCE_RUNNER = Path(__file__).with_name("reference_runner.py")
@@ -143,6 +144,8 @@ class Project:
         output_path = self.log_directory / f"{self.directory.name}-output.ipynb"
         self.take_counts()
         options = ["--name", self.name, "--report", report_path, "-o", output_path]
+        if os.environ.get("RECELL_PRELOAD") == "libraries":  # The last run's server must not be skipped.
+            wait_for_servers()
         process = self.run_command("run", self.notebook_path, *options, *arguments, exit_code=exit_code)
         output_cells = json.loads(output_path.read_text())["cells"]
         outputs = [cell["outputs"] for cell in output_cells if cell["cell_type"] == "code"]

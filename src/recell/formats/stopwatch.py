@@ -17,8 +17,17 @@ class Stopwatch:
         self._excluded_duration = 0.0
         self._depth = 0
         self._statistics_descriptor = -1
+        self.open_statistics()
+
+    def open_statistics(self) -> None:
         with contextlib.suppress(OSError):
             self._statistics_descriptor = os.open("/proc/self/schedstat", os.O_RDONLY)
+
+    def close_statistics(self) -> None:
+        """A fork would otherwise read those of its parent."""
+        with contextlib.suppress(OSError):
+            os.close(self._statistics_descriptor)
+        self._statistics_descriptor = -1
 
     def read_clock(self) -> float:
         """Return a time in seconds."""

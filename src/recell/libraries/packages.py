@@ -32,6 +32,10 @@ SELF_CONTAINED_PACKAGES = (
         """.split()
     )
 )
+# These are slow to import too, so a restored cell's import may happen at any time before their first use.
+DEFERRED_PACKAGES = frozenset(
+    "cftime dask distributed h5py matplotlib netCDF4 numpy pandas scipy sklearn xarray zarr".split()
+)
 AUDITED_PACKAGES = SELF_CONTAINED_PACKAGES | frozenset(
     """
     _plotly_utils aiobotocore aiohttp astropy botocore cartopy cf_units cf_xarray cffi cmocean colorcet

@@ -13,8 +13,11 @@ from recell.formats.errors import InvalidInputError, RecellError
 from recell.notebook import events
 from recell.notebook.checkpoints import start_notebook_session
 from recell.notebook.controller.protocol import SIGNAL_BYTES, read_request, write_message
+from recell.notebook.controller.servers import get_notebook_key
 from recell.notebook.interrupts import record_interrupts, signal_listeners
+from recell.notebook.preloading.libraries import PreloadedLibraries
 from recell.notebook.process_exit import close_writable_files, exit_without_finalizing
+from recell.notebook.replay.restart import RunProgress
 from recell.notebook.runner import NotebookRunner
 from recell.notebook.spools import Spool
 
@@ -54,10 +57,12 @@ class ControllerConnection:
             os.read(self.request_reader, 1)
 
 
-def run_cell_process(request_reader: int, event_writer: int) -> None:
+def run_cell_process(request_reader: int, event_writer: int, libraries: PreloadedLibraries | None) -> None:
     connection = ControllerConnection(request_reader, event_writer)
     if (request := read_request(connection.request_reader)) is None:
         return
+    if libraries and libraries.path != get_notebook_key(request.path):  # Another argument named it.
+        connection.restart_process(RunProgress().encode())
     spools = [connection.open_spool(*item) for item in enumerate(request.spool_paths)]
     faulthandler.enable(2, all_threads=False)  # As in ipykernel, a crash shows the line that caused it.
     atexit.register(close_writable_files)
@@ -69,10 +74,11 @@ def run_cell_process(request_reader: int, event_writer: int) -> None:
             os.environ["RECELL_CLUSTER"] = request.cluster_file
         session, name = start_notebook_session(request.path, request.name)
         runner = NotebookRunner(
-            session, name, request, spools, connection.send_event, connection.restart_process
+            session, name, request, spools, connection.send_event, connection.restart_process, libraries
         )
         checkpoint = runner.run_cells()
         event = events.RunEnded("completed", "", checkpoint, bool(checkpoint) and _is_pending(session, name))
+        event.preloadable_modules = () if libraries else runner.list_preloadable_modules()
         event.copy_count = session.store.client.config.replicas
     except KeyboardInterrupt:
         event = events.RunEnded("interrupted")

@@ -47,7 +47,7 @@ from recell.notebook.libraries.local_modules import adopt_edited_sources, list_e
 from recell.notebook.omitted_outputs import select_unwritten_reads
 from recell.notebook.outputs import has_live_widgets, has_timings, hash_printed_text
 from recell.notebook.process.library_options import add_task_options
-from recell.notebook.process.settings import list_unsaved_variables
+from recell.notebook.process.settings import ProcessSettings, list_unsaved_variables
 from recell.notebook.read_handles import observe_handles
 from recell.notebook.records import EXCEPTION_REASON, compute_cell_fingerprint
 from recell.notebook.replay.decision import is_reproduction
@@ -121,6 +121,22 @@ class RunningCell:
         report.task_groups = self.task_groups
 
 
+_interpreters: dict[TrackedShell, InterpreterState] = {}
+
+
+def prepare_interpreter(
+    shell: TrackedShell, directory: str, settings: ProcessSettings, is_interactive: bool
+) -> InterpreterState:
+    """Install the hooks for executing cells in `shell`, unless a preload server has done so."""
+    if shell not in _interpreters:
+        integration.install()
+        install_hooks()  # The source loader must be outermost: a staging tracer skips inner ones.
+        # The extension examines the files of all new modules, whichever cell happens to be running.
+        wrap_function("IPython.extensions.autoreload", "ModuleReloader.filename_and_mtime", call_untraced)
+        _interpreters[shell] = InterpreterState(shell, directory, settings, is_interactive)
+    return _interpreters[shell]
+
+
 class CellRecorder:
     """The stages of a cell's execution, around the shell's own: begin, stop, capture, build, append."""
 
@@ -132,19 +148,10 @@ class CellRecorder:
         self._running_tasks: list[TaskLog] = []
         self._live_bindings = weakref.WeakSet[Binding]()
         shell.is_bound = lambda name: name in sequence.state.bindings
-        integration.install()
-        install_hooks()  # The source loader must be outermost: a staging tracer skips inner ones.
-        # The extension examines the files of all new modules, whichever cell happens to be running.
-        wrap_function("IPython.extensions.autoreload", "ModuleReloader.filename_and_mtime", call_untraced)
-        self.interpreter = InterpreterState(
-            shell,
-            session.store,
-            session.directory,
-            sequence.process_settings,
-            self._isolate_files,
-            self._isolate_imports,
-            sequence.emit,
-            sequence.is_interactive,
+        settings = sequence.process_settings
+        self.interpreter = prepare_interpreter(shell, session.directory, settings, sequence.is_interactive)
+        self.interpreter.attach_run(
+            session.store, settings, self._isolate_files, self._isolate_imports, sequence.emit
         )
         self.interpreter.find_unused_settings = lambda origin, names: find_unused_settings(
             sequence, origin, names

@@ -109,9 +109,7 @@ class CellSequence:
         self.previous_checkpoint = StoredCheckpoint(session.store, head) if head else None
         if namespace := select_namespace(session, head, name, namespace, self.emit_notice):
             session.use_namespace(namespace)
-        os.chdir(session.directory)
-        os.environ["MPLBACKEND"] = os.environ.get("MPLBACKEND") or INLINE_BACKEND
-        _add_working_directory_to_path()
+        enter_notebook_directory(session.directory)
         self.process_settings = ProcessSettings(session.directory)
         self._adopt_acceptance(select_acceptance(session, filter(None, [self.previous_checkpoint])))
 
@@ -440,8 +438,10 @@ def _prefetch_imports(session: Session, source: CellSource) -> "ImportPrefetcher
     return ImportPrefetcher(session.store, source.digest) if is_installation_shared() else None
 
 
-def _add_working_directory_to_path() -> None:
-    """Insert "" before the installed packages and after the standard library, as ipykernel does."""
+def enter_notebook_directory(directory: str) -> None:
+    """Also insert "" before the installed packages and after the standard library, as ipykernel does."""
+    os.chdir(directory)
+    os.environ["MPLBACKEND"] = os.environ.get("MPLBACKEND") or INLINE_BACKEND
     if "" not in sys.path:
         positions = [index for index, path in enumerate(sys.path) if path.endswith("-packages")]
         sys.path.insert(min(positions, default=0), "")

@@ -79,6 +79,7 @@ class RunEnded(_Event):
     """`checkpoint` is the committed digest, if any. It `is_pending` while it reads from an attached bundle.
 
     A run in which a cell failed is `completed` too. `error` describes the outcomes `error` and `bad_input`.
+    `preloadable_modules` are for a server of the notebook's later runs, unless this run had one.
     """
 
     outcome: Literal["completed", "interrupted", "error", "bad_input"]
@@ -87,6 +88,7 @@ class RunEnded(_Event):
     is_pending: bool = False
     copy_count: int = 0
     import_s: float = 0.0
+    preloadable_modules: tuple[str, ...] = ()
 
 
 class LineWritten(_Event):

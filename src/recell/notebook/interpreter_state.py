@@ -5,7 +5,7 @@ import functools
 import os
 import sys
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from types import CodeType, FunctionType
 from typing import Any, Protocol
 
@@ -89,39 +89,32 @@ class AccumulatedState(Protocol):
 
 
 class InterpreterState:
-    """There is one per process, created when the first cell has to execute.
+    """There is one per process, created when the first cell has to execute, or by a preload server.
 
-    A cell is replayed inside the context `isolate_files(origin)`, and its local modules are imported inside
-    `isolate_imports(origin)`. `accumulated_states` are the settings that calls build up.
+    Only `preload_modules` may precede `attach_run`. Calls build up the settings `accumulated_states`.
     `assigned_environment` has the environment variables that a cell set, and whether its own code did.
     `on_assignment` is called before it sets one that libraries may depend on.
     """
 
     def __init__(
-        self,
-        shell: TrackedShell,
-        store: ContentStore,
-        directory: str,
-        process_settings: ProcessSettings,
-        isolate_files: Callable[[Origin], contextlib.AbstractContextManager[None]],
-        isolate_imports: Callable[[Origin], contextlib.AbstractContextManager[None]],
-        emit: EventSink,
-        is_interactive: bool,
+        self, shell: TrackedShell, directory: str, process_settings: ProcessSettings, is_interactive: bool
     ) -> None:
         self.shell = shell
         self.process_settings = process_settings
-        self.store = store
         self.running_cell: InterruptedCell | None = None
         self.find_unused_settings: Callable[[Origin, list[str]], set[str]] = lambda origin, names: set()
         self.imports = DeferredImports()
         self.variables = self.create_variables()
         self.replayer = Replayer(
-            self.variables, functools.partial(execute_in_isolation, self, isolate_files), emit, is_interactive
+            self.variables,
+            functools.partial(execute_in_isolation, self, lambda origin: self._isolate_files(origin)),
+            lambda event: self._emit(event),
+            is_interactive,
         )
         self.freezer = LibraryFreezer(self.variables.collect_namespace_values)
         self.modules = ModuleState(shell.namespace.globals, directory)
         self.library_options = LibraryOptions(shell.namespace.globals)
-        self._isolate_imports, self._random_states = isolate_imports, create_random_states()
+        self._random_states = create_random_states()
         self.accumulated_states: list[AccumulatedState] = [
             *self._random_states,
             WarningFilters(shell.namespace.globals),
@@ -143,6 +136,28 @@ class InterpreterState:
         register_directory_reducer()
         install_name_hooks()
         self._install_hooks(directory)
+
+    def attach_run(
+        self,
+        store: ContentStore,
+        process_settings: ProcessSettings,
+        isolate_files: Callable[[Origin], contextlib.AbstractContextManager[None]],
+        isolate_imports: Callable[[Origin], contextlib.AbstractContextManager[None]],
+        emit: EventSink,
+    ) -> None:
+        """A cell is replayed inside `isolate_files(origin)`, and imports inside `isolate_imports(origin)`."""
+        self.store, self.process_settings = store, process_settings
+        self._isolate_files: Callable[[Origin], contextlib.AbstractContextManager[None]] = isolate_files
+        self._isolate_imports = isolate_imports
+        self._emit: EventSink = emit
+        self.background_work.record_engine_threads()
+
+    def preload_modules(self, names: Iterable[str], context: contextlib.AbstractContextManager[None]) -> None:
+        """Perform deferred imports inside `context`, as `synchronize_process` would for restored cells."""
+        listener = RepeatedImports(self.libraries.objects)
+        with self.shell.mute_outputs(), self.libraries.use_listener(listener), context:
+            for name in names:
+                self.imports.preload_module(name)
 
     def synchronize_process(self, state: State) -> None:
         """Repeat the imports and setup of the cells that were restored, and apply the settings of `state`."""
@@ -211,7 +226,7 @@ class InterpreterState:
 
     def create_variables(self) -> LiveVariables:
         shell = self.shell
-        return LiveVariables(shell.namespace, shell.user_ns_hidden, self.store, self.imports, self)
+        return LiveVariables(shell.namespace, shell.user_ns_hidden, self.imports, self)
 
     @contextlib.contextmanager
     def use_settings(self, settings: dict[str, bytes]) -> Iterator[None]:
@@ -406,13 +421,13 @@ class InterpreterState:
         write_listeners.append(close_released_files)
         unlink_listeners.append(load_file_holders)
         self.shell.on_magic = self._handle_magic
-        wrap_permanently("os", "umask", self.process_settings.set_umask)
+        wrap_permanently("os", "umask", lambda *arguments: self.process_settings.set_umask(*arguments))
         wrap_function("importlib", "import_module", self._import_by_name)
         wrap_function("pydoc", "safeimport", self._import_by_name)
         wrap_function("atexit", "register", self._register_exit_handler)
         set_audit_handler("sys._getframe", handle_frame_access)
         set_audit_handler("pickle.find_class", handle_unpickling)
-        set_audit_handler("os.chdir", self.process_settings.record_chdir)
+        set_audit_handler("os.chdir", lambda path: self.process_settings.record_chdir(path))
         set_audit_handler("os.putenv", handle_assignment)
         set_audit_handler("os.unsetenv", handle_assignment)
         set_audit_handler("exec", handle_code)

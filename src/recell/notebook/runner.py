@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import os
 import re
+import sys
 import time
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Any, NoReturn
@@ -28,6 +29,7 @@ from recell.notebook.dependencies import join_phrases
 from recell.notebook.document import INJECTED_TAG, Document, has_tag
 from recell.notebook.pipeline import CellPipeline, report_execution, report_restoration
 from recell.notebook.prediction import predict_state
+from recell.notebook.preloading.libraries import PreloadedLibraries, list_preloadable_modules
 from recell.notebook.progress import ProgressPoller
 from recell.notebook.records import EXCEPTION_REASON, CellRecord, Message, get_owner_module
 from recell.notebook.replay.completed_work import may_execute_again
@@ -60,7 +62,8 @@ MAX_RESTARTS = 3
 class NotebookRunner:
     """This process's part of the run `request` of the notebook `name`. `emit` receives its events.
 
-    `restart_process` continues the run in a new process, from an encoded RunProgress.
+    `restart_process` continues the run in a new process, from an encoded RunProgress. `libraries` are those
+    that this process has inherited from a server.
     """
 
     def __init__(
@@ -71,7 +74,9 @@ class NotebookRunner:
         spools: list[Spool],
         emit: events.EventSink,
         restart_process: Callable[[bytes], NoReturn],
+        libraries: PreloadedLibraries | None,
     ) -> None:
+        self._libraries, self._has_unchecked_libraries = libraries, libraries is not None
         self._poller = ProgressPoller(emit, request.has_terminal)
         check_plain_name(name)
         session.store.start_connections()
@@ -117,6 +122,8 @@ class NotebookRunner:
         self._new_codes = sequence.index.prefetch_read_sets(codes)
         if self._new_codes:
             sequence.index.on_wait = lambda: self._shell
+            if "IPython" in sys.modules:  # No import would overlap the start of the supervisor.
+                sequence.index.on_wait()
         if self._continuation is None:
             self._reruns.check_plan()
         sequence.files.postpones_deletions = True
@@ -152,6 +159,12 @@ class NotebookRunner:
 
     def get_import_duration(self) -> float:
         return self._recorder.interpreter.imports.duration if self._pipeline.has_recorder else 0.0
+
+    def list_preloadable_modules(self) -> tuple[str, ...]:
+        """Prefer those above the first executed cell, because the next edit is probably there too."""
+        steps = self._sequence.steps
+        restored_steps = itertools.takewhile(lambda step: not step.reason, steps)
+        return list_preloadable_modules(restored_steps) or list_preloadable_modules(steps)
 
     def can_skip_finalizers(self) -> bool:
         """A failed or volatile cell may have left connections or subprocesses to finalizers."""
@@ -196,6 +209,7 @@ class NotebookRunner:
         if not isinstance(step, Miss):
             self._rewritten_inputs.add_restored_step(step)
         if isinstance(step, Miss):
+            self._check_libraries()
             step.reason = LOST_RESULTS if index in self._lost_indexes else step.reason
             report.reason = self._pipeline.explain_miss(source, step)
             self._reruns.check_execution(index, report.reason, step.changed_inputs)
@@ -221,6 +235,8 @@ class NotebookRunner:
 
     def _import_for_new_cells(self, is_finished: Callable[[], bool]) -> None:
         """The first cell that has never executed will execute, and probably those below it."""
+        if self._libraries and not self._libraries.matches_steps(self._sequence.steps):
+            return
         remaining = self._sources[len(self._sequence.steps) :]
         if sources := list(itertools.dropwhile(lambda item: item.digest not in self._new_codes, remaining)):
             state = predict_state(self._sequence, remaining[: -len(sources)], is_finished)
@@ -366,6 +382,16 @@ class NotebookRunner:
             self._restart_process(self.progress.encode())
         sequence.files.reinstall_effects([step.cell for step in sequence.steps])
 
+    def _check_libraries(self) -> None:
+        """Before the first execution, leave a process whose libraries the restored cells do not import."""
+        if self._libraries and self._has_unchecked_libraries:
+            if not self._libraries.matches_steps(self._sequence.steps):
+                self.progress.shown_count = len(self._sequence.steps)
+                close_session()
+                self._restart_process(self.progress.encode())
+            self._libraries.apply_variables()
+            self._has_unchecked_libraries = False
+
     def _preserve_temporary_files(self) -> None:
         """This process ends where a fresh run would continue, and might move a file's only copy back."""
         from recell.notebook.temporary_directories import preserve_directories
@@ -404,6 +430,8 @@ class NotebookRunner:
         from recell.tracing.seccomp.launcher import Supervisor
 
         self._supervisor = Supervisor.start_if_supported()
+        if self._libraries:
+            return self._libraries.attach_shell(self._forward_message, self._spools)
         with pause_cyclic_gc():
             import recell.notebook.cell_recorder  # noqa: F401
             from recell.notebook.ipython.headless_shell import HeadlessShell
@@ -411,6 +439,7 @@ class NotebookRunner:
             return HeadlessShell.create(self._forward_message, self._spools)
 
     def _start_shell(self) -> tuple["HeadlessShell", "Supervisor | None"]:
+        self._check_libraries()
         shell = self._shell
         # The exit handlers of cells run before this one.
         atexit.register(self._release_values)

@@ -15,6 +15,7 @@ from recell.formats.errors import InvalidInputError
 from recell.notebook.controller.controller import RunController
 from recell.notebook.controller.launcher import CellProcess
 from recell.notebook.controller.protocol import RunRequest
+from recell.notebook.controller.servers import MODE_VARIABLE, MODES, get_mode
 from recell.notebook.controller.terminal import Terminal
 from recell.notebook.document import Document, read_document
 
@@ -101,6 +102,8 @@ def command(
     """Bring every cell of NOTEBOOK up to date and commit a checkpoint."""
     if run_directory:
         _control_detached_run(process, run_directory)
+    if (mode := get_mode()) not in MODES:
+        raise InvalidInputError(f"{MODE_VARIABLE} is {mode!r}; expected one of {', '.join(MODES)}")
     if not submit:
         _reject_options(job_options.keys(), "--submit")
     if report and any(_is_same_file(report, path) for path in (notebook, output) if path):

@@ -16,6 +16,7 @@ from recell.notebook import events
 from recell.notebook.controller.launcher import CellProcess
 from recell.notebook.controller.protocol import RunRequest, read_event_batches, write_message
 from recell.notebook.controller.run_record import RunRecord
+from recell.notebook.controller.servers import get_mode, get_notebook_key
 from recell.notebook.controller.signals import TERMINATING_SIGNALS, SignalForwarder
 from recell.notebook.controller.terminal import Display
 from recell.notebook.document import Document, write_file_atomically
@@ -42,11 +43,15 @@ class RunController:
 
     def run_notebook(self, process: CellProcess, request: RunRequest) -> int:
         """Start the run in the unused `process`, and return the exit status, or minus a signal to die of."""
+        process.wait_for_start()
+        self._servers, self._notebook_path = process.servers, get_notebook_key(request.path)
         self._signals = SignalForwarder(process.process_id, self._terminal.discard_output)
         exit_event, progress = self._follow_process(process, request)
         while progress is not None and not self._signals.received_signals & TERMINATING_SIGNALS:
             restart_request = msgspec.structs.replace(request, progress=progress)
-            exit_event, progress = self._follow_process(CellProcess(), restart_request)
+            process = CellProcess(self._servers, [])
+            process.wait_for_start()
+            exit_event, progress = self._follow_process(process, restart_request)
         received_signals = self._signals.received_signals
         if progress is not None:  # A signal prevented the restart, so it counts as the cause of the exit.
             exit_event = events.ProcessExited(-min(received_signals & TERMINATING_SIGNALS), 0)
@@ -89,6 +94,7 @@ class RunController:
                         case events.RunEnded():
                             self._end_run(event)
                             request_pipe.close()
+                            self._start_servers(event)
                         case events.SpoolRead():
                             spools[event.spool_index].offset = event.offset
                         case events.ProcessExited():
@@ -99,6 +105,15 @@ class RunController:
                             self._report_event(event)
                 self._terminal.flush_streams()
         raise AssertionError("the event pipe ended without ProcessExited")
+
+    def _start_servers(self, event: events.RunEnded) -> None:
+        """Prepare for the next run. Starting them earlier would take CPU time from this one."""
+        if self._servers and event.outcome == "completed":
+            with contextlib.suppress(OSError):
+                self._servers.start_server()
+            if event.preloadable_modules and get_mode() == "libraries":
+                with contextlib.suppress(OSError):
+                    self._servers.start_server(self._notebook_path, event.preloadable_modules)
 
     def _report_event(self, event: events.Event) -> None:
         self._record.handle_event(event)

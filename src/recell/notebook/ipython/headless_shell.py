@@ -52,6 +52,14 @@ class HeadlessShell(TrackedShell):
         self._standard_input_watch = StandardInputWatch()
         super().__init__(**options)
 
+    def attach_process(
+        self, on_message: Callable[[str, dict[str, Any]], None], spools: Sequence[Spool]
+    ) -> None:
+        """Continue in a fork that has other standard streams, with arguments as for `create`."""
+        self.on_message, self._standard_input_watch = on_message, StandardInputWatch()
+        for stream, spool in zip(self._streams, spools, strict=True):
+            stream.attach_process(spool)
+
     async def run_code(self, *arguments: Any, **options: Any) -> Any:
         try:
             return await super().run_code(*arguments, **options)
@@ -123,11 +131,13 @@ class _CapturedStream(io.TextIOBase):
         self.name = name
         self._shell = shell
         self._descriptor = descriptor
-        self._spool = spool
         self._decoder = codecs.getincrementaldecoder(self.encoding)("replace")
-        self._process_id = os.getpid()
+        self.attach_process(spool)
         self._lock = threading.RLock()
         self._cell_stream: object = self  # As in Jupyter, a cell can replace it for the following cells.
+
+    def attach_process(self, spool: Spool) -> None:
+        self._spool, self._process_id = spool, os.getpid()
 
     @contextlib.contextmanager
     def redirect_output(self) -> Iterator[None]:

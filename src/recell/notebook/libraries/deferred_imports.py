@@ -1,7 +1,7 @@
 """Repeating the imports of restored cells.
 
 An import may register an accessor or patch another library, so it is repeated before any cell executes.
-The packages listed here are known not to, and slow to import: theirs wait until something uses them.
+DEFERRED_PACKAGES are known not to, and slow to import: theirs wait until something uses them.
 """
 
 import contextlib
@@ -15,27 +15,12 @@ from recell.fingerprint.environment import is_library_path
 from recell.fingerprint.modules import is_local_module
 from recell.formats.cyclic_gc import pause_cyclic_gc
 from recell.formats.module_names import get_package
+from recell.libraries.packages import DEFERRED_PACKAGES
 from recell.notebook.interrupts import defer_first_interrupt
 from recell.notebook.libraries.array_type_probes import defer_dask_probe
 from recell.tracing.hooks.patching import Function, wrap_function
 from recell.tracing.unfiltered_thread import call_unfiltered
 
-_DEFERRED_PACKAGES = frozenset(
-    {
-        "cftime",
-        "dask",
-        "distributed",
-        "h5py",
-        "matplotlib",
-        "netCDF4",
-        "numpy",
-        "pandas",
-        "scipy",
-        "sklearn",
-        "xarray",
-        "zarr",
-    }
-)
 # Importing these silences the error output of HDF5, for the importing thread only.
 _HDF5_PACKAGES = frozenset({"h5py", "netCDF4"})
 
@@ -55,13 +40,18 @@ class DeferredImports:
     def add_import(self, module_name: str) -> None:
         package = _get_import_group(module_name)
         self._pending.setdefault(package, []).append(module_name)
-        if package not in _DEFERRED_PACKAGES or package in self._used_packages:
+        if package not in DEFERRED_PACKAGES or package in self._used_packages:
             self.complete_imports([package])
+
+    def preload_module(self, module_name: str) -> None:
+        """Import it before any run has started, so that no cell uses it yet and no run has waited."""
+        self._import_module(_get_import_group(module_name), module_name)
+        self.duration = 0.0
 
     def is_pending(self, module_name: str) -> bool:
         """Return whether `module_name` awaits import, as part of a deferred package that is in use."""
         group = _get_import_group(module_name)
-        is_package_loaded = group in _DEFERRED_PACKAGES and group in sys.modules
+        is_package_loaded = group in DEFERRED_PACKAGES and group in sys.modules
         is_new = module_name not in sys.modules and module_name not in self._attempted_modules
         return group in self._pending or (is_package_loaded and is_new)
 
@@ -90,7 +80,7 @@ class DeferredImports:
     def _import_module(self, package: str, module_name: str) -> None:
         self._attempted_modules.add(module_name)
         with contextlib.nullcontext() if is_local_module(package) else self._run_import():
-            if package in _DEFERRED_PACKAGES - _HDF5_PACKAGES and module_name not in sys.modules:
+            if package in DEFERRED_PACKAGES - _HDF5_PACKAGES and module_name not in sys.modules:
                 call_unfiltered(importlib.import_module, module_name)
             else:
                 importlib.import_module(module_name)

@@ -67,7 +67,7 @@ class BackgroundJob:
 
 
 class BackgroundWork:
-    """There is one per process. The threads that exist at construction are the engine's.
+    """There is one per process. The threads that exist at `record_engine_threads` are the engine's.
 
     The jobs that were running when the last cell ended are `descriptions`. They can reach the variables
     `exposed_names` and the data of `local_modules`.
@@ -84,6 +84,9 @@ class BackgroundWork:
         self._may_have_writers = False
         self._callbacks, self._user_threads = PendingCallbacks(), weakref.WeakSet[threading.Thread]()
         wrap_function("threading", "Thread.start", self._start_thread)
+        self._engine_threads: set[threading.Thread] = set()
+
+    def record_engine_threads(self) -> None:
         self._engine_threads = set(threading.enumerate())
 
     def list_jobs(self) -> list[BackgroundJob]:

@@ -35,6 +35,10 @@ def is_variable_setting(name: str) -> bool:
     return name.startswith(_ENVIRONMENT_PREFIX)
 
 
+def is_process_setting(name: str) -> bool:
+    return name in (WORKING_DIRECTORY, MODULE_PATH, UMASK) or is_variable_setting(name)
+
+
 def get_variable_name(setting: str) -> str:
     return setting.removeprefix(_ENVIRONMENT_PREFIX)
 

@@ -69,7 +69,9 @@ def list_rebound_names(earlier: dict[str, Any], later: dict[str, Any]) -> list[s
 
 
 class ValueRestorer(Protocol):
-    """Does what the store alone cannot."""
+    """Does what its `store` alone cannot."""
+
+    store: ContentStore
 
     def prepare_use(self, state: State, bindings: list[Binding], module_names: set[str]) -> None:
         """Replay the cells that code needs before it uses `bindings` and `module_names` in `state`."""
@@ -95,7 +97,6 @@ class LiveVariables:
         self,
         namespace: Namespace,
         shell_values: dict[str, Any],
-        store: ContentStore,
         imports: DeferredImports,
         restorer: ValueRestorer,
     ) -> None:
@@ -109,7 +110,6 @@ class LiveVariables:
         # Running threads use these globals, and may rebind them at any time.
         self.thread_names: set[str] = set()
         self._shell_values = shell_values
-        self._store = store
         self._restorer = restorer
         self._values: dict[Binding, dict[str, Any]] = {}
         self._digests: dict[Binding, dict[str, bytes]] = {}
@@ -349,7 +349,7 @@ class LiveVariables:
                 if values is not None:
                     self.install_values(binding, values, overwritten_names)
             stored = [binding for binding in bindings if not self.is_loaded(binding)]
-            payloads = self._store.get([binding.group.content for binding in stored])
+            payloads = self._restorer.store.get([binding.group.content for binding in stored])
             for binding, frames in zip(stored, payloads, strict=True):
                 is_small = get_size(binding.group.content) <= MAX_COPIED_SIZE
                 try:

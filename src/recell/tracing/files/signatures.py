@@ -29,8 +29,14 @@ _SUFFIX_SIZE = 12
 _UNVERIFIABLE_SUFFIX = b"?"
 UNVERIFIABLE_SIGNATURE_SIZE = STATUS_SIGNATURE_SIZE + len(_UNVERIFIABLE_SUFFIX)
 _LOOP_MAJOR = 7
-_PROCESS_TOKEN = os.urandom(_SUFFIX_SIZE)
+_process_token = os.urandom(_SUFFIX_SIZE)
 pack_signature = _STATUS_FIELDS.pack
+
+
+def renew_process_token() -> None:
+    """Call this in a fork that starts another run, before it examines any file."""
+    global _process_token
+    _process_token = os.urandom(_SUFFIX_SIZE)
 
 
 def get_signature(status: os.stat_result) -> bytes:
@@ -94,7 +100,7 @@ def _get_suffix(path: str, status: os.stat_result, mount: Mount, reader: StatusR
         location = os.path.join(mount.root, os.path.relpath(real_path, mount.path))
         return hash_parts(os.fsencode(mount.source), os.fsencode(location))[:_SUFFIX_SIZE]
     # A container's root file system is the same for as long as this process lives.
-    return _PROCESS_TOKEN if mount.path == "/" and not os.path.islink(real_path) else _UNVERIFIABLE_SUFFIX
+    return _process_token if mount.path == "/" and not os.path.islink(real_path) else _UNVERIFIABLE_SUFFIX
 
 
 def _find_image(device: int, mount: Mount, reader: StatusReader) -> os.stat_result | None:

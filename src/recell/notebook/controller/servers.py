@@ -1,0 +1,198 @@
+"""Finding, using and starting the preload servers that fork cell processes (journal/preload-servers.md).
+
+A fork inherits its server's credentials, limits, control group and variables, and it can join the command's
+process group and terminal only within one session. A server is therefore named by a digest of all those,
+and serves only commands that have the same. This module is on the path of every run, so it imports little.
+"""
+
+import _socket
+import marshal
+import os
+import sys
+from _blake2 import blake2b
+
+# Has the listening descriptor of a new server, and what it preloads.
+SERVER_VARIABLE = "_RECELL_PRELOAD_SERVER"
+MODE_VARIABLE = "RECELL_PRELOAD"
+MODES = ("libraries", "engine", "off")
+# No preloaded module keeps the value of one of these, so each request has its own.
+REQUEST_VARIABLES = (
+    *(b"RECELL_CLUSTER", b"RECELL_HOME", b"RECELL_IGNORE_PATHS", b"RECELL_NAME", b"RECELL_PRELOAD"),
+    *(b"OLDPWD", b"PWD", b"_"),
+)
+MAX_DESCRIPTOR_COUNT = 253  # SCM_MAX_FD
+MAX_MESSAGE_SIZE = 2**17
+# In seconds. A server examines its modules' files before it answers.
+REPLY_TIMEOUT = 10.0
+
+_INHERITED_FIELDS = (
+    *(b"Umask", b"Uid", b"Gid", b"Groups", b"NSsid", b"SigBlk", b"Cap", b"NoNewPrivs", b"Seccomp"),
+    *(b"Cpus_allowed:", b"Mems_allowed:", b"THP_enabled", b"TracerPid"),
+)
+_INHERITED_FILES = ("cgroup", "limits", "oom_score_adj", "personality", "attr/current")
+_INHERITED_LINKS = ("root", *(f"ns/{name}" for name in ("cgroup", "ipc", "mnt", "net", "pid", "user", "uts")))
+
+
+def get_mode() -> str:
+    return os.environ.get(MODE_VARIABLE) or MODES[0]
+
+
+class Servers:
+    """Those that can serve this command. `find_servers` returns an instance.
+
+    A `notebook_path` selects the server with that notebook's libraries, and "" the one with only the engine.
+    """
+
+    def __init__(self, attributes: bytes) -> None:
+        self._command = [sys.executable, *sys.orig_argv[1 : len(sys.orig_argv) - len(sys.argv) + 1]]
+        self._environment = dict(os.environb) | {b"PYTHONHASHSEED": b"0"}
+        variables = sorted(item for item in self._environment.items() if item[0] not in REQUEST_VARIABLES)
+        directory = "" if all(map(os.path.isabs, sys.path)) else os.getcwd()
+        self._key = repr((attributes, self._command, sys.path, directory, variables))
+
+    def request_fork(self, notebook_path: str, pipes: list[int]) -> _socket.socket | None:
+        """Ask for a cell process with `pipes` and this one's inheritable descriptors, if the server runs.
+
+        The connection receives the process id, and later its exit status. It ends if the server refuses.
+        """
+        if (connection := connect_to_server(self._get_address(notebook_path))) is None:
+            return None
+        inherited, variables = _list_inheritable_descriptors(), os.environb
+        request = (
+            "fork",
+            inherited,
+            os.getpgrp(),
+            sys.argv,
+            sys.orig_argv,
+            {name: variables[name] for name in REQUEST_VARIABLES if name in variables},
+        )
+        directory = os.open(".", os.O_PATH)
+        data = b"".join(item.to_bytes(4, sys.byteorder) for item in (*inherited, *pipes, directory))
+        try:
+            connection.sendmsg([marshal.dumps(request)], [(_socket.SOL_SOCKET, _socket.SCM_RIGHTS, data)])
+            return connection
+        except OSError:  # The server has exited, or there are too many descriptors or arguments.
+            connection.close()
+            return None
+        finally:
+            os.close(directory)
+
+    def start_server(self, notebook_path: str = "", module_names: tuple[str, ...] = ()) -> None:
+        """Start it in the background, unless it runs with these `module_names`. Raises OSError."""
+        address = self._get_address(notebook_path)
+        if module_names and (connection := connect_to_server(address)):
+            connection.send(marshal.dumps(("replace", module_names)))
+            connection.recv(1)  # A server with other modules has released its address by now.
+            connection.close()
+        listener = _socket.socket(_socket.AF_UNIX, _socket.SOCK_SEQPACKET)
+        try:
+            listener.bind(address)  # It fails if a server runs or starts. Only a ready one listens.
+            actions: list[tuple[int, ...] | tuple[int, int, str, int, int]] = [
+                *((os.POSIX_SPAWN_CLOSE, descriptor) for descriptor in _list_inheritable_descriptors()),
+                *((os.POSIX_SPAWN_OPEN, descriptor, os.devnull, os.O_RDWR, 0) for descriptor in range(3)),
+            ]
+            os.set_inheritable(listener.fileno(), True)
+            value = "\n".join([str(listener.fileno()), " ".join(module_names), notebook_path])
+            environment = self._environment | {SERVER_VARIABLE.encode(): os.fsencode(value)}
+            command = [*self._command, "preload-server"]
+            os.posix_spawn(sys.executable, command, environment, file_actions=actions, setpgroup=0)
+        finally:
+            listener.close()
+
+    def _get_address(self, notebook_path: str) -> bytes:
+        return get_address_prefix() + _hash_text(f"{self._key} {notebook_path!r}", 16)
+
+
+def find_servers() -> Servers | None:
+    """Return None if this command must not use a server, or if no later command could."""
+    if sys.platform != "linux" or get_mode() not in MODES[:2] or not is_session_open():
+        return None
+    if (attributes := describe_attributes(os.getpid())) is None:
+        return None
+    # A debugger or the tracer of a cell or task would miss the calls of a process that is no descendant.
+    is_filtered = b"NoNewPrivs:\t1" in attributes and b"Seccomp:\t2" in attributes
+    return None if is_filtered or b"TracerPid:\t0\n" not in attributes else Servers(attributes)
+
+
+def is_session_open() -> bool:
+    """Return whether another process, which may start further commands, leads this one's session."""
+    leader_id = os.getsid(0)
+    if leader_id in (0, os.getpid()):
+        return False
+    try:
+        os.kill(leader_id, 0)
+    except OSError as error:
+        return isinstance(error, PermissionError)
+    return True
+
+
+def describe_attributes(process_id: int) -> bytes | None:
+    """Return what a child would inherit from a process, apart from variables, directory and descriptors."""
+    directory = f"/proc/{process_id}"
+    try:
+        lines = _read_file(f"{directory}/status").splitlines(keepends=True)
+        links = [os.readlink(f"{directory}/{name}") for name in _INHERITED_LINKS]
+        priority = os.getpriority(os.PRIO_PROCESS, process_id), os.sched_getscheduler(process_id)
+    except OSError:
+        return None
+    parts = [line for line in lines if line.startswith(_INHERITED_FIELDS)]
+    # glibc's `posix_spawn` ignores its two internal signals, 32 and 33, in the child.
+    parts += [b"%x" % (int(line[7:], 16) & ~(3 << 31)) for line in lines if line.startswith(b"SigIgn:")]
+    parts += [_read_file(f"{directory}/{name}") for name in _INHERITED_FILES]
+    parts += _read_file(f"{directory}/stat").rpartition(b")")[2].split()[4:5]  # The controlling terminal.
+    return b"".join([*parts, repr((links, priority)).encode()])
+
+
+def get_notebook_key(path: str) -> str:
+    """Return the absolute form of the notebook's `path`, in the directory in which its cells run."""
+    directory, name = os.path.split(os.path.abspath(path))
+    return os.path.join(os.path.realpath(directory), name)
+
+
+def get_address_prefix() -> bytes:
+    """Return that of this account's, session's and installation's servers, in the abstract namespace."""
+    return b"\0recell-%d-%d-%s-" % (os.geteuid(), os.getsid(0), _hash_text(sys.prefix, 4))
+
+
+def list_addresses() -> set[bytes]:
+    prefix = b"@" + get_address_prefix()[1:]
+    return {b"\0" + name[1:] for name in _read_file("/proc/net/unix").split() if name.startswith(prefix)}
+
+
+def connect_to_server(address: bytes) -> _socket.socket | None:
+    """Return None unless a process of this account listens at `address`, which any account can bind."""
+    connection = _socket.socket(_socket.AF_UNIX, _socket.SOCK_SEQPACKET)
+    connection.settimeout(REPLY_TIMEOUT)
+    if connection.connect_ex(address) == 0 and get_peer(connection)[1] == os.geteuid():
+        return connection
+    connection.close()
+    return None
+
+
+def get_peer(connection: _socket.socket) -> tuple[int, int]:
+    """Return the process id and the effective user id at the other end."""
+    credentials = memoryview(connection.getsockopt(_socket.SOL_SOCKET, _socket.SO_PEERCRED, 12)).cast("I")
+    return credentials[0], credentials[1]
+
+
+def _list_inheritable_descriptors() -> list[int]:
+    descriptors = []
+    for descriptor in map(int, os.listdir("/proc/self/fd")):
+        try:
+            descriptors += [descriptor] * os.get_inheritable(descriptor)
+        except OSError:  # It was that of the listing.
+            continue
+    return descriptors
+
+
+def _read_file(path: str) -> bytes:
+    """Return b"" for a file that this kernel lacks."""
+    try:
+        with open(path, "rb", buffering=0) as file:
+            return file.readall()
+    except OSError:
+        return b""
+
+
+def _hash_text(text: str, size: int) -> bytes:
+    return blake2b(text.encode(errors="backslashreplace"), digest_size=size).hexdigest().encode()

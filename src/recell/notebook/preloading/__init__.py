@@ -1,0 +1,1 @@
+"""The preload servers, which import modules once and fork the cell processes of later runs."""

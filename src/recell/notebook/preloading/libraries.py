@@ -1,0 +1,106 @@
+"""The libraries that a server imports for one notebook, and the runs that may use them.
+
+The deferred imports of restored cells may happen at any time before their first use. A server performs those
+of the first cells under the same hooks, only earlier. If such a cell executes, or imports something else,
+the run continues in a process without libraries.
+"""
+
+import ast
+import itertools
+import os
+import sys
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import TYPE_CHECKING, Any
+
+from recell.formats.module_names import get_package
+from recell.libraries.packages import DEFERRED_PACKAGES, is_audited
+from recell.notebook.cell_sequence import Step, enter_notebook_directory
+from recell.notebook.cell_source import CellSource
+from recell.notebook.preloading.inheritance import copy_variables, replace_variables
+from recell.notebook.process.settings import ProcessSettings, is_process_setting
+from recell.notebook.records import ReadKind
+from recell.notebook.replay.lineage import is_state_setting
+from recell.notebook.spools import Spool
+
+if TYPE_CHECKING:
+    from recell.notebook.ipython.headless_shell import HeadlessShell
+    from recell.notebook.preloading.import_inputs import ImportInputs
+
+
+def list_preloadable_modules(steps: Iterable[Step]) -> tuple[str, ...]:
+    """Return the deferred imports of the first cells with any, up to whatever could affect an import."""
+    names: dict[str, None] = {}
+    for step in steps:
+        record = step.cell.record
+        if record.volatile_reasons or (names and not record.imports):
+            break
+        has_changes = record.is_setup or any(
+            is_process_setting(name) or is_state_setting(name) for name in record.settings
+        )
+        leading_names = set(_iterate_leading_imports(step.origin.source)) if has_changes else set()
+        local_names = {item.partition(" ")[0] for item in record.list_reads(ReadKind.LOCAL_MODULE)}
+        for item in (item for item in record.imports if not item.accessors):
+            package = get_package(item.module)
+            if item.is_replayed or item.environment or package in local_names or not is_audited(package):
+                return tuple(names)
+            if package in DEFERRED_PACKAGES and (item.module in leading_names or not has_changes):
+                names[item.module] = None
+        if has_changes:
+            break
+    return tuple(names)
+
+
+class PreloadedLibraries:
+    """Construction starts the shell and the hooks for the notebook at `path`, and imports `module_names`."""
+
+    def __init__(self, path: str, module_names: tuple[str, ...], inputs: "ImportInputs") -> None:
+        from recell.notebook.cell_recorder import prepare_interpreter
+        from recell.notebook.ipython.headless_shell import HeadlessShell
+
+        self.path, self._module_names = path, module_names
+        initial_path, directory = list(sys.path), os.path.dirname(path)
+        enter_notebook_directory(directory)
+        search_path, variables = list(sys.path), copy_variables()
+        spools = [Spool.create(), Spool.create()]
+        self._shell = HeadlessShell.create(lambda message_type, content: None, spools)
+        inputs.add_path(getattr(self._shell.profile_dir, "location", None))
+        interpreter = prepare_interpreter(self._shell, directory, ProcessSettings(directory), False)
+        with self._shell.capture_streams():
+            interpreter.preload_modules(module_names, inputs.record_accesses())
+        for spool in spools:
+            spool.file.close()
+        self.has_changed_path, self._initial_path = sys.path != search_path, initial_path
+        self._changed_variables = {
+            name: (variables.get(name), value) for name, value in copy_variables().items() - variables.items()
+        }
+
+    def reset_search_path(self) -> None:
+        """The run connects before it enters the notebook's directory."""
+        sys.path[:] = self._initial_path
+
+    def attach_shell(
+        self, on_message: Callable[[str, dict[str, Any]], None], spools: Sequence[Spool]
+    ) -> "HeadlessShell":
+        self._shell.attach_process(on_message, spools)
+        return self._shell
+
+    def matches_steps(self, restored_steps: Iterable[Step]) -> bool:
+        return list_preloadable_modules(restored_steps)[: len(self._module_names)] == self._module_names
+
+    def apply_variables(self) -> None:
+        """Set the variables that the imports have set, except those that a restored cell has set since."""
+        variables = copy_variables()
+        for name, (previous_value, value) in self._changed_variables.items():
+            if variables.get(name) == previous_value:
+                variables[name] = value
+        replace_variables(variables)
+
+
+def _iterate_leading_imports(source: str) -> Iterator[str]:
+    """Yield the modules that `source` may import before its first statement of another kind."""
+    statements = CellSource(source.replace("%matplotlib inline", "")).list_statements()
+    for node in itertools.takewhile(lambda node: isinstance(node, ast.Import | ast.ImportFrom), statements):
+        if isinstance(node, ast.ImportFrom):
+            yield from (node.module or "", *(f"{node.module}.{alias.name}" for alias in node.names))
+        elif isinstance(node, ast.Import):
+            yield from (alias.name for alias in node.names)

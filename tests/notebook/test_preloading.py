@@ -1,0 +1,252 @@
+"""Cell processes that are forks of a preload server: a cell cannot tell, and no server is outdated."""
+
+import fcntl
+import functools
+import json
+import multiprocessing
+import os
+import pty
+import signal
+import subprocess
+import sys
+import termios
+from concurrent.futures import ProcessPoolExecutor
+
+import psutil
+import pytest
+
+from recell.notebook.preloading.server import MAX_SERVER_COUNT
+from tests.support.cluster import wait_until
+from tests.support.notebooks import Project, build_notebook
+from tests.support.preloading import find_cell_processes, list_ready_servers, stop_servers, wait_for_servers
+
+# Prints where the process came from.
+ORIGIN = """import os
+is_fork = open('/proc/self/cmdline').read().endswith('preload-server\\0')
+has_libraries = 'numpy' in open(f'/proc/{os.getppid()}/maps').read()
+print('libraries' if is_fork and has_libraries else 'engine' if is_fork else 'new')"""
+
+
+class Session:
+    """Runs commands in a session of its own, so that it shares no server with another test."""
+
+    def __init__(self, project, executor):
+        self.project, self._executor, self._run_count = project, executor, 0
+
+    def call(self, function, *arguments, **keywords):
+        return self._executor.submit(function, *arguments, **keywords).result()
+
+    def run(self, cells, *arguments, **variables):
+        """Return the origin of the process that executed a last, new cell, and the result."""
+        self._run_count += 1
+        environment = self.project.environment
+        self.project.environment = environment | variables
+        result = self.call(self.project.run, [*cells, f"{ORIGIN}\n{self._run_count};"], *arguments)
+        self.project.environment = environment
+        self.call(wait_for_servers)
+        return result.texts[-1].strip(), result
+
+
+@pytest.fixture
+def session(cluster, tmp_path):
+    project = Project(tmp_path)
+    project.environment["RECELL_PRELOAD"] = "libraries"
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn"), initializer=os.setsid) as executor:
+        session = Session(project, executor)
+        yield session
+        session.call(stop_servers)
+
+
+def list_origins(session, cells, count, **variables):
+    return [session.run(cells, **variables)[0] for _ in range(count)]
+
+
+def test_run_gets_the_libraries_of_its_restored_cells_only(session):
+    assert list_origins(session, ["import numpy"], 2) == ["new", "libraries"]
+    # A cell that executes its import must not find the module loaded.
+    result = session.run(["import sys\nprint('numpy' in sys.modules)\nimport numpy"])[1]
+    assert result.texts[0] == "False\n" and result.statuses == ["executed"] * 2
+    session.run(["import json"])
+    assert session.run(["import json"])[0] == "engine"
+    assert session.run(["import numpy"], RECELL_PRELOAD="engine")[0] == "engine"
+    assert session.run(["import numpy"], RECELL_PRELOAD="off")[0] == "new"
+
+
+@pytest.mark.parametrize(
+    "source",
+    ["import os\nos.environ['OPENBLAS_NUM_THREADS'] = '1'\nimport numpy", "import settings\nimport numpy"],
+)
+def test_import_after_code_that_may_affect_it_is_not_preloaded(session, source):
+    session.project.write_file("settings.py", "")
+    session.run([source])
+    assert len(session.call(list_ready_servers)) == 1
+
+
+DESCRIPTION = """import os, resource, signal, sys, warnings
+print(sys.argv, sys.path, sorted(os.environ), os.getcwd(), os.getpgrp(), sys.flags.hash_randomization)
+print(sorted(name for name in sys.modules if not name.startswith('recell')), warnings.filters)
+print([(item.name, item.seekable(), item.line_buffering) for item in (sys.__stdout__, sys.__stderr__)])
+print([signal.getsignal(item) in (signal.SIG_IGN, signal.SIG_DFL) for item in range(1, 32)])
+print(pd.get_option('display.max_columns'), plt.get_backend(), len(sys.meta_path), type(os.stat))"""
+
+
+def test_cells_and_their_fingerprints_are_the_same_with_preloaded_libraries(session):
+    imports = "import matplotlib.pyplot as plt, netCDF4, numpy as np, pandas as pd, xarray as xr"
+    analysis = "array = xr.DataArray(np.arange(4.0) * FACTOR, dims='x')\narray.plot()\narray.to_series()"
+    cells = [imports, analysis.replace("FACTOR", "1"), "netCDF4.Dataset, print(float(array.sum()))"]
+    session.run(cells)
+    cells[1] = analysis.replace("FACTOR", "2")
+    origin, forked = session.run(cells)
+    assert (origin, forked.executed) == ("libraries", [2, 3, 4])
+    assert session.run(cells, RECELL_PRELOAD="off")[1].executed == [4]
+    cells[1] = f"%%recell force\n{cells[1]}"
+    new = session.run(cells, RECELL_PRELOAD="off")[1]
+    assert (new.texts[:3], new.images) == (forked.texts[:3], forked.images)
+
+
+def test_fork_has_the_process_state_of_a_new_interpreter(session):
+    imports = "import matplotlib.pyplot as plt, netCDF4, pandas as pd"
+    description = f"netCDF4.Dataset\n{DESCRIPTION}"
+    session.run([imports])
+    texts = {}
+    for mode, expected in [("libraries", "libraries"), ("engine", "engine"), ("off", "new")]:
+        origin, result = session.run([imports, f"{description}\n{mode!r};"], RECELL_PRELOAD=mode)
+        assert origin == expected
+        texts[mode] = result.texts[1].split()
+    assert texts["libraries"] == texts["engine"] == texts["off"]
+
+
+def test_forks_draw_different_random_numbers(session):
+    session.run(["import numpy as np, random"])
+    samples = []
+    for index in range(2):
+        source = f"print(np.random.rand(), random.random())\n{index};"
+        origin, result = session.run(["import numpy as np, random", source])
+        assert origin == "libraries"
+        samples += result.texts[1].split()
+    assert len(set(samples)) == 4
+
+
+def test_changed_configuration_file_or_shadowing_module_replaces_the_server(session):
+    cells = ["import matplotlib as mpl", "%%recell force\nprint(mpl.rcParams['lines.linewidth'])"]
+    assert list_origins(session, cells, 2) == ["new", "libraries"]
+    session.project.write_file("matplotlibrc", "lines.linewidth: 7")
+    assert session.run(cells)[1].texts[1] == "7.0\n"
+    servers = set(session.call(list_ready_servers).values())
+    session.project.write_file("unrelated.py", "")
+    assert session.run(cells)[1].texts[1] == "7.0\n"
+    assert set(session.call(list_ready_servers).values()) == servers
+    session.project.write_file("cycler.py", "raise ImportError('the local cycler')")
+    result = session.call(session.project.run_command, "run", session.project.notebook_path, exit_code=1)
+    assert "the local cycler" in result.stderr
+
+
+def test_edited_module_or_installed_package_replaces_the_server(session):
+    directory = session.project.root / "site-packages"
+    directory.mkdir()
+    (path := directory / "sitecustomize.py").write_text("VERSION = 1")
+    session.project.environment |= {"PYTHONPATH": str(directory), "PYTHONDONTWRITEBYTECODE": "1"}
+    assert list_origins(session, [], 2) == ["new", "engine"]
+    path.write_text("VERSION = 2")
+    assert list_origins(session, [], 2) == ["new", "engine"]
+    (directory / "package-1.0.dist-info").mkdir()
+    assert session.run([])[0] == "new"
+
+
+@pytest.mark.parametrize(
+    "change",
+    [functools.partial(os.umask, 0o077), functools.partial(os.nice, 1)],
+    ids=["umask", "priority"],
+)
+def test_command_with_other_attributes_does_not_use_the_server(session, change):
+    session.run([])
+    session.call(change)
+    assert list_origins(session, [], 2) == ["new", "engine"]
+
+
+def test_commands_with_other_variables_start_a_bounded_number_of_servers(session):
+    for index in range(MAX_SERVER_COUNT + 1):
+        assert session.run([], MEMBER=str(index))[0] == "new"
+    wait_until(lambda: len(session.call(list_ready_servers)) == MAX_SERVER_COUNT)
+
+
+def test_server_exits_with_the_leader_of_its_session(session):
+    session.run([])
+    (server,) = map(psutil.Process, session.call(list_ready_servers).values())
+    with pytest.raises(Exception, match="terminated abruptly"):
+        session.call(os._exit, 0)
+    session.call = lambda function: None
+    wait_until(lambda: not server.is_running() or server.status() == psutil.STATUS_ZOMBIE)
+
+
+def test_run_inside_a_cell_neither_uses_nor_starts_a_server(session):
+    session.project.write_file("inner.ipynb", json.dumps(build_notebook([ORIGIN])))
+    source = "!{sys.executable} -P -m recell run inner.ipynb 2> /dev/null"
+    assert session.run(["import sys", source])[1].texts[1].strip() == "new"
+    assert len(session.call(list_ready_servers)) == 1
+
+
+def open_terminal():
+    primary, terminal = pty.openpty()
+    fcntl.ioctl(terminal, termios.TIOCSCTTY, 0)
+    return primary, terminal
+
+
+def interact_with_run(project, primary, terminal):
+    """In the session's leader, run the notebook as a foreground job. Return its output and exit status."""
+    reader, writer = os.pipe()
+    os.set_inheritable(writer, True)
+
+    def enter_foreground():
+        os.setpgid(0, 0)
+        signal.signal(signal.SIGTTOU, signal.SIG_IGN)
+        os.tcsetpgrp(terminal, os.getpid())
+        signal.signal(signal.SIGTTOU, signal.SIG_DFL)
+
+    process = subprocess.Popen(
+        [sys.executable, "-P", "-m", "recell", "run", project.notebook_path, "-p", "descriptor", str(writer)],
+        env=os.environ | project.environment,
+        stdin=terminal,
+        stdout=subprocess.PIPE,
+        pass_fds=[writer],
+        preexec_fn=enter_foreground,
+        text=True,
+    )
+    os.close(writer)
+    os.write(primary, b"first\nsecond\n")
+    assert os.read(reader, 5) == b"ready"
+    (cell_process,) = find_cell_processes(process.pid)
+    os.write(primary, b"\x1a")
+    wait_until(lambda: cell_process.status() == psutil.STATUS_STOPPED)
+    os.killpg(process.pid, signal.SIGCONT)
+    os.write(primary, b"\x03")
+    return process.communicate(timeout=60)[0], process.returncode
+
+
+def test_fork_has_the_terminal_and_the_descriptors_of_the_command(session):
+    descriptors = session.call(open_terminal)
+    session.run([])
+    source = f"""{ORIGIN}
+import os, time
+try:
+    print(input(), open('/dev/tty').readline().strip())
+    os.write(descriptor, b'ready')
+    time.sleep(600)
+finally:
+    print('cleaned up')"""
+    session.project.write_notebook([source])
+    outcome = session.call(interact_with_run, session.project, *descriptors)
+    assert outcome == ("engine\nfirst second\ncleaned up\n", 1)
+
+
+def test_death_of_a_fork_is_reported(session):
+    session.run([])
+    result = session.call(session.project.run, [f"{ORIGIN}\nimport os\nos.kill(os.getpid(), 9)"], exit_code=1)
+    assert result.texts == ["engine\n"] and "was killed by signal 9" in result.process.stderr
+
+
+def test_unknown_mode_is_an_error(session):
+    session.project.environment["RECELL_PRELOAD"] = "yes"
+    session.project.write_notebook(["1"])
+    process = session.project.run_command("run", session.project.notebook_path, exit_code=2)
+    assert "RECELL_PRELOAD is 'yes'" in process.stderr

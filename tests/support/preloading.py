@@ -1,0 +1,57 @@
+"""Observing and stopping the preload servers of this session."""
+
+import contextlib
+import glob
+import marshal
+import os
+
+import psutil
+
+from recell.notebook.controller import servers
+from tests.support.cluster import wait_until
+
+
+def list_ready_servers() -> dict[bytes, int]:
+    """Return the process id of each server that listens, by address."""
+    process_ids = {}
+    for address in servers.list_addresses():
+        if connection := servers.connect_to_server(address):
+            with contextlib.closing(connection):
+                process_ids[address] = servers.get_peer(connection)[0]
+    return process_ids
+
+
+def find_cell_processes(controller_id: int) -> list[psutil.Process]:
+    """Return the children of a controller, and the forks of servers that share a pipe with it."""
+    with contextlib.suppress(psutil.NoSuchProcess):
+        processes, pipes = psutil.Process(controller_id).children(), _list_pipes(controller_id)
+        pipes -= _list_pipes(os.getpid())
+        for process in psutil.process_iter(["cmdline"]):
+            if (process.info["cmdline"] or [])[-1:] == ["preload-server"] and pipes & _list_pipes(
+                process.pid
+            ):
+                processes.append(process)
+        return processes
+    return []
+
+
+def _list_pipes(process_id: int) -> set[str]:
+    targets = set()
+    for path in glob.glob(f"/proc/{process_id}/fd/*"):
+        with contextlib.suppress(OSError):
+            targets.add(os.readlink(path))
+    return {target for target in targets if target.startswith("pipe:")}
+
+
+def wait_for_servers() -> None:
+    """Wait until each server that is starting listens or has exited."""
+    wait_until(lambda: servers.list_addresses() <= list_ready_servers().keys())
+
+
+def stop_servers() -> None:
+    wait_for_servers()
+    for address in servers.list_addresses():
+        with contextlib.suppress(OSError):
+            if connection := servers.connect_to_server(address):
+                with contextlib.closing(connection):
+                    connection.send(marshal.dumps(("replace", None)))

@@ -10,7 +10,7 @@ from typing import Any
 
 import msgspec
 
-from recell.client.dask.graph import costs
+from recell.client.dask.graph import costs, expressions
 from recell.client.dask.graph.costs import Kind
 from recell.client.dask.graph.nodes import Node, Operation, evaluate_node
 
@@ -89,21 +89,32 @@ def find_slice_bounds(read: Node, consumer: Node) -> list[tuple[int, int]]:
 def estimate_slice_sizes(block_size: int, slices: list[Node], extents: dict[Operation, Any]) -> list[int]:
     """Return the size of each of the `slices` of a block. They are equal unless all bounds are literal.
 
-    `extents` caches the bounds of each operation.
+    `extents` caches the result of `_measure_box` for each operation.
     """
-    boxes = []
     for node in slices:
         if node.operation not in extents:
-            index = _find_index(node) if len(node.operands) == 1 else ()
-            is_box = index and all(map(_is_block_slice, index))
-            extents[node.operation] = [(axis.start, axis.stop) for axis in index] if is_box else []
-        boxes.append(extents[node.operation])
-    if not all(boxes) or len(set(map(len, boxes))) > 1:
+            extents[node.operation] = _measure_box(node.operation.code)
+    counts, stop_lists = zip(*[extents[node.operation] for node in slices], strict=True)
+    if not all(counts) or len(set(map(len, stop_lists))) > 1:
         return [block_size // len(slices) + 1] * len(slices)
-    element_count = math.prod(max(stop for _, stop in axis) for axis in zip(*boxes, strict=True))
-    return [
-        int(block_size * math.prod(stop - start for start, stop in box) / element_count) + 1 for box in boxes
-    ]
+    element_count = math.prod(map(max, zip(*stop_lists, strict=True)))
+    return [block_size * count // element_count + 1 for count in counts]
+
+
+def _measure_box(code: bytes) -> tuple[int, list[int]]:
+    """Return the number of elements that the slicing step `code` selects, or 0, and each axis's stop."""
+    element_count, stops = 1, []
+    match msgspec.msgpack.decode(code):
+        case [expressions.CALL, _, [[expressions.OPERAND, 0], [expressions.TUPLE, *axes]], _]:
+            for axis in axes:
+                match axis:
+                    case [expressions.SLICE, int(start), int(stop), None] if 0 <= start < stop:
+                        element_count *= stop - start
+                        stops.append(stop)
+                    case _:
+                        return 0, []
+            return element_count, stops
+    return 0, []
 
 
 def _get_read_shape(read: Node) -> list[int]:

@@ -8,13 +8,14 @@ none of the file's sources, so each checkpoint inherits them from the execution 
 import itertools
 from collections.abc import Iterator
 
+import msgspec
 from msgspec.structs import replace
 
 from recell.formats.cached_property import cached_property
 from recell.formats.content import ContentStore, get_digest, get_size
 from recell.formats.entry import Entry
 from recell.formats.errors import ContentMissingError
-from recell.formats.records import load_record
+from recell.formats.records import decode_record, load_record
 from recell.formats.trace import EffectKind, Effects, Observation, ObservationKind
 from recell.notebook.cell_index import SavedCell
 from recell.notebook.cell_sequence import CellSequence, Step
@@ -26,6 +27,8 @@ from recell.tracing.locations.paths import format_subject, iterate_ancestors
 # A checkpoint lists at most this many guarded files of a cell, and this many of the files that it read.
 MAX_FILE_COUNT = 10
 MAX_SOURCE_COUNT = 1000
+# Searching an encoded record for up to this many paths is faster than decoding it.
+MAX_SEARCH_COUNT = 16
 _VALUE_KINDS = (ReadKind.VALUE, ReadKind.PART)
 
 
@@ -73,13 +76,11 @@ class GuardedFiles:
         if not (files := [item for item in self._previous_files if item.code not in taken_codes]):
             return []
         store = self._sequence.session.store
-        paths = _load_subjects(store, [step.cell], is_absent=False)
+        paths = _load_present_subjects(store, [step.cell])
         if own_paths := {item.path for item in files if item.code == code} - paths:
             # The test for the file may be in an earlier cell.
             earlier_cells = [other.cell for other in self._sequence.steps[: step.origin.position]]
-            own_paths &= _load_subjects(
-                store, _list_upstream_cells(step.cell, earlier_cells), is_absent=False
-            )
+            own_paths &= _load_present_subjects(store, _list_upstream_cells(step.cell, earlier_cells))
             own_paths -= _load_written_paths(store, [step.cell])
         return [replace(item, code=code) for item in files if item.path in paths or item.path in own_paths]
 
@@ -100,10 +101,11 @@ class GuardedFiles:
         for index, cell in enumerate(cells):
             if cell.entry.effects and cell.entry not in restored_entries:
                 guard_cells = _list_upstream_cells(cell, cells[:index])
-                absent_paths = _load_subjects(store, guard_cells, is_absent=True)
+                written_paths = _load_written_paths(store, [cell])
+                absent_paths = _select_absent_paths(store, guard_cells, written_paths)
                 # A path that an earlier cell created was no longer absent for this one.
                 absent_paths -= _load_written_paths(store, cells[:index] if absent_paths else [])
-                absent_paths |= _load_subjects(store, [cell], is_absent=True)
+                absent_paths |= _select_absent_paths(store, [cell], written_paths)
                 files += itertools.islice(_iterate_written_files(store, cell, absent_paths), MAX_FILE_COUNT)
         # The cells that test, write and read a file each list it.
         return list({(item.code, item.path, item.content): item for item in files}.values())
@@ -119,13 +121,25 @@ def _list_upstream_cells(cell: SavedCell, earlier_cells: list[SavedCell]) -> lis
     return selected
 
 
-def _load_subjects(store: ContentStore, cells: list[SavedCell], *, is_absent: bool) -> set[str]:
+def _load_present_subjects(store: ContentStore, cells: list[SavedCell]) -> set[str]:
     return {
         item.subject
         for cell in cells
         for item in load_record(store, cell.entry.observations, list[Observation])
-        if (item.state == ABSENT) == is_absent
+        if item.state != ABSENT
     }
+
+
+def _select_absent_paths(store: ContentStore, cells: list[SavedCell], paths: set[str]) -> set[str]:
+    """Return those of `paths` that `cells` found absent. A search spares decoding most large records."""
+    absent_paths = set[str]()
+    for frames in store.get([cell.entry.observations for cell in cells if cell.entry.observations]):
+        data = bytes(frames[0])
+        encodings = (msgspec.msgpack.encode(path) + msgspec.msgpack.encode(ABSENT) for path in paths)
+        if len(paths) > MAX_SEARCH_COUNT or any(map(data.__contains__, encodings)):
+            observations = decode_record(frames, list[Observation])
+            absent_paths.update(item.subject for item in observations if item.state == ABSENT)
+    return absent_paths & paths
 
 
 def _load_written_paths(store: ContentStore, cells: list[SavedCell]) -> set[str]:

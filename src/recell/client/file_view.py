@@ -1,8 +1,11 @@
 """How this process sees files and its environment, and what it assumes of them under an import."""
 
+import contextlib
 import os
 import sys
+import threading
 from collections.abc import Callable, Sequence
+from concurrent.futures import CancelledError
 
 from msgspec.structs import replace
 
@@ -14,10 +17,13 @@ from recell.execution.task_context import get_task_context
 from recell.fingerprint.files import set_file_resolver
 from recell.fingerprint.preimport_variables import read_entries
 from recell.formats.acceptance import EnvironmentAcceptance
+from recell.formats.content import Content, get_size
 from recell.formats.entry import SHARED_NAMESPACE
+from recell.formats.errors import RecellError
 from recell.formats.trace import FileEffect, Observation, View
 from recell.tracing.environment.job_variables import apply_job_assignments
 from recell.tracing.files.digests import FileDigests
+from recell.tracing.files.record_checks import MIN_DELEGATED_RECORD_SIZE, preload_record
 from recell.tracing.files.resolver import ViewFileResolver
 from recell.tracing.files.snapshot import FileSnapshot
 from recell.tracing.locations.paths import PathMapper
@@ -101,6 +107,19 @@ class FileView:
 
     def create_validator(self, view: View | None = None) -> Validator:
         return Validator(view or self.get_view(), self.files, self.assumptions)
+
+    def start_record_preload(self, record: Content) -> None:
+        """Call `preload_record` on a thread, if workers will check `record`. A failure only costs time."""
+
+        def preload() -> None:
+            with contextlib.suppress(
+                OSError, RecellError, CancelledError, RuntimeError
+            ):  # The store may close.
+                preload_record(ClusterFileWorkers(self.store), record, PathMapper(self.get_last_view()))
+
+        if record and get_size(record) >= MIN_DELEGATED_RECORD_SIZE:
+            with suspend_tracing():
+                threading.Thread(target=preload, name="recell-record-preload", daemon=True).start()
 
     def install_effects(
         self, effects: Sequence[FileEffect], view: View | None = None, submission_time: float = 0.0

@@ -56,6 +56,8 @@ class CellPublication:
         self._session.store.put_trees(self._unsaved_trees)
         self._unsaved_trees.clear()
         self._session.require_contents(self._entry)
+        if not record.volatile_reasons:
+            self._session.file_view.start_record_preload(self._entry.observations)
         winner = own if record.volatile_reasons else self._publish_cell(is_background)
         # Another kernel's widgets and temporary directories are of no use in this one.
         return (

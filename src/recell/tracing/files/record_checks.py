@@ -25,6 +25,7 @@ from recell.tracing.files.record_shards import (
 )
 from recell.tracing.files.status import StatusReader
 from recell.tracing.locations.paths import PathMapper, is_utf8
+from recell.tracing.scope import suspend_tracing
 
 # The size of a record of about 5,000 files. A client checks fewer local ones within two round trips.
 MIN_DELEGATED_RECORD_SIZE = 2**19
@@ -67,6 +68,16 @@ def plan_record_check(workers: FileWorkers, record: Content, mapper: PathMapper)
         return None
     mount = max(locations, key=lambda item: sum(map(summary.file_counts.__getitem__, locations[item])))
     return RecordPlan(record, summary, mount, locations[mount], locator.link_components)
+
+
+def preload_record(workers: FileWorkers, record: Content, mapper: PathMapper) -> None:
+    """Have the workers decode a new `record` of local files, so that its first check need not wait for that.
+
+    On a shared mount, decoding is a small part of a check, which this would add.
+    """
+    with suspend_tracing():
+        if (plan := plan_record_check(workers, record, mapper)) and not plan.mount:
+            check_record_shards(workers, plan, -math.inf, lambda _: b"")
 
 
 def check_record_shards(

@@ -269,6 +269,15 @@ def test_edit_of_an_installed_module_reruns_cells_and_tasks(tmp_path, site_direc
         assert (result.texts[1:], result.counts["task"]) == ([f"{value}\n"] * 2, expected_count)
 
 
+def test_edit_of_an_installed_module_by_a_cell_reruns_later_cells(tmp_path, site_directory, private_cluster):
+    install_library(site_directory, "physics", "1.0", "GRAVITY = 10")
+    project, reader = Project(tmp_path), "print({} * recell.task(read_gravity).submit().result())"
+    setup = "import recell\ndef read_gravity():\n    import physics\n    return physics.GRAVITY"
+    writer = f"open({str(site_directory / 'physics.py')!r}, 'w').write('GRAVITY = 981');"
+    for source, expected in [("pass", "20\n"), (writer, "1962\n")]:
+        assert project.run([setup, reader.format(1), source, reader.format(2)]).texts[3] == expected
+
+
 def test_task_fails_if_a_library_sets_a_variable_for_a_preloaded_import(
     tmp_path, site_directory, private_cluster
 ):

@@ -71,6 +71,7 @@ class Submitter:
             yield self._log
         finally:
             self._log = outer_log
+            self._file_view.files.package_edits.clear()
             if "definitions" in vars(self):
                 self.definitions.clear()  # Each holds a copy of its function's globals.
 

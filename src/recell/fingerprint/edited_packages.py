@@ -74,10 +74,11 @@ def _hash_present_edits(package: str) -> bytes:
             record = read_untraced(f"{metadata_directory}/RECORD").decode(errors="replace")
         except OSError:
             continue
+        directory = os.path.join(os.path.dirname(metadata_directory), "")
         for name, top_level_name, digest, size in _RECORD_LINE.findall(record):
             if top_level_name != package or "/tests/" in name:
                 continue
-            path = os.path.join(os.path.dirname(metadata_directory), name)
+            path = directory + name
             with contextlib.suppress(OSError):
                 status = stat_untraced(path)
                 if status.st_mtime_ns > record_time or str(status.st_size) != size:

@@ -50,10 +50,13 @@ LIBRARY_KINDS = VARIABLE_KINDS | {
 
 
 class LibraryInputs:
-    """Computes the states of LIBRARY_KINDS under one view. The caller suspends tracing."""
+    """Computes the states of LIBRARY_KINDS under one view. The caller suspends tracing.
 
-    def __init__(self, view: View) -> None:
-        self._view = view
+    `package_edits`, if given, has the known states of EDITS by package, and receives the new ones.
+    """
+
+    def __init__(self, view: View, package_edits: dict[str, bytes] | None = None) -> None:
+        self._view, self._package_edits = view, package_edits
         self._computed_names = view.environ.get(COMPUTED_NAMES_VARIABLE, "").split()
 
     @cached_property
@@ -88,7 +91,10 @@ class LibraryInputs:
         if kind is ObservationKind.OPTIONS:
             return self._view.options[subject].digest if subject in self._view.options else b""
         if kind is ObservationKind.EDITS:
-            return hash_edits(subject)
+            known_edits = {} if self._package_edits is None else self._package_edits
+            if (digest := known_edits.get(subject)) is None:
+                digest = known_edits[subject] = hash_edits(subject)
+            return digest
         if kind is ObservationKind.CONFIGURATION:
             return get_configuration_state(subject, self._view)
         if kind is ObservationKind.PLUGINS:

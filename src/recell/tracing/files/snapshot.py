@@ -62,6 +62,8 @@ class FileSnapshot:
     def __init__(self, digests: FileDigests, awaits_timestamps: bool = True) -> None:
         self._awaits_timestamps = awaits_timestamps
         self.digests = digests
+        # For the lookups of cells, until a period begins or a cell executes (LibraryInputs).
+        self.package_edits: dict[str, bytes] = {}
         self._cache: StampCache | None = None
         self._check_lock = threading.RLock()
         # The generation of the cache, the time at which it began, and the reader for its checks.
@@ -72,6 +74,7 @@ class FileSnapshot:
 
     def begin_period(self) -> None:
         """Forget every stamp, and remember those on shared mounts from now on. No cell may be running."""
+        self.package_edits.clear()
         if get_mount_table(0).by_path:
             self._cache = self._cache or StampCache(_open_change_feed())
             self._cache.reset(start_time := take_command_start())

@@ -118,6 +118,7 @@ class Validator:
         self, record: Content, store: ContentStore, on_wait: Callable[[], object]
     ) -> list[Observation]:
         """As `find_changes`, for a cell's `record`. `on_wait` is called while other processes check it."""
+        self._libraries = LibraryInputs(self._view, self._files.package_edits)
         load_observations = functools.partial(load_record, store, record, list[Observation])
         unproven = None
         if get_size(record) >= MIN_DELEGATED_RECORD_SIZE and not is_foreign(self._view.account):

@@ -37,3 +37,21 @@ mean is compared, because the threshold could as well be in that mean.
   now has their size if its declared size is under a sixteenth of that.
 - **Merged blocks took the position of the first in the list of tasks**, before the slices of the others, so a two-stage rechunk to small blocks failed with a `KeyError`.
   Only the run at 1,000 by 1,000 blocks showed it. 300 random graphs did not.
+
+## Independent test: samples, and a threshold in the computing cell
+
+22 other notebooks ran over 72 MB of Zarr in 20 chunks, or 10 Parquet files, on a shared machine. inotify counted the opens of input files during an edit.
+
+| Notebook | 0.3.0 | First version | Now |
+| --- | --- | --- | --- |
+| `x.isel(lat=3, lon=4)` of a gradient, or `x.isel(time=0)` of a rechunk | 20 and 40 opens | All of `x` saved | Only the slices saved, 0 opens |
+| Rechunk, rolling mean and threshold in one cell | 0 opens | 20 opens | 0 opens |
+| Four reductions of one formula, in its cell | 0 opens | 34 opens | 0 opens |
+
+- **Samples.** The small slices of a variable take its place. Saving the slices of a single block too made the editable bundle of one map 64 MB instead of 4 MB,
+  because a summary names only the blocks of variables, so the bundle needed the inputs. The rule therefore starts at 32 MiB of blocks. Above that, name the sample in an earlier cell.
+- **The computing cell.** Its only boundary had become transient. The operand of a comparison with a scalar now counts as a variable there.
+  My first rule took every comparison after a transient value: `day_of_year_quantile` then saved 8.2 GB and `xclim_heat_wave` 1.7 GB more.
+  With only scalar comparisons that no stored value precedes, no plan of `benchmarks/geoscience` changes. The price: the `min_periods` test of a
+  rolling mean is such a comparison, so its counts can be saved too. Treating the cell's named arrays as variables was not built, because it would save every rechunk that only feeds a user function.
+- **Unchanged.** An anomaly or z-score of two passes reads its input again, by the rule above, as do the first block of a `cumsum` and a dataframe after `set_index`.

@@ -2,8 +2,16 @@
 
 import textwrap
 
+import dask.array as da
+import numpy as np
 import pytest
+import zarr
+from dask.core import flatten
 
+from recell.client.dask.graph.source import GraphSource
+from recell.client.dask.graph.translation import translate_source
+from recell.client.dask.planning.grouping import group_saved_nodes
+from recell.client.dask.planning.saved_nodes import plan_graph
 from tests.dask_integration.test_bound_inputs import import_for_partner
 from tests.dask_integration.test_summaries import count_translated_reads
 from tests.support.dask_workloads import IMPORTS
@@ -75,3 +83,44 @@ def test_partner_without_the_input_edits_the_threshold(project, create_cluster, 
     assert not (partner.directory / "data.zarr").exists()
     cells = build_cells(definition, 0.6)
     assert partner.run(cells).texts == project.check(cells).texts
+
+
+def list_stored_nodes(result, *variables):
+    source = GraphSource(result.dask)
+    source.variable_names = {variable.name for variable in variables}
+    graph = translate_source(source, list(flatten(result.__dask_keys__())), lambda window: False)
+    tasks = group_saved_nodes(graph, plan_graph(graph))
+    return [node for nodes in tasks for node in nodes if not node.is_transient]
+
+
+def create_source():
+    return da.from_zarr(zarr.zeros((1460, 96, 128), chunks=(73, 96, 128), dtype="f4"))
+
+
+@pytest.mark.parametrize(
+    ("define", "index"),
+    [(lambda array: da.sin(da.sin(array)), np.s_[:, 3, 4]), (lambda array: array.rechunk((-1, 8, -1)), 0)],
+    ids=["time_series", "map"],
+)
+def test_sample_of_many_blocks_is_saved_instead_of_its_variable(define, index):
+    variable = define(create_source())
+    sample = variable[index]
+    nodes = list_stored_nodes((sample > 0.5).sum(), variable)
+    assert sum(node.key[0] == sample.name for node in nodes) == sample.npartitions
+    assert sum(node.size for node in nodes) < variable.nbytes / 100
+    nodes = list_stored_nodes((variable - sample.mean() > 0.5).sum(), variable)
+    assert sum(node.key[0] == variable.name for node in nodes) == variable.npartitions
+
+
+@pytest.mark.parametrize(
+    "define",
+    [
+        lambda array: da.sin(array.rechunk((-1, 8, -1))),
+        lambda array: da.exp(da.sin(array)) * da.log1p(abs(array)),
+    ],
+    ids=["rechunk", "several_uses"],
+)
+def test_operand_of_a_threshold_is_saved_if_only_transient_values_precede_it(define):
+    operand = define(create_source())
+    nodes = list_stored_nodes((operand > 0.5).sum() + operand.mean() + operand.std() + operand.max())
+    assert sum(node.key[0] == operand.name for node in nodes) == operand.npartitions

@@ -37,6 +37,8 @@ MAX_MERGED_COST = 2 * MAX_SERIAL_COST
 MIN_VARIABLE_PASS_COUNT = 2
 # A value with more than this many times the bytes of its inputs is a poor one to save.
 MAX_EXPANSION = 2
+# An exact step with this many times fewer bytes than its operands is taken to be a mask.
+MASK_RATIO = 4
 # The cheap blocks of a variable share tasks of up to this cost.
 VARIABLE_TASK_COST = 4 * MIN_TASK_COST
 # The broadcast blocks with one operation are saved by about this many tasks.
@@ -91,7 +93,7 @@ class Profile(NamedTuple):
 
     `is_reader` says that the operation returns a partition of a file, and `has_formula` that it calls a
     user function that is cheap if its operands are blocks (array_formulas.py). The cost of an operation that
-    `is_matrix_product` grows faster than its operands.
+    `is_matrix_product` grows faster than its operands. One that `is_comparison` tests the order of two.
     """
 
     kind: Kind
@@ -100,6 +102,7 @@ class Profile(NamedTuple):
     is_reader: bool = False
     has_formula: bool = False
     is_matrix_product: bool = False
+    is_comparison: bool = False
 
 
 OPAQUE_PROFILE = Profile(Kind.OPAQUE)
@@ -114,18 +117,22 @@ _FUNCTION_NAMES: dict[Profile, dict[str, str]] = {
     Profile(Kind.SLICE): {"_operator": "getitem", "dask": "_getitem getitem"},
     Profile(Kind.READ): {"dask": "getter getter_inline getter_nofancy"},
     Profile(Kind.EXACT): {
-        "_operator": "abs add and_ eq ge gt inv invert le lt mul ne neg not_ or_ pos sub truediv xor",
+        "_operator": "abs add and_ eq inv invert mul ne neg not_ or_ pos sub truediv xor",
         "dask": """_concatenate2 _enforce_dtype _isin_kernel _numpy_vindex _reshape_blockwise _trim
             _vindex_merge _vindex_slice_and_transpose astype concatenate3 concatenate_arrays concatenate_axes
             concatenate_shaped finalize reify setitem view""",
         "method": "astype copy reshape",
         "numpy": """abs absolute add all any around array asanyarray asarray astype bitwise_and bitwise_or
             bitwise_xor broadcast_to ceil clip concatenate divide equal expand_dims fabs floor full full_like
-            greater greater_equal imag invert isfinite isinf isnan isnat less less_equal logical_and
+            imag invert isfinite isinf isnan isnat logical_and
             logical_not logical_or logical_xor maximum minimum moveaxis multiply negative not_equal ones
             ones_like real repeat reshape rint round sign sliding_window_view sqrt square squeeze stack
             subtract swapaxes transpose trunc where zeros zeros_like""",
         "xarray": "_apply_mask _scale_offset_decoding",
+    },
+    Profile(Kind.EXACT, is_comparison=True): {
+        "_operator": "ge gt le lt",
+        "numpy": "greater greater_equal less less_equal",
     },
     Profile(Kind.INEXACT): {
         "dask": """_chunk_sum _cumsum_merge _gradient_kernel _nanargmax _nanargmin _nanmax_skip _nanmin_skip
@@ -250,6 +257,7 @@ def estimate_profile(constants: Sequence[Any]) -> Profile:
         any(profile.is_reader for profile in profiles),
         any(profile.has_formula for profile in profiles),
         any(profile.is_matrix_product for profile in profiles),
+        any(profile.is_comparison for profile in profiles),
     )
 
 

@@ -60,6 +60,8 @@ class Node(msgspec.Struct, eq=False):
     smaller than the data that it is computed from, and one that `is_shared` is transient for several uses.
     `source_size` estimates that data too. Unlike `loaded_size`, it counts operands of one shape only once.
     `work_cost` is the part of `cost` that is neither reading nor fetching.
+    A value `follows_transient` if no stored value or mask separates it from a transient one.
+    It `follows_stored` if it or an ancestor is in the store, other than as the operand of a comparison.
     A block of a variable with a `task_tile` shares a task with the others of that tile (variables.py).
     `tile` has most of the saved bytes that a consumer loads. A saved partial result with a `pack_tile` shares
     a task with the others of that tile that its consumer needs. Its `pack_depth` exceeds that of each such
@@ -91,6 +93,8 @@ class Node(msgspec.Struct, eq=False):
     is_variable: bool = False
     is_library_step: bool = False
     work_cost: int = 0
+    follows_transient: bool = False
+    follows_stored: bool = False
     task_tile: Tile | None = None
 
     def __repr__(self) -> str:

@@ -4,6 +4,7 @@ The choice for a node depends on its ancestors and on how often it is used, neve
 literals. Editing a threshold therefore leaves the tasks upstream of it unchanged.
 """
 
+import functools
 import math
 import operator
 from collections import Counter, defaultdict
@@ -14,6 +15,7 @@ from recell.client.dask.graph import costs
 from recell.client.dask.graph.costs import Kind
 from recell.client.dask.graph.nodes import Graph, Node, Operation
 from recell.client.dask.layers.writer import get_key_name
+from recell.client.dask.planning.implicit_variables import SampledVariables, find_defining_nodes
 from recell.client.dask.planning.read_windows import estimate_slice_sizes
 from recell.client.dask.planning.tiles import find_tile, is_reduced
 from recell.client.dask.planning.variables import find_task_tile, is_expanded, is_faster_to_load
@@ -60,6 +62,7 @@ def plan_graph(graph: Graph, combined_nodes: Iterable[Node] = ()) -> dict[Node, 
     whole_operands: list[Node] = []
     partial_results: set[Node] = set()
     saved_names: set[str] = set()
+    compared: set[Node] = set()
     for node in nodes:
         if node.kind is slice_kind:
             slices[node.operands[0]].append(node)
@@ -67,7 +70,11 @@ def plan_graph(graph: Graph, combined_nodes: Iterable[Node] = ()) -> dict[Node, 
             whole_operands += node.operands
             if node.kind is _INEXACT:
                 (partial_results if is_tree_level(node) else combined).update(node.operands)
+            if node.operation.profile.is_comparison and sum(bool(item.kind) for item in node.operands) == 1:
+                compared.update(node.operands)
     use_counts, extents = Counter(whole_operands), dict[Operation, Any]()
+    samples = SampledVariables(graph, slices)
+    get_defining_nodes = functools.cache(functools.partial(find_defining_nodes, graph))
     for node in nodes:
         if node.kind >= persisted_kind:
             mark_always_saved(node, graph)
@@ -81,11 +88,25 @@ def plan_graph(graph: Graph, combined_nodes: Iterable[Node] = ()) -> dict[Node, 
             _plan_slice(node, len(slices[source]))
         else:
             _plan_step(node, graph)
+        # An edit of a threshold in the computing cell could not start at a transient value.
+        is_implicit = (
+            node in compared
+            and not node.follows_stored
+            and (node.follows_transient or _is_worth_sharing(node, use_counts[node]))
+        )
+        if node.is_variable and samples.is_sampled(node):
+            node.is_variable = False
+            for part in slices[node] if is_faster_to_load(node) else ():
+                part.is_variable = True
         # One small unsaved block of a variable, as at an edge, could make an edit read a whole input block.
-        if node.is_variable and (get_key_name(node.key) in saved_names or is_faster_to_load(node)):
+        elif (node.is_variable or (is_implicit and node.is_block and node not in get_defining_nodes())) and (
+            get_key_name(node.key) in saved_names or is_faster_to_load(node)
+        ):
             saved_names.add(get_key_name(node.key))
             node.task_tile = find_task_tile(node, graph)
             mark_always_saved(node, graph)
+            # A library's own comparison, as of `min_periods`, must not displace the threshold's.
+            node.follows_stored, node.is_variable = node.is_variable, True
             continue
         if node in partial_results and not is_reduced(node):
             continue
@@ -96,14 +117,19 @@ def plan_graph(graph: Graph, combined_nodes: Iterable[Node] = ()) -> dict[Node, 
         if is_partial and _reduces_saved_results(node):
             mark_saved(node)
             continue
-        gain_per_use = node.cost - node.size * costs.FETCH_COST_PER_BYTE
-        save_cost = estimate_save_cost(node.size)
-        if gain_per_use > save_cost and (not is_expanded(node) or node.cost > costs.MAX_SERIAL_COST):
+        if not _is_worth_sharing(node, use_counts.get(node, 1)):
+            continue
+        if _is_worth_sharing(node, 1) and (not is_expanded(node) or node.cost > costs.MAX_SERIAL_COST):
             mark_always_saved(node, graph)
-        elif gain_per_use * use_counts.get(node, 1) > save_cost:
+        else:
             node.is_shared = can_be_transient(node)
             (mark_transient if node.is_shared else mark_saved)(node)
     return slices
+
+
+def _is_worth_sharing(node: Node, use_count: int) -> bool:
+    gain_per_use = node.cost - node.size * costs.FETCH_COST_PER_BYTE
+    return gain_per_use * use_count > estimate_save_cost(node.size)
 
 
 def is_tree_level(node: Node) -> bool:
@@ -127,7 +153,7 @@ def mark_transient(node: Node) -> None:
     """`loaded_size`, `work_cost` and `is_exact` keep describing the way from the values in the store."""
     node.fetch_count, node.tile = 1, None
     node.task_cost = node.task_cost or node.cost
-    node.is_saved = node.is_transient = True
+    node.is_saved = node.is_transient = node.follows_transient = True
     node.cost = node.size * costs.FETCH_COST_PER_BYTE
     node.work_cost += node.cost + node.size * costs.KEEP_COST_PER_BYTE
 
@@ -139,6 +165,7 @@ def mark_saved(node: Node) -> None:
     node.fetch_count = 1
     node.task_cost = node.task_cost or node.cost
     node.is_saved = node.is_exact = True
+    node.follows_transient, node.follows_stored = False, True
     node.loaded_size, node.source_size, node.work_cost = node.size, node.size, 0
     node.cost = node.size * costs.FETCH_COST_PER_BYTE
     if not node.is_always_saved:
@@ -167,6 +194,10 @@ def _plan_slice(node: Node, sibling_count: int) -> None:
         node.work_cost += node.size * costs.FETCH_COST_PER_BYTE
     node.source_size = source.source_size * min(node.size, source.size) // max(source.size, 1)
     node.is_exact = source.is_exact
+    # Grouping makes such a block, or its slices, transient.
+    is_split = sibling_count >= costs.MIN_TREE_WIDTH and not source.is_saved and can_be_transient(source)
+    node.follows_transient = is_split or source.follows_transient
+    node.follows_stored = source.follows_stored
     node.fetch_count, node.tile, node.pack_depth = source.fetch_count, source.tile, source.pack_depth
     node.loaded_size = source.loaded_size // sibling_count
 
@@ -250,6 +281,11 @@ def _plan_step(node: Node, graph: Graph) -> None:
     node.work_cost = step_cost + sum([operand.work_cost for operand in operands])
     if len(operands) >= costs.MIN_TREE_WIDTH and all(operand.kind is _SLICE for operand in operands):
         node.work_cost += node.size * costs.FETCH_COST_PER_BYTE  # The slices come from other tasks.
+    for operand in operands:
+        node.follows_stored |= operand.follows_stored
+        node.follows_transient |= operand.follows_transient
+    if node.follows_transient and node.kind is Kind.EXACT and node.size * costs.MASK_RATIO <= input_size:
+        node.follows_transient = False
 
 
 def _estimate_source_size(node: Node, operands: set[Node]) -> int:

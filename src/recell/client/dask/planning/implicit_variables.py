@@ -1,0 +1,43 @@
+"""Finds the blocks that are saved in place of a variable's, or as if they were a variable's.
+
+See journal/dask-variable-boundaries.md.
+"""
+
+from collections import Counter
+
+from recell.client.dask.graph import costs
+from recell.client.dask.graph.costs import Kind
+from recell.client.dask.graph.nodes import Graph, Node
+from recell.client.dask.layers.writer import get_key_name
+
+
+class SampledVariables:
+    """The variables of which `graph` uses only small `slices` of many blocks, as for one time series."""
+
+    def __init__(self, graph: Graph, slices: dict[Node, list[Node]]) -> None:
+        self._slices = slices
+        self._blocks = {node for node in slices if node.is_variable}
+        if self._blocks:
+            whole_uses = (node.operands for node in graph.nodes if node.kind is not Kind.SLICE)
+            self._blocks.difference_update(graph.outputs, *whole_uses)
+        self._block_counts = Counter(get_key_name(node.key) for node in self._blocks)
+
+    def is_sampled(self, node: Node) -> bool:
+        """The size of `node` must be known. A few blocks are saved whole, which serves other slices too."""
+        if node not in self._blocks:
+            return False
+        sizes = [part.size for part in self._slices[node]]
+        return (
+            min(sizes) > 0
+            and sum(sizes) * costs.MIN_REDUCTION_RATIO <= node.size
+            and (self._block_counts[get_key_name(node.key)] - 1) * node.size > costs.MAX_TILE_SIZE
+        )
+
+
+def find_defining_nodes(graph: Graph) -> set[Node]:
+    """Return the ancestors of the variables of `graph`, which are steps of earlier cells."""
+    nodes: set[Node] = set()
+    for node in reversed(graph.nodes):
+        if node.is_variable or node in nodes:
+            nodes.update(node.operands)
+    return nodes

@@ -19,3 +19,7 @@ encrypted, and the group carries the key, as for large library settings. The key
 **Tests.** `test_key_among_the_globals_of_a_task_is_not_saved` and `test_token_that_a_module_read_at_import_is_not_saved`.
 
 **Cost.** Ciphertext does not compress, and shares no chunks with the previous version of a function. Out-of-band buffers, such as arrays, stay plain and keep both.
+
+**The fix caused a stale answer.** A worker searches a function's pickle for `..` and for literal paths, to decide whether a result depends on the project's location.
+It then searched the digest that replaced the pickle, so a copy elsewhere reused a result for `os.path.join(ROOT, "..", "input.txt")`. No test of paths had a global
+root with `..`. It surfaced as a test of sick workers that hung, because its tasks were reused from the test before. I had first taken that for a weak salt, and changed the test.

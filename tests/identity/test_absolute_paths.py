@@ -103,3 +103,15 @@ def test_task_that_returns_a_file_status_reruns(tmp_path):
     for mode in (0o600, 0o700):
         project.write_file("a", "").chmod(mode)
         project.check(cells)
+
+
+def test_task_that_leaves_the_root_of_a_global_path_reads_its_own_sites_file(cluster, tmp_path):
+    source = (
+        "import os, recell\nROOT = os.getcwd()\n"
+        "print(recell.task(lambda: open(os.path.join(ROOT, '..', 'input.txt')).read()).submit().result())"
+    )
+    for name in ("first", "second"):
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "input.txt").write_text(name)
+        project = Project(tmp_path / name)
+        assert project.run_python(project.write_file("script.py", source)).stdout == f"{name}\n"

@@ -12,8 +12,10 @@ from recell.execution.child.channel import RunBatch
 from recell.execution.child.worker_store import WorkerStore
 from recell.execution.messages import TaskGroup
 from recell.fingerprint.atoms import ATOM_ENCODERS
+from recell.fingerprint.private_frames import join_function_frames
 from recell.fingerprint.values import deserialize, deserialize_inline
 from recell.formats.arguments import Argument, Composite, fill_template
+from recell.formats.cached_property import cached_property
 from recell.formats.content import Content, is_stored
 from recell.formats.digest import Buffer
 
@@ -60,9 +62,17 @@ class BatchInputs:
             self._store.load_frames(content, self._contents[content]) if is_stored(content) else [content[1:]]
         )
 
+    def get_function_frames(self) -> list[Buffer]:
+        return join_function_frames(self._group.private_function_part, self.get_frames(self._group.function))
+
+    @cached_property
+    def _function_pickle(self) -> Buffer:
+        return self.get_function_frames()[0]
+
     def iterate_pickles(self, arguments: Sequence[Argument]) -> Iterator[Buffer]:
         """Yield the first frame of the function and of every input of the call with `arguments`."""
-        for item in (self._group.function, *arguments, *self._group.shared_keywords.values()):
+        yield self._function_pickle
+        for item in (*arguments, *self._group.shared_keywords.values()):
             contents = [item.template, *item.inputs] if isinstance(item, Composite) else [item]
             yield from (self.get_frames(content)[0] for content in contents)
 

@@ -31,7 +31,6 @@ from recell.execution.messages import TaskGroup
 from recell.execution.task_context import TaskContext, set_task_context
 from recell.fingerprint.files import set_file_resolver
 from recell.fingerprint.locators import restored_roots
-from recell.fingerprint.private_frames import join_function_frames
 from recell.fingerprint.snapshot import LoadedFunction, load_function
 from recell.formats.arguments import Argument
 from recell.formats.blob import encode_blob
@@ -160,8 +159,7 @@ class TaskRunner:
                 if group.is_unstaged:
                     add_note(NoteKind.UNSTAGE)
                 if self._function is None:
-                    frames = inputs.get_frames(group.function)
-                    frames = join_function_frames(group.private_function_part, frames)
+                    frames = inputs.get_function_frames()
                     self._function = load_function(frames, group.library_settings)
                 function = self._function.prepare_call()
                 if group.view.error_modes:

@@ -6,6 +6,8 @@ imports and plotting. `local_cells` is a plain Python script with cells 11 to 15
 edits. `without_imports_s` subtracts the median time of that script's imports, and `without_own_imports_s`
 the time that each edit itself spent importing libraries. `timeline` has the stages of instrumented edits.
 `lower_bound` is that script with the libraries that recell needs, but no garbage collection or finalization.
+`edit` and `unchanged` have the user's preload server. `edit_off` has none, as a first edit, and `edit_engine`
+has one without libraries.
 """
 
 import argparse
@@ -26,6 +28,7 @@ from benchmarks.harness import (
 )
 from benchmarks.heatwave_project import EDITED_CELL, HeatwaveProject, Run
 from examples.heatwaves.generate_data import YEAR_COUNT, generate_data, write_file
+from tests.support.preloading import list_ready_servers, stop_servers, wait_for_servers
 
 BASE_THRESHOLD = 30.0
 THRESHOLD_RANGE = (28, 34)
@@ -63,9 +66,12 @@ class CheckedRuns:
         task_seconds = [seconds for function_seconds in executions.values() for seconds in function_seconds]
         return max(run.seconds for run in runs) - max([sum(task_seconds) / self._worker_count, *task_seconds])
 
-    def run_edit(self, threshold: float, program: Sequence[object] = RECELL_COMMAND) -> tuple[Run, float]:
+    def run_edit(
+        self, threshold: float, program: Sequence[object] = RECELL_COMMAND, preload_mode: str = "libraries"
+    ) -> tuple[Run, float]:
         """Return the run with a new `threshold`, and its overhead."""
-        run = self._project.run_notebook("bob", threshold, program=program)
+        run = self._project.run_notebook("bob", threshold, program=program, preload_mode=preload_mode)
+        wait_for_servers()
         check_equal("statuses above the edit", set(run.statuses[: EDITED_CELL - 1]), {"restored"})
         return run, self.check_runs("edit", [run], threshold, self.edit_counts)
 
@@ -93,17 +99,25 @@ def run_scenarios(
     report_runs(
         "cold", [project.run_notebook("alice", BASE_THRESHOLD)], BASE_THRESHOLD, checked_runs.cold_counts
     )
-    report_runs("unchanged", [project.run_notebook("alice", BASE_THRESHOLD)], BASE_THRESHOLD, {})
+    wait_for_servers()
+    for name, mode in [("unchanged", "libraries"), ("unchanged_off", "off")] * edit_count:
+        report_runs(
+            name, [project.run_notebook("alice", BASE_THRESHOLD, preload_mode=mode)], BASE_THRESHOLD, {}
+        )
 
     edits, local_times, bound_seconds = [], [], []
+    other_seconds: dict[str, list[float]] = {"engine": [], "off": []}
+    checked_runs.run_edit(generator.uniform(*THRESHOLD_RANGE))  # It starts the server.
     for _ in range(edit_count):
         edits.append(checked_runs.run_edit(generator.uniform(*THRESHOLD_RANGE)))
+        for mode, seconds in other_seconds.items():
+            seconds.append(checked_runs.run_edit(generator.uniform(*THRESHOLD_RANGE), preload_mode=mode)[1])
         local_times.append(project.time_local_cells())
         bound_seconds.append(project.time_local_cells(is_lower_bound=True)[0])
     instrumented_runs = [
         checked_runs.run_edit(generator.uniform(*THRESHOLD_RANGE), TIMELINE_COMMAND)[0]
-        for _ in range(timeline_count)
-    ]
+        for _ in range(timeline_count and timeline_count + 1)
+    ][1:]
 
     report_runs("revert", [project.run_notebook("bob", BASE_THRESHOLD)], BASE_THRESHOLD, {})
     report_runs("comment", [project.run_notebook("bob", BASE_THRESHOLD, "# Reviewed\n")], BASE_THRESHOLD, {})
@@ -125,6 +139,10 @@ def run_scenarios(
         "local_cells", wall_s=summarize_samples(wall_seconds), imports_s=summarize_samples(import_seconds)
     )
     print_record("lower_bound", wall_s=summarize_samples(bound_seconds))
+    for mode, seconds in other_seconds.items():
+        print_record(f"edit_{mode}", overhead_s=summarize_samples(seconds))
+    print_record("preload_servers", count=len(list_ready_servers()))
+    stop_servers()
     print_record("edit_samples", overhead_s=[round(overhead, 3) for _, overhead in edits])
     print_record(
         "edit",

@@ -85,7 +85,12 @@ class HeatwaveProject:
         run_timed([*RECELL_COMMAND, "credential", "issue", user, *options], {})
 
     def run_notebook(
-        self, user: str, threshold: float, comment: str = "", program: Sequence[object] = RECELL_COMMAND
+        self,
+        user: str,
+        threshold: float,
+        comment: str = "",
+        program: Sequence[object] = RECELL_COMMAND,
+        preload_mode: str = "libraries",
     ) -> Run:
         """Run with an empty client cache. `comment` is added to every cell."""
         sources = [re.sub("@recell.task\n", r"\g<0>@log_execution\n", source) for source in self._sources]
@@ -97,6 +102,7 @@ class HeatwaveProject:
             "RECELL_CLUSTER": self.root / f"{user}.toml",
             "RECELL_HOME": tempfile.mkdtemp(dir=self._log_path.parent),
             "RECELL_IGNORE_PATHS": self._log_path.parent,
+            "RECELL_PRELOAD": preload_mode,
         }
         report_path = self._log_path.with_name(f"{user}.json")
         command = [*program, "run", "heatwaves.ipynb", "--report", report_path]

@@ -99,6 +99,19 @@ def _print_timeline() -> None:
     print(json.dumps({"stages": seconds_by_stage, "overlapping": overlapping}))
 
 
+def _restart_clock(module: object) -> None:
+    """A fork of a preload server has not waited for the server's imports."""
+    reset_module_state = module.reset_module_state
+
+    def reset_state() -> None:
+        global _start_time, _switch_time, _initial_cpu_seconds
+        reset_module_state()
+        seconds_by_stage.clear()
+        _start_time, _switch_time, _initial_cpu_seconds = time.perf_counter(), time.perf_counter(), 0.0
+
+    module.reset_module_state = reset_state
+
+
 def _report_after_run(module: object) -> None:
     run_cells = module.NotebookRunner.run_cells
     module.NotebookRunner.run_cells = lambda runner: (run_cells(runner), _print_timeline())[0]
@@ -107,4 +120,5 @@ def _report_after_run(module: object) -> None:
 if __name__ == "__main__":
     instrument_stages(STAGES)
     call_after_import("recell.notebook.runner", _report_after_run)
+    call_after_import("recell.notebook.preloading.inheritance", _restart_clock)
     main()

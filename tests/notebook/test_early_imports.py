@@ -111,6 +111,10 @@ def test_module_is_not_imported_before_the_setting_that_preceded_it(project):
 def test_xarray_imports_dask_array_only_once_it_is_used(project):
     cells = ["import sys, numpy as np, xarray as xr", "field = xr.DataArray(np.ones(4))\nprint(field)"]
     assert project.run([*cells, "print('dask.array' in sys.modules)"]).texts[2] == "False\n"
+    assert (
+        project.run([cells[0], "xr.DataArray(np.ones(2)) + 1\nprint('dask' in sys.modules)"]).texts[1]
+        == "False\n"
+    )
     project.check([*cells, "print(field + 1, field.chunk(2).chunks, field.chunk(2).sum().compute())"])
     project.check(
         [*cells, "xr.DataArray(np.ones(2))\nimport dask\nprint(dask.array.ones(3).sum().compute())"]

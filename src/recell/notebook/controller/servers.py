@@ -110,8 +110,9 @@ def find_servers() -> Servers | None:
     if (attributes := describe_attributes(os.getpid())) is None:
         return None
     # A debugger or the tracer of a cell or task would miss the calls of a process that is no descendant.
-    is_filtered = b"NoNewPrivs:\t1" in attributes and b"Seccomp:\t2" in attributes
-    return None if is_filtered or b"TracerPid:\t0\n" not in attributes else Servers(attributes)
+    return (
+        None if _has_own_filter(attributes) or b"TracerPid:\t0\n" not in attributes else Servers(attributes)
+    )
 
 
 def is_session_open() -> bool:
@@ -173,6 +174,15 @@ def get_peer(connection: _socket.socket) -> tuple[int, int]:
     """Return the process id and the effective user id at the other end."""
     credentials = memoryview(connection.getsockopt(_socket.SOL_SOCKET, _socket.SO_PEERCRED, 12)).cast("I")
     return credentials[0], credentials[1]
+
+
+def _has_own_filter(attributes: bytes) -> bool:
+    """Return whether there may be a seccomp filter beyond those of the container's first process."""
+    if b"NoNewPrivs:\t1" not in attributes or b"Seccomp:\t2" not in attributes:
+        return False
+    counts = [line for line in attributes.splitlines(keepends=True) if line.startswith(b"Seccomp_filters")]
+    is_in_cell = "RECELL_FORCE_ID" in os.environ  # The first process may itself be a kernel.
+    return is_in_cell or not counts or counts[0] not in _read_file("/proc/1/status")
 
 
 def _list_inheritable_descriptors() -> list[int]:

@@ -31,6 +31,7 @@ class _DaskArray(metaclass=_DeferredType):
 
 def defer_dask_probe() -> None:
     patch_function(_PROBE_MODULE, "array_type", _get_array_types, is_optional=True)
+    patch_function("xarray.namedarray.utils", "is_dask_collection", _is_dask_collection, is_optional=True)
     call_after_import("dask", lambda dask: vars(dask).setdefault("__getattr__", _import_attribute))
 
 
@@ -40,6 +41,11 @@ def _get_array_types(original: Function, mod: str) -> Any:
         return original(mod)
     _has_skipped_import = True
     return (_DaskArray,)
+
+
+def _is_dask_collection(original: Function, x: object) -> Any:
+    """Dask's own check starts with this attribute, but importing Dask for it takes 0.1 s."""
+    return hasattr(x, "__dask_graph__") and original(x)
 
 
 def _import_attribute(name: str) -> ModuleType:

@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import TYPE_CHECKING, Any
 
 from recell.formats.module_names import get_package
-from recell.libraries.packages import DEFERRED_PACKAGES, is_audited
+from recell.libraries.packages import AUDITED_PACKAGES, DEFERRED_PACKAGES, is_audited
 from recell.notebook.cell_sequence import Step, enter_notebook_directory
 from recell.notebook.cell_source import CellSource
 from recell.notebook.preloading.inheritance import copy_variables, replace_variables
@@ -67,6 +67,7 @@ class PreloadedLibraries:
         interpreter = prepare_interpreter(self._shell, directory, ProcessSettings(directory), False)
         with self._shell.capture_streams():
             interpreter.preload_modules(module_names, inputs.record_accesses())
+        interpreter.libraries.watch.add_packages(AUDITED_PACKAGES)  # The first use of a library would.
         for spool in spools:
             spool.file.close()
         self.has_changed_path, self._initial_path = sys.path != search_path, initial_path

@@ -32,8 +32,11 @@ MAX_SERVER_COUNT = 6
 
 # The standard streams, the listener and the listing of these.
 _DESCRIPTOR_COUNT = 5
-# A new interpreter has imported these too before its first cell executes.
-_ENGINE_MODULES = ("notebook.cell_process", "notebook.cell_recorder", "notebook.ipython.headless_shell")
+# These import no module outside recell that a new interpreter lacks when its first cell executes.
+_ENGINE_MODULES = (
+    *("notebook.cell_process", "notebook.cell_recorder", "notebook.ipython.headless_shell"),
+    *("client.task", "client.resolver"),
+)
 
 
 class ForkedProcess(NamedTuple):

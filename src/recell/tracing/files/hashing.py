@@ -16,7 +16,7 @@ from recell.formats.isolated_threads import call_isolated
 from recell.formats.merkle import CHUNK_SIZE, build_stream_root, build_tree
 from recell.tracing.files.signatures import get_file_size, get_signature, get_version_signature, is_verifiable
 from recell.tracing.files.status import StatusReader, fetch_status
-from recell.tracing.files.threads import map_file_operation, map_on_threads
+from recell.tracing.files.threads import map_isolated_operation, map_on_threads
 from recell.tracing.files.timestamps import wait_until_settled
 
 RANGE_SIZE = 64 * CHUNK_SIZE
@@ -80,11 +80,10 @@ def hash_ranges(ranges: Sequence[FileRange], max_delay: float) -> list[FileVersi
         signature = get_version_signature(item.path, status, reader)
         return FileVersion(digests, signature, is_settled and is_verifiable(signature))
 
-    function = functools.partial(call_isolated, hash_range)
     # On small files, threads mostly contend for the GIL.
     if sum(item.size for item in ranges) > max(RANGE_SIZE, len(ranges) * OPEN_COST):
-        return map_on_threads(function, ranges, MAX_HASH_THREADS)
-    return map_file_operation(function, ranges)
+        return map_on_threads(functools.partial(call_isolated, hash_range), ranges, MAX_HASH_THREADS)
+    return map_isolated_operation(hash_range, ranges)
 
 
 def join_ranges(parts: Sequence[FileVersion | None]) -> FileVersion | None:

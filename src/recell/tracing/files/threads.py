@@ -1,17 +1,20 @@
 """Running many blocking file operations."""
 
 import contextlib
+import functools
 import time
 from collections import deque
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
+from recell.formats.isolated_threads import call_isolated
 from recell.tracing.scope import suspend_tracing
 
 MAX_IO_THREADS = 32
 
 _MIN_PARALLEL_CALL_SECONDS = 200e-6
+_MAX_BATCH_LENGTH = 32
 
 T = TypeVar("T")
 R = TypeVar("R")
@@ -26,6 +29,22 @@ def map_file_operation(function: Callable[[T], R], items: Sequence[T]) -> list[R
             if time.monotonic() - start > (len(results) + 100) * _MIN_PARALLEL_CALL_SECONDS:
                 return results + map_on_threads(function, items[len(results) :])
             results.append(function(item))
+    return results
+
+
+def map_isolated_operation(function: Callable[[T], R], items: Sequence[T]) -> list[R]:
+    """As `map_file_operation`, for a `function` that needs `call_isolated`.
+
+    Switching to the isolated thread costs more than hashing a small file, so each switch serves a batch.
+    """
+    results: list[R] = []
+    start = time.monotonic()
+    with suspend_tracing():
+        while (count := len(results)) < len(items):
+            if time.monotonic() - start > (count + 100) * _MIN_PARALLEL_CALL_SECONDS:
+                return results + map_on_threads(functools.partial(call_isolated, function), items[count:])
+            batch = items[count : count + min(count + 1, _MAX_BATCH_LENGTH)]
+            results += call_isolated(list, map(function, batch))
     return results
 
 

@@ -88,3 +88,7 @@ So the build variables of five libraries are listed instead. The wheels' binarie
 A saved digest of a variable that no longer counts is ignored, so results of 0.3.0 stay reusable.
 
 Neither failure named the absent input, because the check ran only for cells that succeeded. A failed cell now gets a note.
+
+An independent test of the rule for probes found that libraries probe too. With an unused `util.py` at the author's, every edit that imported dask
+failed on the probe for `dask.py`, and any unused name of twelve letters failed matplotlib's for `matplotlibrc`. Those names are now exempt.
+Work that tests for a scratch file, creates it and removes it again still fails beside an unused entry of that shape, with an error that names it.

@@ -1,0 +1,84 @@
+# Checking a cell's files by the digest of its record
+
+## Problem
+
+An unchanged run of the heatwave notebook over 20,000 local files spent 130 to 160 ms on the record of its reading cell. The client fetched 1.9 MB,
+started a program that decoded it and forked 8 times, and waited. On a shared file system it also decoded the record, grouped, sorted and encoded the
+names, and compared every stamp. At 400,000 files that was 2.9 s of CPU time for each run of each user.
+
+All figures are from a shared 32-core machine at a load of 30 to 60, unless stated. Every check had to find a file that was rewritten just before it.
+
+## Roofline
+
+A sound check needs one `stat` per file, because nothing logs the changes of an ordinary file system. From Python that took 2.5 µs with a directory
+descriptor and 3.4 µs with an absolute path. On 8 cores, that is 17 ms for 40,000 files and 0.17 s for 400,000, plus two round trips. The client's
+share can be constant. On a shared mount the limit is the metadata server ([shared-file-checks.md](shared-file-checks.md)).
+
+## Design
+
+1. The client asks for a *summary* of the record: at most 64 directories above its files, and the observations that are not files. It is a function
+   of the digest, so the store node that routes it answers from memory.
+2. It resolves those directories in its own view. Users whose links lead to the same data then send equal requests, which the stores merge.
+3. Each worker checks its shard, which it keeps decoded, and returns what it could not prove. The client checks those as before.
+
+| Question | Chosen | Rejected, without building it |
+| --- | --- | --- |
+| Who may check a local file? | A worker with the same boot id, mount and user namespaces, root directory, user, groups and capabilities. It runs the client's own function, so permissions need no reasoning. | Equal mount tables, as on shared mounts. Cloned virtual machines have equal disks, inodes and times. Access classes, which need a walk of each directory. |
+| Where does it run? | In resident processes, one per slot up to 8. The embedded cluster is one worker, whose threads would share one GIL with its event loop. | `statx` through io_uring, which containers often refuse. |
+| How does a worker get the record? | It fetches it by its digest. | An upload by the client after a miss. It could not be verified, and is the work per file that this removes. |
+| What does a later question about these files cost on a shared mount? | The proof is remembered without its paths. They are loaded once a sixteenth of the files has been asked for, minus what the run wrote meanwhile. | Loading them at once, which an edit of a threshold never needs. |
+
+Local files are checked after the request, as before, so two local records that overlap are both checked. On a shared mount, a second record with the
+same directories is compared with the remembered stamps in the client. So is any record once the run has written a file, since MooseFS's delay depends on the names.
+
+## Measurements
+
+`python -m benchmarks.record_checks`, methods alternating. Seconds, median (range) of 3 to 5. "Client" is the earlier path, which remains for sites
+without such workers. Its CPU time includes its subprocesses.
+
+| Files and workers | Client | Its CPU | By digest | Its CPU | One `stat` loop |
+| --- | --- | --- | --- | --- | --- |
+| 40,000 local; 4 workers | 0.130 (0.109-0.145) | 0.28 | 0.055 (0.055-0.074) | 0.01 | 0.094 |
+| The same; one embedded worker with 4 slots | 0.125 (0.123-0.142) | 0.30 | 0.057 (0.053-0.061) | 0.01 | 0.125 |
+| 400,000 local; 8 workers | 1.63 (1.51-1.69) | 2.9 | 0.445 (0.413-0.482) | 0.01 | 1.34 |
+| 40,000 local; 8 workers; 8 users at once, as threads | 0.71 (0.69-0.78) | 2.7 | 0.183 (0.154-0.195) | 0.07 | 0.19 |
+| 40,000 on the tests' FUSE mount; 4 workers; load up to 340 | 9.8 (8.2-12.6) | 0.25 | 7.9 (7.0-9.3) | 0.04 | |
+
+The FUSE row shows only the client's CPU time. Its one Python server limits both methods, and 400,000 files were not run on it.
+The local check takes about 2.5 times its roofline under that load.
+
+**The first check is slower:** 0.36 s against 0.15 s for 40,000 files, and 2.6 s against 1.5 s for 400,000. The processes start, and each fetches and
+decodes the whole record. That would have been every colleague's first edit, so saving a cell now sends the same requests from a thread. The first
+check after a worker restarts still pays.
+
+## The small records cost more
+
+The wrong guess was that the large record was the cost of checking. The other 14 records of the notebook, of 28 bytes to 49 KB, took 189 ms of
+CPU time. Each repeated the search for edits in the installed packages that its cell used, which is a `stat` of every source file.
+
+| Change | Its own measurement | Before | After |
+| --- | --- | --- | --- |
+| The record is checked by digest | The reading cell's check, 20,000 files; one or two runs | 130, 160 ms | 63 ms |
+| A package is examined once, until a cell executes or a period begins | CPU time of the small records, three alternating runs | 187-190 ms | 69-75 ms |
+| The search for guarded files looks for the written paths in the encoded record | Decodings of the large record per edit, by reading the code; not timed | 2 | 0 |
+| The recorded digests are loaded only once hashing would cost as much | Not timed | | |
+
+## Tried and dropped
+
+| Option | Result |
+| --- | --- |
+| `stat` relative to a directory descriptor, in a loop of C callables | 3.9 µs per file against 5.1 µs, before the tests of device and access. It would be a second copy of the rule for a quarter of the time. |
+
+## What is left
+
+- Before the first cell executes, the client still fetches the record and copies it into the log that protects inputs from being rewritten: 13 ms for 20,000 files.
+- Checks start when a cell is looked up, not at the start of the run. A local check must follow the effects of the cells above it.
+- Restoring a lazily opened dataset still asks about each of its files in the client.
+
+## The first run's calls per file
+
+`strace` of a cell that reads small local files shows five status calls by recell for each, beside Python's own two. One takes the signature at the
+open, one looks for a known digest, two enclose the hashing, and the last shows that the file did not change while the variables were captured. Each
+guards against a change at another time, and together they cost less than the two thread switches with which each file was hashed on an
+[isolated thread](bugs/hashing-released-posix-locks.md). One switch now serves up to 32 files. For 3,000 files, three alternating runs of three at a
+load above 300, hashing took a median of 59 µs of CPU time per file before (41-155) and 34 µs after (29-122).

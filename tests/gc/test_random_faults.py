@@ -8,6 +8,7 @@ import pytest
 
 from recell.cluster.catalog_messages import NotebookNotFoundError, PinKind
 from recell.cluster.catalog_tables import SESSIONS
+from recell.cluster.change_logs import make_log_keys
 from recell.cluster.gc.driver import TraversalDriver
 from recell.formats.entry import Entry, EntryKind, make_key
 from recell.formats.errors import ClusterUnavailableError, SessionExpiredError
@@ -108,8 +109,11 @@ async def test_gc_under_faults_keeps_checkpoints_and_finally_frees_everything(se
         await asyncio.sleep(5)
         workload.expire_sessions()
         assert (await user.collect_garbage()).live_bytes == 0
+        partition_count = len(user.store.routes.primaries)
+        log_keys = set(make_log_keys(range(partition_count), partition_count))  # They are permanent.
         for node in cluster.nodes.values():
-            assert node.storage.engine.scan_digests() == node.storage.engine.scan_records() == []
+            keys = {key for key, _ in node.storage.engine.scan_records()}
+            assert node.storage.engine.scan_digests() == [] and keys <= log_keys
 
 
 @pytest.mark.parametrize("seed", range(SEED_COUNT))

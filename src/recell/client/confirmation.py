@@ -1,33 +1,44 @@
 """Confirming what cells reference under the current GC session, before they are reused or committed."""
 
-import contextlib
+import asyncio
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 
-from recell.client.lost_results import confirm_task_tree, find_unsaved_tasks, load_task_results
+from recell.client.lost_results import confirm_task_tree, find_outdated_trees
+from recell.client.proofs import is_proof_current, lookup_proofs, publish_proofs
 from recell.cluster.blocking_store import BlockingStore
 from recell.cluster.catalog_client import CatalogClient
 from recell.cluster.catalog_messages import ImportRecord, SessionToken
+from recell.cluster.change_logs import LogPosition
 from recell.cluster.imports import IS_BUNDLE_READABLE
 from recell.cluster.reachability import find_incomplete_blobs, load_unlinked_contents
 from recell.formats.checkpoint import Checkpoint
-from recell.formats.content import NO_CONTENT, Content, get_roots
+from recell.formats.content import NO_CONTENT, Content, get_roots, get_size
 from recell.formats.digest import Digest
 from recell.formats.entry import Entry
-from recell.formats.errors import ContentMissingError
+
+# In bytes. Confirming a larger task tree is worth a round trip, so that its proof has the newest position.
+LARGE_TREE_SIZE = 64 * 1024
 
 
 @dataclass
 class _Confirmations:
     """The complete `blobs` and the saved task `trees` that `session` protects.
 
-    `attached_blobs` are those of `blobs` that only an attached bundle held.
+    `attached_blobs` are those that only an attached bundle held. `position` is the last one of the change
+    logs, and `blobs` were confirmed after its losses. Each tree has a position from before its confirmation,
+    or None if a proof cannot rest on that. `proofs` are those that the index has had during `session`.
+    A session that `has_met_loss` uses no proof, because the logs may not have that loss.
     """
 
     session: SessionToken | None
     blobs: set[Digest] = field(default_factory=set)
     attached_blobs: set[Digest] = field(default_factory=set)
-    trees: set[Content] = field(default_factory=lambda: {NO_CONTENT})
+    trees: dict[Content, LogPosition | None] = field(default_factory=lambda: {NO_CONTENT: None})
+    proofs: dict[Entry, LogPosition] = field(default_factory=dict)
+    position: LogPosition | None = None
+    has_fetched_position: bool = False
+    has_met_loss: bool = False
     are_imports_durable: bool = False
 
 
@@ -39,10 +50,11 @@ class ReferenceConfirmer:
         self._catalog = catalog
         self.checkpoint_cells: set[Entry] = set()
         """The cells that were loaded from committed checkpoints."""
-        self.clear_cache()
+        self._cache = _Confirmations(None)
 
     def clear_cache(self) -> None:
-        self._cache = _Confirmations(self._catalog.session)
+        """Confirm everything again, and without proofs, because a blob may have been lost."""
+        self._cache = _Confirmations(self._catalog.session, has_met_loss=True)
 
     def has_attached_blobs(self) -> bool:
         """Return whether a confirmation since `clear_cache` relied on an attached bundle."""
@@ -53,7 +65,11 @@ class ReferenceConfirmer:
         attached = await self._load_attached_cells()
         contents = [content for entry in entries if entry not in attached for content in entry.get_contents()]
         cache = self._get_cache()
-        return await find_incomplete_blobs(self._store.client, contents, cache.blobs, cache.attached_blobs)
+        if not cache.has_fetched_position:
+            await self._fetch_position(cache)
+        digests = await find_incomplete_blobs(self._store.client, contents, cache.blobs, cache.attached_blobs)
+        cache.has_met_loss |= bool(digests)
+        return digests
 
     async def has_attached_cell(self, cells: Iterable[Entry]) -> bool:
         return not (await self._load_attached_cells()).keys().isdisjoint(cells)
@@ -63,21 +79,70 @@ class ReferenceConfirmer:
         cache = self._get_cache()
         if (await self._load_attached_cells()).get(cell) is False:
             return True
+        if await self.apply_proofs([cell], namespace):
+            return True
+        position = None if namespace else cache.position
         is_incomplete = bool(await self.find_incomplete_blobs([cell]))
         if not await confirm_task_tree(self._store, cell.tasks, namespace, checks_blobs=is_incomplete):
             return False
-        cache.trees.add(cell.tasks)
+        cache.trees[cell.tasks] = position
         return not is_incomplete
 
     async def confirm_tasks(self, cells: Sequence[Entry], namespace: str) -> bool:
         """Return whether the index has had the tasks of `cells` during this session."""
         cache, attached = self._get_cache(), await self._load_attached_cells()
-        trees = {cell.tasks for cell in cells if attached.get(cell, True)} - cache.trees
-        tasks = await load_task_results(self._store.contents, trees)
-        if await find_unsaved_tasks(self._store.client, tasks, namespace):
-            return False
-        cache.trees |= trees
-        return True
+        trees = {cell.tasks for cell in cells if attached.get(cell, True)}.difference(cache.trees)
+        if sum(map(get_size, trees)) > LARGE_TREE_SIZE:
+            await self._fetch_position(cache)
+        position = None if namespace else cache.position
+        outdated = await find_outdated_trees(self._store, list(trees), namespace)
+        cache.trees |= dict.fromkeys(trees - outdated, position)
+        return not outdated
+
+    async def apply_proofs(self, cells: Sequence[Entry], namespace: str) -> set[Entry]:
+        """Count the `cells` that have a current proof as confirmed, and return them.
+
+        Under an import there are none, because GC follows a proof only to the shared task entries.
+        """
+        cache, proven = self._get_cache(), set[Entry]()
+        if namespace or cache.has_met_loss or not (cells := list(filter(_needs_proof, cells))):
+            return proven
+        unknown_cells = [cell for cell in cells if cell not in cache.proofs]
+        proofs = asyncio.ensure_future(lookup_proofs(self._store.client, unknown_cells))
+        try:
+            position = await self._fetch_position(cache)
+            blobs = cache.blobs
+            cache.proofs |= await proofs
+        finally:
+            proofs.cancel()
+        for cell in filter(cache.proofs.get, cells):
+            if position and await is_proof_current(self._store, cell, cache.proofs[cell], position):
+                blobs.update(cell.get_roots())
+                cache.trees[cell.tasks] = position
+                proven.add(cell)
+        return proven
+
+    def select_unconfirmed_cells(self, cells: Iterable[Entry]) -> list[Entry]:
+        blobs = self._get_cache().blobs
+        return [cell for cell in cells if not blobs.issuperset(cell.get_roots())]
+
+    async def publish_proofs(self, cells: Iterable[Entry]) -> None:
+        """Save what this session has confirmed about `cells`, unless their proofs already say so."""
+        cache, proofs = self._get_cache(), {}
+        if cache.session is None or cache.position is None or cache.attached_blobs:
+            return
+        for cell in filter(_needs_proof, cells):
+            position = cache.trees.get(cell.tasks) if cell.tasks else cache.position
+            if not (position and position.is_settled and position.losses == cache.position.losses):
+                continue
+            previous = cache.proofs.get(cell)
+            is_saved = previous and (
+                previous == position if cell.tasks else previous.losses == position.losses
+            )
+            if not is_saved and cache.blobs.issuperset(cell.get_roots()):
+                proofs[cell] = position
+        await publish_proofs(self._store.client, proofs, cache.session.epoch)
+        cache.proofs |= proofs
 
     async def protect_checkpoint(self, content: Content, namespace: str) -> None:
         """Keep GC from deleting what remains of a checkpoint. Reading a missing part fails later."""
@@ -85,15 +150,22 @@ class ReferenceConfirmer:
         await client.confirm_blobs(get_roots([content]))
         (checkpoint,) = await contents.load_records([content], Checkpoint)
         self.checkpoint_cells.update(checkpoint.cells)
+        await self.apply_proofs(checkpoint.cells, namespace)
         await self.find_incomplete_blobs(list_checkpoint_entries(checkpoint))
-        with contextlib.suppress(ContentMissingError):
-            await self.confirm_tasks(checkpoint.cells, namespace)
+        await self.confirm_tasks(checkpoint.cells, namespace)
         unlinked = await load_unlinked_contents(contents, checkpoint.cells)
         await self.find_incomplete_blobs(Entry(b"", item) for item in unlinked)
 
+    async def _fetch_position(self, cache: _Confirmations) -> LogPosition | None:
+        position = await self._store.client.fetch_log_position()
+        if (position and position.losses) != (cache.position and cache.position.losses):
+            cache.blobs = set()
+        cache.position, cache.has_fetched_position = position, True
+        return position
+
     def _get_cache(self) -> _Confirmations:
         if self._cache.session is None or self._cache.session is not self._catalog.session:
-            self.clear_cache()
+            self._cache = _Confirmations(self._catalog.session)
         return self._cache
 
     async def _has_lost_blobs(self, record: ImportRecord) -> bool:
@@ -116,6 +188,10 @@ class ReferenceConfirmer:
         )
         pairs = zip(records, checkpoints, strict=True)
         return {cell: record.is_indexed for record, checkpoint in pairs for cell in checkpoint.cells}
+
+
+def _needs_proof(cell: Entry) -> bool:
+    return bool(cell.tasks or cell.get_roots())
 
 
 def list_checkpoint_entries(checkpoint: Checkpoint) -> list[Entry]:

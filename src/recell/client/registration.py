@@ -10,6 +10,7 @@ from recell.cluster import catalog_messages
 from recell.cluster.blocking_store import BlockingStore
 from recell.cluster.catalog_client import CatalogClient
 from recell.cluster.catalog_messages import ImportRecord
+from recell.cluster.concurrency import run_concurrently
 from recell.execution.task_context import get_task_context
 from recell.formats.checkpoint import Checkpoint
 from recell.formats.content import NO_CONTENT, Content, get_roots
@@ -75,9 +76,11 @@ class Registration:
             record = None if namespace in required else await self._find_removed_import(namespace)
             if self._catalog.session is token:
                 try:
-                    await self._catalog.commit(
+                    commit = self._catalog.commit(
                         name, checkpoint, run_id, namespace, record, cell_outcomes, required, remarks
                     )
+                    proven_cells = [] if namespace or uses_attached else cells
+                    await run_concurrently([commit, self.confirmer.publish_proofs(proven_cells)])
                 except SessionExpiredError:
                     await self._register_again()
                 else:
@@ -120,6 +123,8 @@ class Registration:
         """
         if not await self._store.client.confirm_blobs(get_roots([content])):
             (checkpoint,) = await self._store.contents.load_records([content], Checkpoint)
+            unconfirmed_cells = self.confirmer.select_unconfirmed_cells(checkpoint.cells)
+            await self.confirmer.apply_proofs(unconfirmed_cells, namespace)
             if not await self.confirmer.find_incomplete_blobs(list_checkpoint_entries(checkpoint)):
                 committed_cells = self._committed_cells | self.confirmer.checkpoint_cells
                 new_cells = [cell for cell in checkpoint.cells if cell not in committed_cells]

@@ -126,6 +126,8 @@ class Placement(msgspec.Struct, frozen=True):
     down_versions: dict[NodeId, int] = {}
     """For each member that is down, the version since which it has been down without interruption."""
     probations: dict[NodeId, Probation] = {}
+    loss_version: int = 0
+    """The last version that gave up a disk or followed a restore, and so may have lost committed data."""
 
     def list_awaited_nodes(self) -> list[NodeId]:
         """Return the nodes that must report before a restored map is used."""

@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from typing import Any, Self, TypeVar
 
 from recell.cluster import store_messages as messages
+from recell.cluster.change_logs import LogPosition, make_log_keys
 from recell.cluster.concurrency import run_concurrently
 from recell.cluster.config import ClusterConfig
 from recell.cluster.gc.guard import NO_SESSION_EPOCH
@@ -74,18 +75,31 @@ class StoreClient(StoreRouter):
         keys = [key for key, _ in items]
         return await self._call_primaries(messages.PUBLISH, messages.PublishRequest, keys, items)
 
-    async def replace(self, swaps: Sequence[messages.Swap]) -> list[list[Entry]]:
+    async def replace(
+        self, swaps: Sequence[messages.Swap], *, are_markers: bool = False
+    ) -> list[list[Entry]]:
         """For each (key, expected, new), put `new` at the position of `expected` if the key still holds it.
 
         Both entries must have the same variant. Returns the entries of each key afterwards.
+        Entries that `are_markers`, such as locks, are in no task tree, so the change logs omit them.
         """
-        return await self._call_primaries(
-            messages.SWAP, messages.SwapRequest, [swap[0] for swap in swaps], swaps
-        )
+        create_request = functools.partial(messages.SwapRequest, are_markers=are_markers)
+        return await self._call_primaries(messages.SWAP, create_request, [swap[0] for swap in swaps], swaps)
 
-    async def discard(self, items: Sequence[tuple[Key, Entry]]) -> list[list[Entry]]:
+    async def discard(
+        self, items: Sequence[tuple[Key, Entry]], *, are_markers: bool = False
+    ) -> list[list[Entry]]:
         """Remove each entry if its key still holds it. Return the remaining entries of each key."""
-        return await self.replace([(key, entry, None) for key, entry in items])
+        return await self.replace([(key, entry, None) for key, entry in items], are_markers=are_markers)
+
+    async def fetch_log_position(self) -> LogPosition | None:
+        """Return the end of the change logs, or None while a loss may be missing from them."""
+        if not all(self.routes.primaries):
+            return None
+        partition_count = len(self.routes.primaries)
+        keys = make_log_keys(range(partition_count), partition_count)
+        statuses = await self._call_primaries(messages.GET_LOG_STATUSES, messages.NamesRequest, keys, keys)
+        return LogPosition.from_statuses(list(filter(None, statuses))) if all(statuses) else None
 
     async def archive(self, archivals: Sequence[Archival]) -> None:
         """Move entries to their variant keys. `publish`, `replace` and `discard` still find them there."""

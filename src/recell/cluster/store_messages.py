@@ -4,6 +4,7 @@ from typing import Literal, TypeAlias
 
 import msgspec
 
+from recell.cluster.change_logs import LogStatus
 from recell.cluster.placement import NodeId, ObjectName, Placement, RoutingTable
 from recell.formats.blob import Blob
 from recell.formats.digest import Digest
@@ -38,6 +39,7 @@ class PublishRequest(msgspec.Struct, array_like=True):
 class SwapRequest(msgspec.Struct, array_like=True):
     gc_epoch: int
     swaps: list[Swap]
+    are_markers: bool = False
 
 
 class ArchiveRequest(msgspec.Struct, array_like=True):
@@ -70,6 +72,8 @@ LOOKUP = Method("store.lookup", NamesRequest, list[list[Entry]])
 PROVISIONAL_LOOKUP = Method("store.provisional_lookup", NamesRequest, list[list[Entry]])
 PUBLISH = Method("store.publish", PublishRequest, list[list[Entry]])
 SWAP = Method("store.swap", SwapRequest, list[list[Entry]])
+# Takes the keys of change logs. A node answers None while it has dropped a blob whose fate is unknown.
+GET_LOG_STATUSES = Method("store.get_log_statuses", NamesRequest, list[LogStatus | None])
 ARCHIVE = Method("store.archive", ArchiveRequest, None)
 # Returns whether each blob is saved.
 CONFIRM_BLOBS = Method("store.confirm_blobs", NamesRequest, list[bool])

@@ -109,7 +109,12 @@ class StoreService:
         )
         server.register(messages.PUBLISH, lambda request, _: self.publish(request.items, request.gc_epoch))
         server.register(
-            messages.SWAP, lambda request, _: primary.swap_entries(request.swaps, request.gc_epoch)
+            messages.SWAP,
+            lambda request, _: primary.swap_entries(request.swaps, request.gc_epoch, request.are_markers),
+        )
+        server.register(
+            messages.GET_LOG_STATUSES,
+            lambda request, _: primary.get_log_statuses(request.names, request.gc_epoch),
         )
         server.register(
             messages.ARCHIVE, lambda request, _: primary.archive_entries(request.archivals, request.gc_epoch)
@@ -225,6 +230,10 @@ class StoreService:
     async def touch_records(self, keys: Sequence[Key]) -> None:
         """Rewrite the records on every replica, for the `keys` in this node's clean primary partitions."""
         await self._primary.touch_records(keys)
+
+    async def record_losses(self, digests: Sequence[Digest]) -> None:
+        """Add to the change logs that no replica has `digests`."""
+        await self._primary.record_losses(digests)
 
     async def repair_blobs(self, digests: Sequence[Digest]) -> None:
         """Have the primaries of `digests` copy them from an intact replica to those that lack them."""

@@ -32,7 +32,7 @@ LINK = 32
 
 
 class EntryKind(enum.IntEnum):
-    """The first byte of a key. GC sweeps CELL and CELL_READS in its first phase, the rest in its second."""
+    """The first byte of a key. cluster/gc/sweep.py says in which phase GC sweeps each kind."""
 
     TASK = 1
     CELL = 2
@@ -40,6 +40,8 @@ class EntryKind(enum.IntEnum):
     FILE_DIGEST = 4
     SUPERSEDED = 5  # Occurs only in the stores of releases 0.1.0 and 0.2.0, until GC removes it.
     RETIRED = 7  # Discarded entries, which keep their blobs alive for sessions that already hit them.
+    PROOF = 8  # A cell was complete (client/proofs.py). The key holds only the last one published.
+    CHANGE_LOG = 9  # One for each partition (cluster/change_logs.py). GC never removes it.
 
 
 class Entry(msgspec.Struct, array_like=True, frozen=True, gc=False):
@@ -69,6 +71,10 @@ class Entry(msgspec.Struct, array_like=True, frozen=True, gc=False):
 def make_key(kind: EntryKind, fingerprint: Digest, namespace: str = SHARED_NAMESPACE) -> Key:
     """Return the index key of `fingerprint`. Store nodes are unaware of namespaces."""
     return bytes([kind]) + (hash_parts(namespace.encode(), fingerprint) if namespace else fingerprint)
+
+
+def make_proof_key(cell: Entry) -> Key:
+    return make_key(EntryKind.PROOF, hash_parts(msgspec.msgpack.encode(cell.get_contents())))
 
 
 def make_alternate_variant(variant: bytes, task_tree: Content) -> bytes:

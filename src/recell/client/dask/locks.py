@@ -42,7 +42,10 @@ class _Lease:
     async def swap_holder(self, token: bytes) -> bool:
         """Replace the entry if it is still the one last seen. An empty `token` marks the lease as free."""
         entry = Entry(self.entry.variant, INLINE_TAG + token)
-        if is_swapped := entry in (await self.client.replace([(self.key, self.entry, entry)]))[0]:
+        if (
+            is_swapped := entry
+            in (await self.client.replace([(self.key, self.entry, entry)], are_markers=True))[0]
+        ):
             self.entry = entry
         return is_swapped
 

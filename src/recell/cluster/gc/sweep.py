@@ -12,8 +12,8 @@ from recell.formats.entry import SELECTOR, EntryKind, Key
 from recell.storage.compaction import compact_packs
 from recell.storage.scans import iterate_locations, iterate_records
 
-CELL_KINDS = (EntryKind.CELL, EntryKind.CELL_READS, EntryKind.RETIRED)
-TASK_KINDS = tuple(kind for kind in EntryKind if kind not in CELL_KINDS)
+CELL_KINDS = (EntryKind.CELL, EntryKind.CELL_READS, EntryKind.RETIRED, EntryKind.PROOF)
+TASK_KINDS = tuple(kind for kind in EntryKind if kind not in (*CELL_KINDS, EntryKind.CHANGE_LOG))
 
 
 class Sweeper:

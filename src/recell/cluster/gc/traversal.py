@@ -32,7 +32,7 @@ from recell.formats.cell_links import find_unlinked_contents, list_legacy_variab
 from recell.formats.checkpoint import Checkpoint
 from recell.formats.content import get_digest, get_size, is_stored
 from recell.formats.digest import DIGEST_SIZE, Buffer, Digest, split_digests
-from recell.formats.entry import LINK, SELECTOR, Entry, EntryKind, Key, make_key
+from recell.formats.entry import LINK, SELECTOR, Entry, EntryKind, Key, make_key, make_proof_key
 from recell.formats.errors import ClusterUnavailableError, ContentMissingError
 from recell.formats.history import get_link_key, has_selectors, make_variant_key
 from recell.formats.pack import get_record_size
@@ -154,7 +154,8 @@ class Traversal:
 
     async def _trace_entries(self, keys: list[Key]) -> None:
         entry_lists = decode_records(self.store.storage.engine.get_records(keys))
-        self._mark_retired_entries(key for key, entries in zip(keys, entry_lists, strict=True) if not entries)
+        pairs = zip(keys, entry_lists, strict=True)
+        self._mark_retired_entries(key for key, entries in pairs if not entries and key[0] != EntryKind.PROOF)
         await self.send_marks(itertools.chain.from_iterable(map(self._expand_entries, keys, entry_lists)))
 
     async def _trace_variants(self, variant_marks: list[Mark]) -> None:
@@ -175,7 +176,7 @@ class Traversal:
         await self.send_marks(new_marks)
 
     def _expand_entries(self, key: Key, entries: list[Entry]) -> list[Mark]:
-        is_optional = self.plan.has_attached_imports or key[0] == EntryKind.RETIRED
+        is_optional = self.plan.has_attached_imports or key[0] in (EntryKind.RETIRED, EntryKind.PROOF)
         new_marks = []
         for entry in entries:
             new_marks += make_reference_marks(entry, marks.OPTIONAL_BLOB if is_optional else self._blob_tag)
@@ -196,6 +197,8 @@ class Traversal:
                     self.counts["traced_bytes"] += 0 if digest in locations else get_record_size(blob)
                 elif tag == marks.BLOB:
                     self.report_problem("missing blob", digest)
+            if tag == marks.BLOB:
+                await self.store.record_losses([digest for digest in absent if digest not in children])
         await self.send_marks(tag + child for packed in children.values() for child in split_digests(packed))
 
     async def _trace_records(self, record_marks: list[Mark]) -> None:
@@ -246,6 +249,7 @@ class Traversal:
         checkpoint = decode_record(frames, Checkpoint)
         for cell in checkpoint.cells:
             yield marks.make_content_mark(marks.CELL_RECORD, cell.result)
+            yield marks.ENTRY + make_proof_key(cell)
         tag = self._blob_tag if mark[:1] == marks.CHECKPOINT else marks.OPTIONAL_BLOB
         yield from make_blob_marks(tag, [content])
         # A run under an import uses shared entries too.

@@ -47,7 +47,9 @@ class EntryLists:
         """Append `entry` unless its variant is saved. An archived variant returns to the end of the list."""
         entries = self.lists[key]
         stored = find_variant(entries, entry.variant) if entries else None
-        if stored is None:
+        if key[0] == EntryKind.PROOF:
+            self._set_list(key, [entry])
+        elif stored is None:
             if has_selectors(entries):
                 archived = find_variant(self.lists[make_variant_key(key, entry.variant)], entry.variant)
                 if archived and not _supersedes(entry, archived):

@@ -57,6 +57,10 @@ def plan_placement(
         for node_id, member in members.items()
         if not member.is_up
     }
+    removed_ids = placement.members.keys() - members.keys()
+    may_lose_data = bool(lost_disks or placement.is_restored) or any(
+        not removed_ids.isdisjoint(partition.holders) for partition in placement.partitions
+    )
     return Placement(
         version,
         placement.replica_count,
@@ -64,6 +68,7 @@ def plan_placement(
         partitions,
         down_versions=down_versions,
         probations=probations,
+        loss_version=version if may_lose_data else placement.loss_version,
     )
 
 

@@ -12,13 +12,20 @@ import operator
 from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
+from recell.cluster.change_logs import ChangeLog, LogStatus, make_log_keys
 from recell.cluster.concurrency import run_concurrently
+from recell.cluster.gc.guard import NO_SESSION_EPOCH
 from recell.cluster.gc.use_times import select_outdated
 from recell.cluster.placement import ObjectName
 from recell.cluster.replication.entry_lists import EntryLists, make_receiving_key
 from recell.cluster.replication.messages import StreamKind
 from recell.cluster.replication.reconciler import Reconciler
-from recell.cluster.replication.records import decode_records, encode_entries, join_records
+from recell.cluster.replication.records import (
+    decode_joined_records,
+    decode_records,
+    encode_entries,
+    join_records,
+)
 from recell.cluster.replication.replica_io import verify_blobs
 from recell.cluster.replication.replicator import Replicator
 from recell.cluster.replication.tracker import PlacementTracker
@@ -70,6 +77,8 @@ class Primary:
         self._engine = storage.engine
         self._replicator = replicator
         self._reconciler = reconciler
+        # By the key of a change log, the requests that it may count although they have not taken effect.
+        self._pending_swap_counts: collections.Counter[Key] = collections.Counter()
         self._use_commit_counts: collections.Counter[StreamKind] = collections.Counter()
 
     async def lookup(
@@ -120,17 +129,41 @@ class Primary:
         await self._persist_uses(operation, [key for key in keys if key not in index.changed])
         return [index.lists[key] for key in keys]
 
-    async def swap_entries(self, swaps: Sequence[Swap], gc_epoch: int) -> list[list[Entry]]:
+    async def swap_entries(
+        self, swaps: Sequence[Swap], gc_epoch: int, are_markers: bool = False
+    ) -> list[list[Entry]]:
         if any(new is not None and new.variant != expected.variant for _, expected, new in swaps):
             raise InvalidInputError("A replacement entry must have the variant of the entry that it replaces")
         keys = [key for key, _, _ in swaps]
         variant_keys = [make_variant_key(key, expected.variant) for key, expected, _ in swaps]
         retired_keys = list(filter(None, (make_receiving_key(key, new) for key, _, new in swaps)))
-        operation, index = await self._read_entries([*keys, *variant_keys, *retired_keys], gc_epoch)
+        task_keys = [] if are_markers else [key for key in keys if key[0] == EntryKind.TASK]
+        placement, changes = self._tracker.placement, self._group_by_log(task_keys)
+        self._pending_swap_counts.update(changes.keys())
+        try:
+            await self._append_to_logs(changes, {}, gc_epoch)
+            operation, index = await self._read_entries([*keys, *variant_keys, *retired_keys], gc_epoch)
+        finally:
+            self._pending_swap_counts.subtract(changes.keys())
+        # Another primary would have reported these logs as settled.
+        self._tracker.check_primary(placement.get_indexes(changes), placement.version)
         for swap in swaps:
             index.swap_entry(*swap)
         await self._write_entries(operation, index, retired_keys)
         return [index.lists[key] for key in keys]
+
+    async def get_log_statuses(self, keys: Sequence[Key], gc_epoch: int) -> list[LogStatus | None]:
+        if self._engine.corrupt_digests:
+            return [None] * len(keys)
+        logs = map(ChangeLog.from_entries, decode_joined_records(await self.lookup(keys, gc_epoch)))
+        loss_version = self._tracker.placement.loss_version
+        return [
+            LogStatus(log.change_count, log.loss_count, loss_version, not self._pending_swap_counts[key])
+            for key, log in zip(keys, logs, strict=True)
+        ]
+
+    async def record_losses(self, digests: Sequence[Digest]) -> None:
+        await self._append_to_logs({}, self._group_by_log(digests), NO_SESSION_EPOCH)
 
     async def archive_entries(self, archivals: Sequence[Archival], gc_epoch: int) -> None:
         keys = {archival.key: None for archival in archivals}
@@ -215,7 +248,7 @@ class Primary:
 
     async def repair_blobs(self, digests: Sequence[Digest]) -> None:
         """Replace the copies that a replica has dropped as corrupt."""
-        await self._reconciler.reconcile_blobs(digests)
+        await self.record_losses(await self._reconciler.reconcile_blobs(digests))
         self._engine.clear_corrupt_digests(digests)
 
     def trim_entries(self, remaining: Mapping[Key, list[Entry]]) -> None:
@@ -252,6 +285,24 @@ class Primary:
         }
         self._replicator.write_records(records)
         await self._replicator.commit(StreamKind.RECORDS, primary_indexes.intersection(indexes), records)
+
+    def _group_by_log(self, names: Sequence[ObjectName]) -> dict[Key, list[ObjectName]]:
+        placement, groups = self._tracker.placement, collections.defaultdict(list)
+        for index, name in zip(placement.get_indexes(names), names, strict=True):
+            groups[index].append(name)
+        return dict(zip(make_log_keys(groups, len(placement.partitions)), groups.values(), strict=True))
+
+    async def _append_to_logs(
+        self, changes: Mapping[Key, list[Key]], losses: Mapping[Key, list[Digest]], gc_epoch: int
+    ) -> None:
+        """Commit the changed keys and the lost blobs, which are grouped by the keys of their logs."""
+        if keys := [*changes, *losses]:
+            await self.lookup(keys, gc_epoch)  # A log that this disk has lost must not begin again at 0.
+            operation, index = await self._read_entries(keys, gc_epoch)
+            for key in keys:
+                log = ChangeLog.from_entries(index.lists[key])
+                index.changed[key] = log.add_events(changes.get(key, ()), len(losses.get(key, ())))
+            await self._write_entries(operation, index, ())
 
     async def _get_children_in_place(self, digests: Sequence[Digest], gc_epoch: int) -> list[bytes | None]:
         """A new replica has no room for its copies. The former replicas keep theirs until it has."""

@@ -79,8 +79,10 @@ class Reconciler:
                 rows = zip(group.names, copies, self._engine.get_records(group.names), strict=True)
                 self._replicator.write_records({key: copy for key, copy, local in rows if copy and not local})
 
-    async def reconcile_blobs(self, digests: Sequence[Digest], *, may_use_reserve: bool = True) -> None:
-        """Copy each blob that any holder has intact to the replicas that lack it.
+    async def reconcile_blobs(
+        self, digests: Sequence[Digest], *, may_use_reserve: bool = True
+    ) -> list[Digest]:
+        """Copy each blob that any holder has intact to the replicas that lack it. Return the other digests.
 
         Afterwards, raises BlobUnreachableError if only a holder that is down can have one of them.
         """
@@ -90,6 +92,7 @@ class Reconciler:
         )
         for group, absent_digests in zip(groups, absent, strict=True):
             await self._confirm_absence(group, absent_digests)
+        return [digest for absent_digests in absent for digest in absent_digests]
 
     async def fetch_blobs(
         self, digests: Sequence[Digest], *, reads_evicted: bool

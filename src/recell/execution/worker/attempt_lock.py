@@ -58,12 +58,12 @@ class AttemptLock:
                 await self._add_entry(probe_key)
             self._unanswered_counts[entry] += 1
             if self._unanswered_counts[entry] > _MAX_UNANSWERED_POLL_COUNT:
-                await self._store.discard([(self._key, entry)])
+                await self._store.discard([(self._key, entry)], are_markers=True)
         self.is_held = entries[:1] == [self._entry]
         return self.is_held
 
     async def release(self) -> None:
-        await self._store.discard([(self._key, self._entry)])
+        await self._store.discard([(self._key, self._entry)], are_markers=True)
 
     async def is_expired(self) -> bool:
         """Return whether another attempt has taken this one for lost."""
@@ -73,7 +73,7 @@ class AttemptLock:
         """Show the waiting attempts that this one is alive."""
         probe_key = _make_probe_key(self._entry)
         if probes := (await self._store.lookup([probe_key]))[0]:
-            await self._store.discard([(probe_key, probe) for probe in probes])
+            await self._store.discard([(probe_key, probe) for probe in probes], are_markers=True)
 
     async def publish_outcome(self, outcome: VolatileResult | TaskFailure) -> None:
         tree = build_tree(encode_record(create_completion(b"", 0, [outcome])))

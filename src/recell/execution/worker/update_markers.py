@@ -75,7 +75,7 @@ class UpdateMarker:
     async def remove_entry(self) -> None:
         """Record that this attempt modified nothing in place."""
         file_entries = [] if self.has_replaced_input else self._file_entries
-        await self._store.discard([(self._key, self._entry), *file_entries])
+        await self._store.discard([(self._key, self._entry), *file_entries], are_markers=True)
 
 
 def _make_nested_key(call_id: int) -> Key:

@@ -1,0 +1,55 @@
+# Confirming a cell by a proof
+
+## Problem
+
+Since [commits stopped assuming their references](bugs/commits-assumed-their-references.md), restoring a cell looked up each of its tasks and confirmed each blob.
+An edit of 8 tasks took 0.57 s below 1,000 saved tasks and 9.5 s below a million. The confirmation does three things, and all had to stay:
+
+1. It stamps the objects, so that GC keeps them until the commit (P5).
+2. It finds a task entry that was discarded or flagged, so that no notebook mixes two results of one task (P3).
+3. It finds a blob that the nodes know to be lost, so that no commit references it (P1).
+
+## Options
+
+Only the chosen one was built.
+
+| Option | Defect |
+| --- | --- |
+| Pin a committed checkpoint in the coordinator | A colleague's first edit has no checkpoint, so cells would need a reverse index. It also costs a transaction for each run. |
+| One counter in the coordinator, which the discarding client raises | Raised before the discard, a reader can confirm in between and hold a wrong proof. Raised afterwards, a crash omits it. Every invalidation outdates every proof. |
+| Counters in the primaries' memory | No format changes, but each failover and each start of the embedded cluster makes everybody traverse, at the worst time. |
+| One well-known list of lost tasks ([0.2.0](lost-results.md)) | It grew without bound, depended on each client to write it, and its own loss broke every notebook. |
+| A proof in the index, and a change log in each partition | Chosen |
+
+## Design
+
+**The proof is its own pin.** It is an index entry with the cell's four contents. GC takes every surviving cell entry as a root, so one stamped lookup protects all that is reachable.
+That needs the invariant of any entry: its writer had stamped everything below it. The publication therefore carries the epoch of the confirming session, and is dropped, not repeated, after an expiry.
+A checkpoint marks the proofs of its cells, so `gc --keep-unused 0s` keeps them.
+
+**The primary writes the log,** for every swap of a task key, so no caller can forget it. Locks also live under task keys, and would fill the log; their callers opt out.
+
+The first design wrote the log in the same batch as the swap. Recovery treats each key separately: after a crash, a reader could fix the backup's old log under a new version, and the backfill would then take
+the discard from the returning primary. So the log is committed first. That opens the gap of the coordinator's counter, which the primary closes in memory: a position is *unsettled* while a logged swap
+is not applied, and no proof rests on such a position. After a failover the swap is refused, and the confirmation's own lookups decide each key for good.
+
+**Losses.** A repair that finds no copy commits the loss before it forgets the corrupt blob, and until then the node reports no position. `fsck` records missing blobs too.
+Lost disks, removed holders and restores can also lose the log, so the placement map has the version of the last one. A client that meets a loss uses no proof for the rest of its session.
+
+**An invalidation is not everybody's.** The log has 8 bytes of each of the last 1,024 keys. A reader intersects them with the cell's task list, without asking the index, and its commit renews the proof.
+
+## Measurements
+
+`python -m benchmarks.edit_cost --sizes 1000 1000000`, on a shared machine at a load of about 30. Five alternating edits, each under a new name, with every answer checked.
+
+| Upstream tasks | Median (range), s | First edit | First after another notebook's invalidation | The next |
+| --- | --- | --- | --- | --- |
+| 1,000 | 1.03 (0.95-1.20) | 1.06 | 1.04 | 1.11 |
+| 1,000,000 | 1.04 (0.77-1.05) | 0.91 | 1.62 | 0.99 |
+
+## What it costs, and what remains
+
+- A discard of tasks takes two replicated commits instead of one. A commit publishes one more entry for each new cell, beside its transaction.
+- A position asks every store node. The logs are permanent: at most 8 KiB for each partition.
+- A blob in a pack that has shown corruption used to be verified by its confirmation. Under a proof it is verified by the next read, scrub or `fsck`.
+- Runs under an import still confirm every task. GC follows an entry's task tree only in the shared namespace, so a proof would not protect theirs.

@@ -1,0 +1,68 @@
+"""Proofs: index entries which say that a cell was complete at a position of the change logs.
+
+A proof references what its cell does. Looking it up therefore protects the cell's blobs and task entries
+from GC, as confirming each of them would (journal/cell-proofs.md).
+"""
+
+import contextlib
+from collections.abc import Mapping, Sequence
+
+import msgspec
+from msgspec.structs import replace
+
+from recell.cluster.blocking_store import BlockingStore
+from recell.cluster.change_logs import SUFFIX_SIZE, ChangeLog, LogPosition, make_log_keys
+from recell.cluster.reachability import load_task_tables
+from recell.cluster.store_client import StoreClient
+from recell.cluster.store_messages import PUBLISH, PublishRequest
+from recell.formats.entry import Entry, Key, make_proof_key
+from recell.formats.errors import ContentMissingError, SessionExpiredError, StorageFullError
+
+
+async def lookup_proofs(client: StoreClient, cells: Sequence[Entry]) -> dict[Entry, LogPosition]:
+    entry_lists = await client.lookup(list(map(make_proof_key, cells)), is_provisional=True) if cells else []
+    return {
+        cell: msgspec.msgpack.decode(entries[0].variant, type=LogPosition)
+        for cell, entries in zip(cells, entry_lists, strict=True)
+        if entries
+    }
+
+
+async def publish_proofs(client: StoreClient, proofs: Mapping[Entry, LogPosition], gc_epoch: int) -> None:
+    """`gc_epoch` is that of the session that confirmed the cells. No later session may repeat the request."""
+
+    async def send_batch(address: str, batch: list[tuple[Key, Entry]]) -> list[None]:
+        with contextlib.suppress(SessionExpiredError, StorageFullError):  # A reader then confirms the cells.
+            await client.connections.call(address, PUBLISH, PublishRequest(gc_epoch, batch))
+        return [None] * len(batch)
+
+    items = [
+        (make_proof_key(cell), replace(cell, variant=msgspec.msgpack.encode(position)))
+        for cell, position in proofs.items()
+    ]
+    await client.route_items([key for key, _ in items], items, send_batch)
+
+
+async def is_proof_current(
+    store: BlockingStore, cell: Entry, proof: LogPosition, present: LogPosition
+) -> bool:
+    """Return whether no event between the positions `proof` and `present` can have affected `cell`."""
+    if proof.losses != present.losses:
+        return False
+    if not cell.tasks or proof.change_counts == present.change_counts:
+        return True
+    counts = zip(proof.change_counts, present.change_counts, strict=True)
+    indexes = [index for index, (first, second) in enumerate(counts) if first != second]
+    logs = await store.client.lookup(make_log_keys(indexes, len(proof.change_counts)))
+    changed: set[bytes] = set()
+    for index, entries in zip(indexes, logs, strict=True):
+        if (
+            suffixes := ChangeLog.from_entries(entries).list_suffixes_since(proof.change_counts[index])
+        ) is None:
+            return False
+        changed.update(suffixes)
+    try:
+        tables = await load_task_tables(store.contents, [cell.tasks])
+    except ContentMissingError:
+        return False
+    return all(changed.isdisjoint([item[-SUFFIX_SIZE:] for item in table.fingerprints]) for table in tables)

@@ -11,6 +11,8 @@ It cannot see native state, so a package that is not audited and has native code
 import itertools
 import operator
 import sys
+import threading
+import traceback
 import types
 from collections.abc import Callable, Iterable
 from importlib.machinery import EXTENSION_SUFFIXES
@@ -193,7 +195,7 @@ class LibraryWatch:
         if not issubclass(type(module), types.ModuleType) or id(module) in self.nodes:
             return []
         node = Node(module, NAMESPACE, package, None, name, INITIAL_EPOCH)
-        if _is_importing(module):
+        if _is_importing(module) or (is_audited(package) and _is_parent_executing(name)):
             self._seen_names.discard(name)
             return []
         own_name = node.items.get("__name__")
@@ -268,3 +270,19 @@ class LibraryWatch:
 def _is_importing(module: object) -> bool:
     is_module = issubclass(type(module), types.ModuleType)
     return is_module and getattr(get_attribute_dict(module).get("__spec__"), "_initializing", False)
+
+
+def _is_parent_executing(module_name: str) -> bool:
+    """Return whether the caller is the main thread, inside the import of a package that has `module_name`.
+
+    That package may still fill the module's tables, as `dask.array` does for `dask.array.core`. An import on
+    another thread does not count, because a cell can change the module meanwhile.
+    """
+    parents = itertools.accumulate(module_name.split(".")[:-1], "{}.{}".format)
+    importing_names = {name for name in parents if _is_importing(sys.modules.get(name))}
+    if not importing_names or threading.current_thread() is not threading.main_thread():
+        return False
+    return any(
+        frame.f_code.co_name == "<module>" and dict.get(frame.f_globals, "__name__") in importing_names
+        for frame, _ in traceback.walk_stack(sys._getframe())
+    )

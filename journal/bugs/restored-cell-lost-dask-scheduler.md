@@ -14,8 +14,13 @@ its changes to notebook variables. An edit of the scheduler's name executed no l
 **Cost.** An edit of the scheduler executes the cells that read it. A cell that sets one that cannot be saved, such as a
 `ThreadPoolExecutor`, runs every time; later cells are still restored. So does one that sets [`pool`](restored-cell-loses-dask-pool.md).
 
-A second Run All in one kernel now executes the cell that selects the scheduler, and the Dask cells above it, so it fails for a partner
-without their inputs. The independent test of this fix found that. `dask.config.set` reads the previous value, which it keeps in order
-to undo the change, and the cells above do run with another scheduler the second time. No fix was built: dropping the read would not help
-those cells, and the object that `set` returns does depend on it. This fix stays, because the old bug was a wrong answer.
-`tests/known_bugs/scripts/bundle/scheduler_setting_fails_second_run_all.py` shows the cost, also with `--later`, and is expected to fail.
+**Second Run All.** The independent test of this fix found that a second Run All in one kernel executed the cell that selects the scheduler,
+and the Dask cells above it, so it failed for a partner without their inputs. `dask.config.set` reads the previous value, in order to undo the change.
+
+That value can matter only through the object that `set` returns. So the read now counts only if the object's undo record is accessed, as by `with`,
+or if the object outlives the cell. A later read of the replaced option gets the cell's own value, and is no input either. This holds for top-level keys
+that user code replaces. Ignoring reads of every assigned option was written first, and dropped on reading the task runner: it adopts the client's options
+by assigning them, so tasks would have lost their dependencies. `tests/bundle/regressions/own_scheduler_setting_fails_second_run_all.py` has the fixed case.
+
+**Still open.** The cells above do run with another scheduler the second time, and a scheduler can change a result, as this bug showed.
+`tests/known_bugs/scripts/bundle/scheduler_setting_fails_second_run_all.py` is expected to fail.

@@ -63,3 +63,23 @@ def test_pool_setting_keeps_the_reuse_of_later_cells(cluster, tmp_path):
         result = project.run([*setup, f"print(total > {threshold})"])
         assert result.texts[-1] == expected
     assert result.executed == [2, 4]
+
+
+@pytest.mark.parametrize(
+    ("setting", "reader", "executed", "expected"),
+    [
+        ("dask.config.set(scheduler='sync');", "", [2], "sync\n"),
+        ("with dask.config.set(scheduler='sync'): pass", "", [2, 3, 4], "processes\n"),
+        ("setter = dask.config.set(scheduler='sync')", "with setter: pass\n", [2, 3, 4], "processes\n"),
+        ("dask.config.set(scheduler=dask.config.get('scheduler'));", "", [2, 3, 4], "processes\n"),
+    ],
+)
+def test_replaced_scheduler_is_an_input_only_if_used(cluster, tmp_path, setting, reader, executed, expected):
+    project = Project(tmp_path)
+    cells = [
+        f"{setting}\nname = dask.config.get('scheduler')",
+        f"{reader}print(dask.config.get('scheduler'))",
+    ]
+    for name in ("threads", "processes"):
+        result = project.run(["import dask", f"dask.config.set(scheduler={name!r});", *cells])
+    assert (result.executed, result.texts[-1]) == (executed, expected)

@@ -30,7 +30,7 @@ from recell.tracing.environment.library_inputs import (
 from recell.tracing.environment.variables import select_library_variables
 from recell.tracing.hooks.import_files import add_import_inputs, import_files
 from recell.tracing.hooks.imports import group_packages
-from recell.tracing.options.monitor import read_options
+from recell.tracing.options.monitor import clear_accesses, read_options
 from recell.tracing.options.tasks import TaskOptions, list_option_subjects
 from recell.tracing.scope import suspend_tracing
 from recell.tracing.view import IMPLICIT_VARIABLES
@@ -61,7 +61,7 @@ class GroupLibraries:
 
     def begin_task(self) -> None:
         self.modules = self._group_modules
-        read_options.clear()
+        clear_accesses()
         late_variables.clear()
         changed_variables.clear()
         if pending_imports:

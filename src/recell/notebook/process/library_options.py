@@ -84,8 +84,7 @@ class LibraryOptions:
                 values = (unpack_values(value, self._namespace) for value in items.values())
                 self._set_options(package, {key: item for value in values for key, item in value.items()})
                 self._applied[package] = items
-        monitor.read_options.clear()
-        monitor.assigned_options.clear()
+        monitor.clear_accesses()
 
     @contextlib.contextmanager
     def use_settings(self, settings: dict[str, bytes]) -> Iterator[None]:

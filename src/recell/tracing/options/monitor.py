@@ -5,6 +5,7 @@ import functools
 import inspect
 import os
 import sys
+import weakref
 from collections.abc import Callable, Iterable, Iterator
 from contextvars import ContextVar
 from types import FunctionType, ModuleType
@@ -14,18 +15,22 @@ from recell.formats.module_names import get_package
 from recell.libraries.import_hooks import call_after_import
 from recell.libraries.option_stores import OPTION_STORES
 from recell.libraries.packages import is_audited
-from recell.tracing.hooks.callers import is_library_import, list_calling_libraries
+from recell.tracing.hooks.callers import is_library_import, is_user_call, list_calling_libraries
 from recell.tracing.hooks.patching import Function, wrap_function
 from recell.tracing.scope import is_recording
 
 # The options that were used since these sets were last cleared, as (package, key).
 read_options: set[tuple[str, str]] = set()
 assigned_options: set[tuple[str, str]] = set()
+# Those that user code replaced with `dask.config.set`. A later read gets the work's own value.
+_overwritten_options: set[tuple[str, str]] = set()
 
 _FORK = ("os", "fork")  # A child process may read any option.
 # Reading one of these stands for reading any option of its group.
 _PLOT_OPTION, _PRINT_OPTION = ("matplotlib", "font.size"), ("numpy", "precision")
 _observed_packages: set[str] = set()
+# By `dask.config.set` object, the options whose earlier values it holds only to undo its assignments.
+_replaced_options: weakref.WeakKeyDictionary[object, set[tuple[str, str]]] = weakref.WeakKeyDictionary()
 
 
 @functools.cache
@@ -35,9 +40,14 @@ def install_option_hooks() -> None:
         call_after_import(package, functools.partial(_install_observer, observe_options))
 
 
+def clear_accesses() -> None:
+    for options in (read_options, assigned_options, _overwritten_options):
+        options.clear()
+
+
 @contextlib.contextmanager
 def ignore_accesses() -> Iterator[None]:
-    copies = [(options, options.copy()) for options in (read_options, assigned_options)]
+    copies = [(options, options.copy()) for options in (read_options, assigned_options, _overwritten_options)]
     try:
         yield
     finally:
@@ -49,7 +59,8 @@ def ignore_accesses() -> Iterator[None]:
 def list_used_options(packages: Iterable[str]) -> set[tuple[str, str]]:
     """Return the options that work, which could reach `packages`, has read or may have read unobserved."""
     unobserved = _OBSERVERS.keys() - (() if _FORK in read_options else _observed_packages)
-    return read_options - {_FORK} | {
+    held_options = _overwritten_options & set().union(*_replaced_options.copy().values())
+    return (read_options | held_options) - {_FORK} | {
         (package, key)
         for package in unobserved.intersection(packages)
         for key in OPTION_STORES[package].read_options()
@@ -90,7 +101,8 @@ class _ObservedDict(dict[str, Any]):
 def _observe_method(method: Any, takes_key: bool) -> None:
     def read_observed_options(self: _ObservedDict, *arguments: Any) -> Any:
         for key in arguments[:1] if takes_key else dict.keys(self):
-            read_options.add((self._package, f"{self._prefix}{key}"))
+            if (option := (self._package, f"{self._prefix}{key}")) not in _overwritten_options:
+                read_options.add(option)
         return method(self, *arguments)
 
     setattr(_ObservedDict, method.__name__, read_observed_options)
@@ -115,6 +127,29 @@ def _replace_dictionary(module: Any, name: str) -> None:
     for importer in list(sys.modules.values()):
         if type(importer) is ModuleType and vars(importer).get(name) is original:
             setattr(importer, name, observed)
+
+
+def _observe_dask(config: Any) -> None:
+    """An earlier value that `set` keeps is an input only if its result is used, or outlives the work."""
+
+    def assign_options(original: Function, setter: Any, /, *arguments: Any, **keywords: Any) -> None:
+        earlier_reads = read_options.copy()
+        original(setter, *arguments, **keywords)
+        if setter.config is config.config and is_user_call([__name__]):
+            replaced = {("dask", path[0]) for _, path, _ in vars(setter)["_record"] if len(path) == 1}
+            # A nested key keeps the other items of its dictionary.
+            replaced = {item for item in replaced if not isinstance(dict.get(config.config, item[1]), dict)}
+            _replaced_options[setter] = replaced
+            _overwritten_options.update(replaced)
+            read_options.difference_update(replaced - earlier_reads)
+
+    def read_undo_record(setter: object) -> Any:
+        read_options.update(_replaced_options.get(setter, ()))
+        return vars(setter)["_record"]
+
+    _replace_dictionary(config, "config")
+    config.set._record = property(read_undo_record, lambda setter, items: vars(setter).update(_record=items))
+    wrap_function("dask.config", "set.__init__", assign_options)
 
 
 def _observe_pandas(config: Any) -> None:
@@ -180,7 +215,7 @@ def _observe_matplotlib(matplotlib: Any) -> None:
 
 
 _OBSERVERS: dict[str, Callable[[Any], None]] = {
-    "dask": lambda config: _replace_dictionary(config, "config"),
+    "dask": _observe_dask,
     "fsspec": lambda config: _replace_dictionary(config, "conf"),
     "matplotlib": _observe_matplotlib,
     "numpy": _observe_numpy,

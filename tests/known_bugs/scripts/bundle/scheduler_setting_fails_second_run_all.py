@@ -1,14 +1,9 @@
-"""A second Run All executes a cell that selects Dask's scheduler, so it fails for a partner without the inputs.
+"""A second Run All executes a Dask cell above one that selects the scheduler, so it fails without the inputs.
 
-Trigger: a cell calls `dask.config.set(scheduler="threads")` and computes from a file. Nothing is edited.
-Cause: `dask.config.set` reads the previous value, so the cell depends on the option that it changes itself.
-
-`--later`: the next cell selects the scheduler, so the computation's scheduler does differ in the second Run All.
-
+Trigger: a cell computes from a file, and the next calls `dask.config.set(scheduler="threads")`. Nothing is edited.
+Cause: the computation's scheduler does differ in the second Run All.
 Control: no cell selects a scheduler.
 """
-
-import sys
 
 from tests.support.scenarios.script import IS_CONTROL, SetupError
 from tests.support.scenarios.sites import NotebookKernel, Sites
@@ -22,8 +17,7 @@ def run_scenario(workspace, is_control):
         workspace.start_site(name, store_count=1, worker_count=1) for name in ("author", "partner")
     )
     setting = "pass" if is_control else "dask.config.set(scheduler='threads');"
-    cells = [COMPUTATION, setting] if "--later" in sys.argv else [f"{setting}\n{COMPUTATION}"]
-    sources = ["import dask", *cells, "print(total)"]
+    sources = ["import dask", COMPUTATION, setting, "print(total)"]
     write_file(author.directory / "level.txt", "5")
     author.require_output(write_notebook(author.directory / "heat.ipynb", sources), "--name", "lab/heat")
     author.require_command("export", "lab/heat", workspace.root / "bundle")

@@ -23,5 +23,5 @@ is volatile, unless it removes the directory again, in which case the real one i
 **Test.** `tests/tracing/test_output_probes.py`, `tests/outputs/test_repeated_runs.py`. `tests/outputs/test_writer_reuse.py`
 shows that the usual writers are reused from the second run on.
 
-**Cost.** Work with a directory guard, a plain `mkdir` or `cp -r` runs once more after the directory first appears. Work that
+**Cost.** Work with a directory guard other than a cell's [plain one](../plain-directory-guards.md), a plain `mkdir` or `cp -r` runs once more after the directory first appears. Work that
 tested for its output directory runs again if that is deleted. The time was not measured.

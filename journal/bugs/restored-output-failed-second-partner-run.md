@@ -19,4 +19,4 @@ an earlier threshold for a later listing, which is a wrong answer instead of an 
 
 **Cost.** Such a cell shows the author's output each time, even if it has a branch for an existing directory.
 
-**Attempts.** None is recorded for what remains open.
+**Later.** A [plain guard](../plain-directory-guards.md) is no input, so only other tests of the directory remain open.

@@ -4,9 +4,10 @@ import pytest
 
 from tests.bundle.test_assumed_inputs import share_notebook
 
+# The second statement keeps the test from being a plain directory guard, which is no input.
 CELLS = [
     "import os, pathlib",
-    "if not os.path.exists('output'):\n    os.makedirs('output')\n"
+    "if not os.path.exists('output'):\n    os.makedirs('output')\n    pass\n"
     "pathlib.Path('output/copy').write_text(pathlib.Path('source').read_text());",
     "print(pathlib.Path('output/copy').read_text())",
 ]
@@ -37,4 +38,10 @@ def test_changed_output_directory_invalidates_the_cell(author, partner, name):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the cell might clear an existing directory")
 def test_output_of_a_later_cell_does_not_invalidate_the_guard(author, partner):
     restore_import(author, partner, [*CELLS, "pathlib.Path('output/later').write_text('1');"])
+    assert partner.run().executed == []
+
+
+def test_output_of_a_later_cell_does_not_invalidate_a_plain_guard(author, partner):
+    cells = [cell.replace("    pass\n", "") for cell in CELLS]
+    restore_import(author, partner, [*cells, "pathlib.Path('output/later').write_text('1');"])
     assert partner.run().executed == []

@@ -19,7 +19,8 @@ from tests.support.scenarios.workspace import run_in, write_file, write_notebook
 
 SOURCES = [
     "import os, pandas as pd",
-    "if not os.path.exists('output'):\n    os.makedirs('output')\npd.read_csv('data/tas.csv').to_csv('output/tas.csv')",
+    "if not os.path.exists('output'):\n    os.makedirs('output')\n    print('created')\n"
+    "pd.read_csv('data/tas.csv').to_csv('output/tas.csv')",
     "print(pd.read_csv('output/tas.csv').tas.sum())",
 ]
 if "--parquet" in sys.argv:

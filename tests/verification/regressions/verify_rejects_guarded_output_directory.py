@@ -13,7 +13,11 @@ from tests.support.scenarios.workspace import run_in
 
 SOURCES = [
     "from pathlib import Path\noutput = Path('output')\n"
-    + ("output.mkdir(exist_ok=True)" if IS_CONTROL else "if not output.exists():\n    output.mkdir()"),
+    + (
+        "output.mkdir(exist_ok=True)"
+        if IS_CONTROL
+        else "if not output.exists():\n    output.mkdir(mode=0o777)"
+    ),
     "(output / 'means.txt').write_text('4');",
     "(output / 'count.txt').write_text('THRESHOLD');",
 ]

@@ -18,6 +18,7 @@ from recell.libraries.import_hooks import call_after_import
 from recell.tracing.files.mounts import get_mount_table
 from recell.tracing.files.states import get_signature, get_status
 from recell.tracing.hooks.callers import is_library_import, is_user_call
+from recell.tracing.hooks.directory_guards import install_guard_hooks
 from recell.tracing.hooks.patching import Function, wrap_function, wrap_permanently
 from recell.tracing.hooks.path_functions import record_links
 from recell.tracing.hooks.writers import install_writer_hooks
@@ -53,6 +54,7 @@ _program_mode_lock = threading.RLock()
 
 def install_library_hooks() -> None:
     install_writer_hooks()
+    install_guard_hooks()
     for module_name, qualified_name in _UNCONDITIONAL_WRITERS:
         wrap_function(module_name, qualified_name, _call_ignoring_probes)
     wrap_function("shutil", "copyfile", _copy_file_content)

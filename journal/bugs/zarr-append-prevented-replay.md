@@ -8,8 +8,8 @@ So did `--from-cell`, if it needed an unsaved object of that cell.
 **Cause.** The [change that restored such cells](zarr-append-ran-every-time.md) made the previous metadata an input. A replay took the cell's own
 write for a change of that input.
 
-**Fix.** That change was undone.
+**Fix.** That change was undone. Its successor leaves a cell volatile if it may need a replay.
 
 **Test.** `tests/bundle/regressions/zarr_append_prevents_replay.py`, also with `--from-cell`.
 
-**Cost.** The appending cell again runs every time, so a partner needs its inputs.
+**Cost.** Such a cell runs every time, so a partner needs its inputs.

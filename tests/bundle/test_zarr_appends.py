@@ -18,7 +18,6 @@ def build_cells(options, first=1, second=2, factor=1):
     ]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the cell replaces metadata that it read")
 @pytest.mark.parametrize("options", ["append_dim='time'", "mode='a', zarr_format=2"])
 def test_append_to_an_earlier_cells_store_is_restored(author, partner, options):
     def check_run(project, expected_indexes, expected_values, **arguments):
@@ -38,7 +37,7 @@ def test_append_to_an_earlier_cells_store_is_restored(author, partner, options):
     check_run(partner, [4], [3.0, 6.0], factor=3)
 
 
-def test_append_to_a_partial_chunk_is_restored(author, request):
+def test_append_to_a_partial_chunk_is_restored(author):
     cells = [
         "import xarray as xr\ndataset = xr.Dataset({'tas': ('time', [1.0])})",
         "dataset.to_zarr('out.zarr', mode='w', encoding={'tas': {'chunks': 4}});",
@@ -47,5 +46,44 @@ def test_append_to_a_partial_chunk_is_restored(author, request):
     ]
     results = [author.run(cells) for _ in range(2)]
     assert [item.texts[-1] for item in results] == ["[1. 2.]\n"] * 2
-    request.applymarker(pytest.mark.xfail(strict=True, reason="the cell replaces a chunk that it read"))
     assert results[1].executed == []
+
+
+def test_appends_of_dask_arrays_are_restored_beside_a_dataset_that_was_opened_before(author):
+    author.write_file("offsets.py", "OFFSET = 10")
+    cells = [
+        "import numpy as np, xarray as xr\n"
+        "dataset = xr.Dataset({'tas': ('time', np.arange(15.0))}, {'time': np.arange(15)}).chunk(2)",
+        "dataset.isel(time=slice(0, 5)).to_zarr('out.zarr', mode='w')",
+        "first = xr.open_zarr('out.zarr')",
+        "import offsets\n"
+        "dataset.isel(time=slice(5, 9)).to_zarr('out.zarr', append_dim='time', align_chunks=True)",
+        "dataset.isel(time=slice(9, 15)).to_zarr('out.zarr', append_dim='time', align_chunks=True)",
+    ]
+    source = "print(int(first.tas.sum()), int(xr.open_zarr('out.zarr').tas.sum()) + offsets.OFFSET * {})"
+    assert author.run([*cells, source.format(0)]).texts[-1] == "10 105\n"
+    for factor in (1, 2):
+        result = author.run([*cells, source.format(factor)])
+        assert (result.executed, result.texts[-1]) == ([6], f"10 {105 + 10 * factor}\n")
+
+
+def test_append_to_a_store_that_no_cell_wrote_runs_every_time(author):
+    source = "import xarray as xr\nxr.Dataset({{'tas': ('time', [1])}}).to_zarr('out.zarr', {});"
+    author.run([source.format("mode='w'")])
+    cells = [source.format("append_dim='time'"), "print(xr.open_zarr('out.zarr').tas.size)"]
+    assert [author.run(cells).texts[-1] for _ in range(2)] == ["2\n", "3\n"]
+
+
+def test_append_that_may_need_a_replay_is_restored(author, request):
+    cells = [
+        "import xarray as xr\ndataset = xr.Dataset({'tas': ('time', [1])})\n"
+        "dataset.to_zarr('out.zarr', mode='w');",
+        "items = (item for item in range(3))\ndataset.to_zarr('out.zarr', append_dim='time');",
+    ]
+    author.run(cells)
+    result = author.run([*cells, "print(xr.open_zarr('out.zarr').tas.size)"])
+    assert result.texts[-1] == "2\n"
+    request.applymarker(
+        pytest.mark.xfail(strict=True, reason="a replay cannot get the store's earlier version")
+    )
+    assert result.executed == [3]

@@ -12,7 +12,7 @@ from recell.formats.trace import Observation
 LOCK_FILE_NAME = "recell-requirements.txt"
 
 # The metadata files of the Zarr formats 2 and 3.
-_ZARR_METADATA_NAMES = frozenset({".zarray", ".zgroup", ".zmetadata", "zarr.json"})
+ZARR_METADATA_NAMES = frozenset({".zarray", ".zgroup", ".zmetadata", "zarr.json"})
 
 
 class ListingNames(msgspec.Struct, array_like=True):
@@ -96,4 +96,4 @@ class FileLayout(msgspec.Struct, omit_defaults=True):
 
 def find_zarr_directories(paths: Iterable[str]) -> set[str]:
     """Return the Zarr groups and arrays whose metadata files are among `paths`."""
-    return {os.path.dirname(path) for path in paths if os.path.basename(path) in _ZARR_METADATA_NAMES}
+    return {os.path.dirname(path) for path in paths if os.path.basename(path) in ZARR_METADATA_NAMES}

@@ -68,7 +68,7 @@ from recell.notebook.saving.edited_cells import CellLocator, find_inherited_mark
 from recell.notebook.saving.forced_execution import ForcedExecution, select_invalidation_markers
 from recell.notebook.state import Binding, Origin, State
 from recell.notebook.temporary_directories import record_exclusive_directories
-from recell.notebook.updated_inputs import record_existing_files
+from recell.notebook.updated_inputs import record_existing_files, record_updates
 from recell.notebook.variables.capture import retry_serialization
 from recell.notebook.variables.rebasing import rebase_record, should_rebase
 from recell.notebook.variables.value_description import is_widget
@@ -89,7 +89,7 @@ from recell.tracing.outputs.backups import Backups
 from recell.tracing.outputs.effects import BatchedFiles, save_effects
 from recell.tracing.outputs.invalid_outputs import list_implicit_creations, remove_files
 from recell.tracing.outputs.log_files import remove_log_suffix
-from recell.tracing.outputs.updates import add_updated_inputs, convert_updates
+from recell.tracing.outputs.updates import convert_updates
 from recell.tracing.recording.access_log import AccessLog
 from recell.tracing.scope import mark_volatile
 from recell.tracing.scope import state as tracing_state
@@ -350,7 +350,7 @@ class CellRecorder:
             log, lambda: self._sequence.files.get_outputs(earlier_cells), self._session.file_view.digests
         )
         capture = cell.execution.capture_cell(messages, log, cell.view, self._session.file_view.digests)
-        add_updated_inputs(capture.trace, updates)
+        record_updates(capture.record, capture.trace, log, updates)
         record_closed_datasets(self._sequence, capture.initial_state, capture.record)
         observe_handles(
             capture.record,

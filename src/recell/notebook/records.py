@@ -245,6 +245,9 @@ class CellRecord(msgspec.Struct, omit_defaults=True):
     def has_failed(self) -> bool:
         return EXCEPTION_REASON in self.volatile_reasons
 
+    def may_be_replayed(self) -> bool:
+        return bool(self.library_changes or self.library_objects or any(map(Group.has_errors, self.groups)))
+
     def has_volatile_kind(self, *kinds: VolatileKind) -> bool:
         """Return whether the cell or one of its tasks has a reason of one of `kinds`."""
         return any(reason.kind in kinds for reason in self.volatile_reasons)

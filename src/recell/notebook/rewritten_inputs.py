@@ -16,7 +16,6 @@ from recell.formats.errors import ContentMissingError
 from recell.formats.trace import EffectKind, View
 from recell.notebook.cell_index import SavedCell
 from recell.notebook.cell_sequence import CellSequence, Step
-from recell.notebook.records import CellRecord, Group
 from recell.tracing.files.states import TEMPORARY_PREFIX, get_status
 from recell.tracing.outputs.input_backups import (
     LOG_NAME,
@@ -55,7 +54,7 @@ class RewrittenInputs:
             contents = [cell.entry.observations for cell in cells if cell.entry.observations]
             for frames in self._session.store.get(contents) if contents else ():
                 backups.add_record(frames[0])
-            if cells and any(_may_be_replayed(cell.record) for cell in self._restored_cells):
+            if cells and any(cell.record.may_be_replayed() for cell in self._restored_cells):
                 self._write_outputs(backups.directory)
 
     def keep_copies(self) -> None:
@@ -131,7 +130,3 @@ def _remove_unused_copies(shared_directory: str, runs_directory: str) -> None:
     with contextlib.suppress(OSError):
         if _is_own_directory(shared_directory) and not os.listdir(runs_directory):
             remove_run_directory(shared_directory)
-
-
-def _may_be_replayed(record: CellRecord) -> bool:
-    return bool(record.library_changes or record.library_objects or any(map(Group.has_errors, record.groups)))

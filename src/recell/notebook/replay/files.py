@@ -16,6 +16,7 @@ import threading
 from collections.abc import Callable, Iterator
 
 from recell.client.task_log import TaskLog
+from recell.formats.assumptions import find_zarr_directories
 from recell.formats.records import load_record
 from recell.formats.task_tree import TaskTable
 from recell.formats.trace import EffectKind, Effects, Observation, ObservationKind
@@ -172,11 +173,14 @@ def _check_s3_outputs(sequence: CellSequence, step: Step, description: str) -> N
 
 
 def _reject_updates(sequence: CellSequence, step: Step) -> None:
-    """Updates in place are not staged."""
+    """Updates in place are not staged. Zarr makes none."""
     if written_paths := _list_written_paths(sequence, step):
-        for item in sequence.index.load_observations(step.cell.entry):
-            if item.kind is ObservationKind.FILE and item.subject in written_paths:
-                raise ReplayError(f"it may update {format_subject(item.subject)} in place", [step.origin])
+        observations = sequence.index.load_observations(step.cell.entry)
+        subjects = [item.subject for item in observations if item.kind is ObservationKind.FILE]
+        zarr_directories = find_zarr_directories(subjects)
+        for subject in subjects:
+            if subject in written_paths and not is_covered(subject, zarr_directories):
+                raise ReplayError(f"it may update {format_subject(subject)} in place", [step.origin])
 
 
 @contextlib.contextmanager

@@ -117,6 +117,7 @@ class AccessLog(msgspec.Struct, omit_defaults=True):
     that ends in "/" covers a tree. `commands` holds each executed program's path and arguments.
     `modified_in_place` lists files that were appended to or updated: repeating the work is unsafe.
     `versions_before_update` has their earlier signature and, if it was computed, their digest.
+    `replaced_zarr_files` has the same for the files of Zarr stores that a cell read and then replaced.
     `previous_entries` has what the outputs of a cell replaced, by physical path, if the policy asks for it.
     `transient_paths` may be locks: they were opened with O_CREAT and no data, or created and removed again.
     `logged_texts` were written to log files that earlier work left open (outputs/log_files.py).
@@ -158,6 +159,7 @@ class AccessLog(msgspec.Struct, omit_defaults=True):
     transient_paths: set[str] = set()
     modified_in_place: list[str] = []
     versions_before_update: dict[str, tuple[bytes, bytes]] = {}
+    replaced_zarr_files: dict[str, tuple[bytes, bytes]] = {}
     previous_entries: dict[str, PreviousEntry] = {}
     logged_texts: dict[str, str] = {}
     volatile_reasons: list[VolatileReason] = []

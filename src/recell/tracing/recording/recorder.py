@@ -48,7 +48,7 @@ from recell.tracing.outputs.update_gate import (
     describe_file,
     is_write_only_update,
 )
-from recell.tracing.outputs.updates import add_cell_outputs, hash_before_update
+from recell.tracing.outputs.updates import add_cell_outputs, hash_before_update, record_zarr_replacement
 from recell.tracing.recording.access_checks import AccessChecks
 from recell.tracing.recording.access_log import AccessLog, Note, NoteKind
 from recell.tracing.recording.input_set import InputSet
@@ -376,7 +376,10 @@ class Recorder:
             if not self._check_rename_destination(destination, is_directory=tree[""]):
                 return
             if not tree[""]:
-                self._prepare_replacement(destination, self.inputs.get_status(destination), Change.UNLINK)
+                status = self.inputs.get_status(destination)
+                self._prepare_replacement(destination, status, Change.UNLINK)
+                if status and not self.overlay.directory and not self.outputs.is_determined(destination):
+                    record_zarr_replacement(self.log, destination, status, self.inputs.has_read)
                 self.inputs.weaken_probe(destination, Tolerance.FILE, ABSENT_OR_FILE)
             for suffix in tree:
                 self.outputs.add_entry(destination + suffix)

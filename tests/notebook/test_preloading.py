@@ -82,6 +82,37 @@ def test_import_after_code_that_may_affect_it_is_not_preloaded(session, source):
     assert len(session.call(list_ready_servers)) == 1
 
 
+def test_imports_that_precede_the_setup_of_their_cell_are_preloaded(session):
+    setup = "%matplotlib inline\nimport matplotlib.pyplot as plt\nplt.style.use('ggplot')\nimport pandas"
+    project, images = session.project, []
+    for index in range(2):
+        # `Project.run` would add a first statement.
+        cells = [
+            f"{setup}\n{project.name!r};",
+            f"{ORIGIN}\nprint(plt.rcParams['axes.facecolor'])\nplt.plot([1])\n{index};",
+        ]
+        project.notebook_path.write_text(json.dumps(build_notebook(cells)))
+        result = session.call(project.run)
+        session.call(wait_for_servers)
+        images.append(result.images[1])
+    assert result.statuses == ["restored", "executed"] and result.texts[1].startswith("libraries\n#E5E5E5\n")
+    assert images[0] == images[1] != []
+
+
+def test_engine_modules_keep_no_random_value_that_forks_would_share():
+    source = """import sys, recell.notebook.preloading.server as server
+for name in server._ENGINE_MODULES:
+    __import__(f'recell.{name}')
+for name, module in sorted(sys.modules.items()):
+    for key, value in vars(module).items() if name.startswith('recell.') else ():
+        if type(value) in (bytes, float, int, str):
+            print(name, key, repr(value))"""
+    first, second = (
+        set(subprocess.check_output([sys.executable, "-c", source]).splitlines()) for _ in range(2)
+    )
+    assert {line.split()[1] for line in first ^ second} == {b"_process_token"}
+
+
 DESCRIPTION = """import os, resource, signal, sys, warnings
 print(sys.argv, sys.path, sorted(os.environ), os.getcwd(), os.getpgrp(), sys.flags.hash_randomization)
 print(sorted(name for name in sys.modules if not name.startswith('recell')), warnings.filters)

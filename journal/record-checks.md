@@ -69,6 +69,16 @@ CPU time. Each repeated the search for edits in the installed packages that its 
 | --- | --- |
 | `stat` relative to a directory descriptor, in a loop of C callables | 3.9 µs per file against 5.1 µs, before the tests of device and access. It would be a second copy of the rule for a quarter of the time. |
 
+## Independent test
+
+Real runs and a kernel over 2,600 files, local and on the FUSE mount, gave the right answer after each of these: a rewrite with equal size and
+modification time, a removal, an addition, a swapped directory, a colleague's copy, an import, a write by an earlier cell, task or subprocess,
+and paused or dead workers. So did checks that began while those of two other users ran.
+
+One stopped record process cost every later run 20 s (21.0 and 21.3 s against 0.7 s), and kept a thread of its worker for each request. The worker
+still answered pings, so nothing replaced the process. It is now killed after 10 s, plus time for decoding. Paused workers still delay a check
+of local files that needs no worker: 2.9 and 3.2 s with both paused, on a heavily loaded machine.
+
 ## What is left
 
 - Before the first cell executes, the client still fetches the record and copies it into the log that protects inputs from being rewritten: 13 ms for 20,000 files.

@@ -5,14 +5,17 @@ import os
 import signal
 import tempfile
 import types
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import msgspec
 import pytest
 
 from recell.formats.records import encode_record
 from recell.formats.trace import Observation, ObservationKind
+from recell.tracing.files import record_serving
 from recell.tracing.files.digests import FileDigests
-from recell.tracing.files.record_shards import DecodedRecord
+from recell.tracing.files.record_shards import DecodedRecord, ShardRequest, hash_process_context
 from recell.tracing.files.snapshot import FileSnapshot
 from recell.tracing.observations import validation
 from recell.tracing.view import capture_view
@@ -99,6 +102,27 @@ def test_changes_are_noticed_after_record_processes_and_workers_are_killed(creat
         assert check_record(site, files)[0] == CHANGED_SUBJECTS
         cluster.kill_nodes("worker-0", "worker-1")
         assert check_record(site, files) == (CHANGED_SUBJECTS, True)
+
+
+@pytest.mark.parametrize("site", ["local"], indirect=True)
+def test_record_process_that_hangs_is_replaced(site, monkeypatch):
+    payload = encode_record(site.observations)
+    server = record_serving.FileServer(types.SimpleNamespace(get=lambda _: [payload.frames]), 1)
+    locations = {f"./data/{path.name}": str(path) for path in site.source.iterdir()}
+    request = msgspec.msgpack.encode(
+        ShardRequest(b"record", 0, 1, locations, None, [], hash_process_context())
+    )
+    response = server.serve_request(request)
+    (slot,) = server._assignments.values()
+    with slot._process as stopped_process, ThreadPoolExecutor() as pool, monkeypatch.context() as patch:
+        patch.setattr(record_serving, "SHARD_TIMEOUT", 0.1)
+        stopped_process.send_signal(signal.SIGSTOP)
+        try:
+            assert pool.submit(server.serve_request, request).result(timeout=60) is None
+        finally:
+            stopped_process.kill()
+    assert server.serve_request(request) == response is not None
+    slot._process.communicate()
 
 
 def list_record_processes(cluster):

@@ -29,6 +29,10 @@ from recell.tracing.files.serving import check_shared_paths, hash_requested_rang
 
 MAX_PROCESS_COUNT = 8
 MAX_ASSIGNMENT_COUNT = 4096
+# A process that hangs, as on a link to a dead mount, is killed, because it would delay all later checks.
+# The timeout is in seconds, and the rate in bytes of a record per second.
+SHARD_TIMEOUT = 10.0
+MIN_DECODING_RATE = 2**21
 
 
 class _SharedRecord:
@@ -59,7 +63,7 @@ class _RecordProcess:
         self._process: Popen[bytes] | None = None
 
     def check_shard(self, request: bytes, record: _SharedRecord) -> bytes:
-        """Raises OSError or EOFError if the process has died. The next request starts another."""
+        """Raises OSError or EOFError if the process dies or times out. The next request starts another."""
         with self._lock:
             try:
                 return self._call_process(request, b"") or self._call_process(request, record.load_frame())
@@ -73,8 +77,13 @@ class _RecordProcess:
     def _call_process(self, request: bytes, frame: Buffer) -> bytes:
         command = [sys.executable, "-P", f"-Xutf8={sys.flags.utf8_mode}", "-m", record_process.__name__]
         process = self._process = self._process or Popen(command, stdin=PIPE, stdout=PIPE, stderr=DEVNULL)
-        record_process.write_messages(cast(IO[bytes], process.stdin), request, frame)
-        return record_process.read_message(cast(IO[bytes], process.stdout))
+        timer = threading.Timer(SHARD_TIMEOUT + len(frame) / MIN_DECODING_RATE, process.kill)
+        timer.start()
+        try:
+            record_process.write_messages(cast(IO[bytes], process.stdin), request, frame)
+            return record_process.read_message(cast(IO[bytes], process.stdout))
+        finally:
+            timer.cancel()
 
 
 class FileServer:

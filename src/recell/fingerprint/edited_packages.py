@@ -21,7 +21,7 @@ from recell.formats.untraced_files import read_untraced, stat_untraced
 from recell.libraries.packages import ENGINE_PACKAGES, is_audited
 
 # The path, the digest and the size of a source file, as a line of RECORD has them.
-_RECORD_LINE = re.compile(r"^((\w+)(?:/[^,\n]*)?\.py),(?:sha256=([\w-]+))?[^,\n]*,(\d*)\r?$", re.MULTILINE)
+_RECORD_LINE = re.compile(r"((\w+)(?:/[^,]*)?\.py),(?:sha256=([\w-]+))?[^,]*,(\d*)\r?")
 _UNEXAMINED_PACKAGES = sys.stdlib_module_names | ENGINE_PACKAGES
 
 # By package and versions, the edits in the code that this process has imported.
@@ -75,8 +75,12 @@ def _hash_present_edits(package: str) -> bytes:
         except OSError:
             continue
         directory = os.path.join(os.path.dirname(metadata_directory), "")
-        for name, top_level_name, digest, size in _RECORD_LINE.findall(record):
-            if top_level_name != package or "/tests/" in name:
+        lines = [
+            line for line in record.split("\n") if ".py," in line and "/tests/" not in line.partition(",")[0]
+        ]
+        for match in filter(None, map(_RECORD_LINE.fullmatch, lines)):
+            name, top_level_name, digest, size = match.groups("")
+            if top_level_name != package:
                 continue
             path = directory + name
             with contextlib.suppress(OSError):

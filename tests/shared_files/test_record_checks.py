@@ -164,6 +164,23 @@ def test_directory_that_the_run_replaces_loses_its_proof(cluster, site):
         assert [stamp == b"" for stamp in stamps] == [name.startswith("3/") for name in NAMES[:-1]]
 
 
+@pytest.mark.parametrize("event", ["none", "effects", "execution"])
+def test_early_check_answers_a_lookup_unless_the_run_may_have_changed_a_file(cluster, site, event):
+    with connect_snapshot(cluster, 2) as files:
+        files.begin_period()
+        store = files.digests.workers._store
+        records = store.put([encode_record(site.observations)])
+        validation.Validator(capture_view(site.root), files).start_record_checks(records, store)
+        (future,) = files._early_checks.values()
+        assert future.result() == []
+        (site.source / NAMES[1]).write_text("new")
+        if event == "effects" or (event == "execution" and site.mount):  # There, the change feed reports it.
+            files.invalidate([f"{site.root}/data/{NAMES[1]}"])
+        elif event == "execution":
+            files.discard_lookup_results()
+        assert check_record(site, files)[0] == ([] if event == "none" else [f"./data/{NAMES[1]}"])
+
+
 def test_shards_and_others_partition_a_record():
     subjects = [f"./data/{index % 90}/{index}" for index in range(500)]
     subjects += ["./../up", "./data/1/../2/x", "/top", "./data/", "archive/a//b"]

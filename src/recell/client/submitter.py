@@ -71,7 +71,7 @@ class Submitter:
             yield self._log
         finally:
             self._log = outer_log
-            self._file_view.files.package_edits.clear()
+            self._file_view.files.discard_lookup_results()
             if "definitions" in vars(self):
                 self.definitions.clear()  # Each holds a copy of its function's globals.
 

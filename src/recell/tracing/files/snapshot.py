@@ -17,6 +17,7 @@ import posix
 import threading
 import time
 from collections.abc import Callable, Iterable, Sequence
+from concurrent.futures import Future
 
 from recell.formats.command_start import take_command_start
 from recell.formats.content import Content
@@ -64,6 +65,8 @@ class FileSnapshot:
         self.digests = digests
         # For the lookups of cells, until a period begins or a cell executes (LibraryInputs).
         self.package_edits: dict[str, bytes] = {}
+        # By record and roots, until then or until the run changes a file.
+        self._early_checks: dict[tuple[object, ...], Future[list[Observation] | None]] = {}
         self._cache: StampCache | None = None
         self._check_lock = threading.RLock()
         # The generation of the cache, the time at which it began, and the reader for its checks.
@@ -74,7 +77,7 @@ class FileSnapshot:
 
     def begin_period(self) -> None:
         """Forget every stamp, and remember those on shared mounts from now on. No cell may be running."""
-        self.package_edits.clear()
+        self.discard_lookup_results()
         if get_mount_table(0).by_path:
             self._cache = self._cache or StampCache(_open_change_feed())
             self._cache.reset(start_time := take_command_start())
@@ -85,13 +88,20 @@ class FileSnapshot:
                 StatusReader(refreshes_fuse_names=True),
             )
 
+    def discard_lookup_results(self) -> None:
+        """Call this when a cell has executed, which may have changed any local file."""
+        self.package_edits.clear()
+        self._early_checks.clear()
+
     def invalidate(self, changed_paths: Iterable[str]) -> None:
         """Report paths that were created, replaced or removed other than by a traced call of this process."""
+        self._early_checks.clear()
         if self._cache:
             self._cache.invalidate(changed_paths)
 
     def invalidate_all(self) -> None:
         """Report work that may have changed any file."""
+        self._early_checks.clear()
         if self._cache:
             self._cache.invalidate_all()
 
@@ -132,6 +142,22 @@ class FileSnapshot:
                     stamps = stamps | checked if stamps else checked
             return list(map(stamps.__getitem__, paths))
 
+    def start_record_check(
+        self, record: Content, mapper: PathMapper, load_record: Callable[[], list[Observation]]
+    ) -> None:
+        """Begin the work of the next `find_unproven_observations` of `record` on a thread."""
+        future = Future[list[Observation] | None]()
+
+        def check_record() -> None:
+            try:
+                future.set_result(self._check_record(record, mapper, load_record))
+            except BaseException as error:
+                future.set_exception(error)
+
+        if self._early_checks.setdefault((record, *mapper.root_directories.items()), future) is future:
+            with suspend_tracing():  # An exit must not wait for a check that no cell needed.
+                threading.Thread(target=check_record, name="recell-early-check", daemon=True).start()
+
     def find_unproven_observations(
         self, record: Content, mapper: PathMapper, load_record: Callable[[], list[Observation]]
     ) -> list[Observation] | None:
@@ -139,6 +165,12 @@ class FileSnapshot:
 
         Return None if they cannot check it, or if this period has checked files of its directories before.
         """
+        future = self._early_checks.pop((record, *mapper.root_directories.items()), None)
+        return future.result() if future else self._check_record(record, mapper, load_record)
+
+    def _check_record(
+        self, record: Content, mapper: PathMapper, load_record: Callable[[], list[Observation]]
+    ) -> list[Observation] | None:
         with suspend_tracing(), contextlib.suppress(OSError):
             workers = self.digests.workers
             if not (workers and (plan := plan_record_check(workers, record, mapper))):

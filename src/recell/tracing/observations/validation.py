@@ -114,6 +114,12 @@ class Validator:
         states = self._find_changed_states(observations)
         return [item for item, state in states.items() if not self._apply_assumption(item, state)]
 
+    def start_record_checks(self, records: Iterable[Content], store: ContentStore) -> None:
+        """Have workers begin to check the large ones of `records`, which cell lookups are likely to need."""
+        for record in filter(self._is_delegated, records):
+            load_observations = functools.partial(load_record, store, record, list[Observation])
+            self._files.start_record_check(record, self._mapper, load_observations)
+
     def find_record_changes(
         self, record: Content, store: ContentStore, on_wait: Callable[[], object]
     ) -> list[Observation]:
@@ -121,7 +127,7 @@ class Validator:
         self._libraries = LibraryInputs(self._view, self._files.package_edits)
         load_observations = functools.partial(load_record, store, record, list[Observation])
         unproven = None
-        if get_size(record) >= MIN_DELEGATED_RECORD_SIZE and not is_foreign(self._view.account):
+        if self._is_delegated(record):
             unproven = _call_while_waiting(
                 lambda: self._files.find_unproven_observations(record, self._mapper, load_observations),
                 on_wait,
@@ -134,6 +140,9 @@ class Validator:
         if changes or not self._assumptions:
             return changes
         return list(self._assumptions.find_missed_inputs(load_observations(), self._view))
+
+    def _is_delegated(self, record: Content) -> bool:
+        return get_size(record) >= MIN_DELEGATED_RECORD_SIZE and not is_foreign(self._view.account)
 
     def _check_record(self, frames: list[Buffer], on_wait: Callable[[], object]) -> list[Observation]:
         decode_observations = functools.partial(decode_record, frames, list[Observation])

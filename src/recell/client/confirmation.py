@@ -10,12 +10,14 @@ from recell.cluster.blocking_store import BlockingStore
 from recell.cluster.catalog_client import CatalogClient
 from recell.cluster.catalog_messages import ImportRecord, SessionToken
 from recell.cluster.change_logs import LogPosition
+from recell.cluster.concurrency import run_concurrently
 from recell.cluster.imports import IS_BUNDLE_READABLE
 from recell.cluster.reachability import find_incomplete_blobs, load_unlinked_contents
 from recell.formats.checkpoint import Checkpoint
-from recell.formats.content import NO_CONTENT, Content, get_roots, get_size
-from recell.formats.digest import Digest
+from recell.formats.content import NO_CONTENT, Content, get_roots, get_size, make_stored_content
+from recell.formats.digest import Digest, split_digests
 from recell.formats.entry import Entry
+from recell.formats.merkle import ContentTree
 
 # In bytes. Confirming a larger task tree is worth a round trip, so that its proof has the newest position.
 LARGE_TREE_SIZE = 64 * 1024
@@ -29,6 +31,7 @@ class _Confirmations:
     logs, and `blobs` were confirmed after its losses. Each tree has a position from before its confirmation,
     or None if a proof cannot rest on that. `proofs` are those that the index has had during `session`.
     A session that `has_met_loss` uses no proof, because the logs may not have that loss.
+    `prepared_cells` were proven ahead of `confirm_cell`.
     """
 
     session: SessionToken | None
@@ -36,6 +39,7 @@ class _Confirmations:
     attached_blobs: set[Digest] = field(default_factory=set)
     trees: dict[Content, LogPosition | None] = field(default_factory=lambda: {NO_CONTENT: None})
     proofs: dict[Entry, LogPosition] = field(default_factory=dict)
+    prepared_cells: set[Entry] = field(default_factory=set)
     position: LogPosition | None = None
     has_fetched_position: bool = False
     has_met_loss: bool = False
@@ -55,6 +59,7 @@ class ReferenceConfirmer:
     def clear_cache(self) -> None:
         """Confirm everything again, and without proofs, because a blob may have been lost."""
         self._cache = _Confirmations(self._catalog.session, has_met_loss=True)
+        self._store.contents.discard_kept_blobs()
 
     def has_attached_blobs(self) -> bool:
         """Return whether a confirmation since `clear_cache` relied on an attached bundle."""
@@ -79,7 +84,7 @@ class ReferenceConfirmer:
         cache = self._get_cache()
         if (await self._load_attached_cells()).get(cell) is False:
             return True
-        if await self.apply_proofs([cell], namespace):
+        if cell in cache.prepared_cells or await self.apply_proofs([cell], namespace):
             return True
         position = None if namespace else cache.position
         is_incomplete = bool(await self.find_incomplete_blobs([cell]))
@@ -98,6 +103,11 @@ class ReferenceConfirmer:
         outdated = await find_outdated_trees(self._store, list(trees), namespace)
         cache.trees |= dict.fromkeys(trees - outdated, position)
         return not outdated
+
+    async def confirm_new_tasks(self, cells: Sequence[Entry], namespace: str) -> None:
+        """Do a commit's `confirm_tasks` early, for the `cells` that it would not check by their proofs."""
+        unconfirmed = set(self.select_unconfirmed_cells(cells))
+        await self.confirm_tasks([cell for cell in cells if cell not in unconfirmed], namespace)
 
     async def apply_proofs(self, cells: Sequence[Entry], namespace: str) -> set[Entry]:
         """Count the `cells` that have a current proof as confirmed, and return them.
@@ -121,6 +131,41 @@ class ReferenceConfirmer:
                 cache.trees[cell.tasks] = position
                 proven.add(cell)
         return proven
+
+    async def prepare_cells(self, cells: Sequence[Entry], namespace: str) -> None:
+        """Check the proofs of `cells` in one batch. Each result stands until `discard_prepared_cells`."""
+        cache = self._get_cache()
+        cache.prepared_cells |= await self.apply_proofs(cells, namespace)
+
+    def discard_prepared_cells(self) -> None:
+        self._cache.prepared_cells = set()
+
+    async def save_trees(self, trees: Sequence[ContentTree], cell: Entry | None = None) -> None:
+        """Store `trees`, and count their nodes as confirmed if their links are.
+
+        What the executed `cell` references outside `trees` is confirmed meanwhile.
+        """
+        cache, client = self._get_cache(), self._store.client
+        nodes = {node.digest: split_digests(node.children) for tree in trees for node in tree.nodes}
+        roots = cell.get_roots() if cell else []
+        if (nodes or roots) and not cache.has_fetched_position:
+            await self._fetch_position(cache)
+        blobs = cache.blobs
+        links = set(roots).union(*nodes.values()).difference(nodes) if cell else set()
+        contents = [make_stored_content(digest, 0) for digest in links]
+        await run_concurrently(
+            [
+                self._store.contents.put_trees(trees),
+                find_incomplete_blobs(client, contents, blobs, cache.attached_blobs),
+                self._store.contents.prefetch([cell.tasks] if cell else []),  # The commit reads it.
+            ]
+        )
+        for digest, children in nodes.items():
+            if blobs.issuperset(children):
+                blobs.add(digest)
+
+    def is_confirmed(self, content: Content) -> bool:
+        return self._get_cache().blobs.issuperset(get_roots([content]))
 
     def select_unconfirmed_cells(self, cells: Iterable[Entry]) -> list[Entry]:
         blobs = self._get_cache().blobs

@@ -121,7 +121,9 @@ class Registration:
         A task without an entry prevents the commit only if an expiry can explain that. `invalidate` also
         removes entries, and leaves the values of checkpoints intact.
         """
-        if not await self._store.client.confirm_blobs(get_roots([content])):
+        if self.confirmer.is_confirmed(content) or not await self._store.client.confirm_blobs(
+            get_roots([content])
+        ):
             (checkpoint,) = await self._store.contents.load_records([content], Checkpoint)
             unconfirmed_cells = self.confirmer.select_unconfirmed_cells(checkpoint.cells)
             await self.confirmer.apply_proofs(unconfirmed_cells, namespace)

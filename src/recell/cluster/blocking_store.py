@@ -1,10 +1,11 @@
 """The store client for synchronous code."""
 
 import asyncio
+import contextlib
 import functools
 import threading
-from collections.abc import Coroutine, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Coroutine, Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any, TypeVar
 
 import uvloop
@@ -43,9 +44,16 @@ class EventLoopStore:
 
     def run(self, coroutine: Coroutine[Any, Any, T]) -> T:
         """Run `coroutine` on the I/O thread and return its result."""
+        with self.run_meanwhile(coroutine) as future:
+            return future.result()
+
+    @contextlib.contextmanager
+    def run_meanwhile(self, coroutine: Coroutine[Any, Any, T]) -> Iterator[Future[T]]:
+        """Run `coroutine` on the I/O thread during the block, and wait for it at the end."""
         future = asyncio.run_coroutine_threadsafe(coroutine, self.loop)
         try:
-            return future.result()
+            yield future
+            future.result()
         except ClusterError:
             if is_recording():
                 mark_volatile("received a cluster error")

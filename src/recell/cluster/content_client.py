@@ -36,6 +36,8 @@ STREAM_CONCURRENCY = 4
 MIN_LARGE_BATCH_SIZE = 256 * 1024
 # Threads slow down the hashing of smaller blobs, because each one releases and reacquires the GIL.
 MIN_THREADED_BLOB_SIZE = 32 * 1024
+MAX_KEPT_BLOB_SIZE = 128 * 1024
+MAX_KEPT_BLOB_COUNT = 256
 
 T = TypeVar("T")
 BlobSource = Callable[[list[Digest]], Awaitable[list[Blob | None]]]
@@ -64,6 +66,25 @@ class ContentClient:
     def __init__(self, store: BlobStore) -> None:
         self.fallbacks: list[BlobSource] = []
         self._store = store
+        self._kept_blobs: dict[Digest, Blob] = {}
+
+    async def prefetch(self, contents: Iterable[Content]) -> None:
+        """Keep the small records among `contents` in memory, so that reading them takes no round trip."""
+        roots = get_roots(item for item in contents if get_size(item) <= MAX_KEPT_BLOB_SIZE)
+        if digests := [digest for digest in dict.fromkeys(roots) if digest not in self._kept_blobs]:
+            self._keep_blobs(filter(None, await self._store.get_blobs(digests[:MAX_KEPT_BLOB_COUNT])))
+
+    def keep_trees(self, trees: Iterable[ContentTree]) -> None:
+        """As `prefetch`, for records that this process has built and stored."""
+        roots = (node for tree in trees for node in tree.nodes[-1:])
+        self._keep_blobs(encode_blob(node) for node in roots if len(node.body) <= MAX_KEPT_BLOB_SIZE)
+
+    def discard_kept_blobs(self) -> None:
+        self._kept_blobs = {}
+
+    def _keep_blobs(self, blobs: Iterable[Blob]) -> None:
+        small_blobs = {blob.digest: blob for blob in blobs if len(blob.children) <= MAX_KEPT_BLOB_SIZE}
+        self._kept_blobs = dict(list((self._kept_blobs | small_blobs).items())[-MAX_KEPT_BLOB_COUNT:])
 
     async def put(self, payloads: Sequence[Payload]) -> list[Content]:
         trees = await asyncio.to_thread(lambda: [build_tree(payload) for payload in payloads])
@@ -229,7 +250,9 @@ class ContentClient:
 
     async def _get_blobs(self, digests: list[Digest]) -> list[Blob | None]:
         """Return the blobs that claim to have `digests`. They are not verified."""
-        blobs = await self._store.get_blobs(digests) if digests else []
+        if all(kept_blobs := list(map(self._kept_blobs.get, digests))):
+            return kept_blobs
+        blobs = await self._store.get_blobs(digests)
         for fallback in () if all(blobs) else self.fallbacks:
             if absent := [index for index, blob in enumerate(blobs) if blob is None]:
                 fetched = await fallback([digests[index] for index in absent])

@@ -26,11 +26,21 @@ from recell.client.session import Session
 from recell.formats.checkpoint import IndexedEntry
 from recell.formats.content import NO_CONTENT, Content
 from recell.formats.digest import Digest, hash_parts
-from recell.formats.entry import DIGEST_ONLY, LINK, SELECTOR, SHARED_NAMESPACE, Entry, EntryKind, make_key
+from recell.formats.entry import (
+    DIGEST_ONLY,
+    LINK,
+    SELECTOR,
+    SHARED_NAMESPACE,
+    Entry,
+    EntryKind,
+    Key,
+    make_key,
+)
 from recell.formats.errors import ContentMissingError
 from recell.formats.merkle import ContentTree, build_tree
 from recell.formats.records import encode_record, load_available_records, load_record, load_records
 from recell.formats.trace import Effects, Observation, ObservationKind
+from recell.notebook.cell_prefetch import Listing, fetch_listings, prepare_cells
 from recell.notebook.cell_source import CELL_VERSION
 from recell.notebook.dependencies import describe_changes, resolve_reads
 from recell.notebook.omitted_outputs import list_unwritten_paths, select_dependent_observations
@@ -50,6 +60,8 @@ from recell.tracing.observations.withheld import READER_KINDS
 
 # A CELL_READS entry, with the dependencies of the execution that published it.
 Example = tuple[Entry, list[Dependency]]
+# What `make_key` needs besides the namespace.
+KeyName = tuple[EntryKind, Digest]
 # Returns those observations of a record that no longer hold.
 ChangeFinder = Callable[[Content], list[Observation]]
 
@@ -73,12 +85,14 @@ class Lookup(NamedTuple):
     """The last lookup of a source. `rejected_entries` are those whose inputs had changed.
 
     `markers` are those that `invalidate` left for the source (saving/forced_execution.py).
+    `may_inherit_markers` is False if the notebook had no invalidated position (saving/edited_cells.py).
     """
 
     state: State
     read_sets: list[ReadSet]
     rejected_entries: set[Entry]
     markers: Sequence[Entry] = ()
+    may_inherit_markers: bool = True
 
 
 @dataclass
@@ -122,6 +136,10 @@ def compute_marker_fingerprint(code: Digest) -> Digest:
     return hash_parts(b"invalidated cell", code)
 
 
+def compute_position_fingerprint(notebook_name: str) -> Digest:
+    return hash_parts(b"invalidated positions", notebook_name.encode())
+
+
 def build_reads_tree(record: CellRecord) -> ContentTree:
     """Return the result of the CELL_READS entry that finds `record`."""
     return build_tree(encode_record(record.dependencies))
@@ -156,29 +174,83 @@ class CellIndex:
     `on_wait` is called while subprocesses check the inputs of a cell.
     """
 
-    def __init__(self, session: Session) -> None:
+    def __init__(self, session: Session, notebook_name: str = "") -> None:
         self.pending_paths: set[str] = set()
         self.used_assumptions: set[Observation] = set()
         self.date_readings: dict[Content, list[Observation]] = {}  # By record of observations.
         self.lookups: dict[Digest, Lookup] = {}
         self.on_wait: Callable[[], object] = lambda: None
         self._session = session
+        self._position_name = (EntryKind.TASK, compute_position_fingerprint(notebook_name))
         self._prefetched: dict[Digest, list[Example]] = {}
+        self._listings: list[Listing] = []
 
     def prefetch_read_sets(self, codes: Sequence[Digest]) -> set[Digest]:
         """Do the first phase for several cells in one batch. Return those that have never executed."""
         self._prefetched = dict(zip(codes, self._fetch_examples(codes), strict=True))
         return {code for code, examples in self._prefetched.items() if not examples}
 
+    def prefetch_cells(self, previous_entries: Iterable[IndexedEntry]) -> None:
+        """After `prefetch_read_sets`, do the second phase for the executions that are likely to match.
+
+        Those are each read set's first one, and the `previous_entries` of a checkpoint. The answers stand
+        until a lookup misses or `discard_prefetched_cells` is called.
+        """
+        names = [self._position_name]
+        for code, examples in self._prefetched.items():
+            names += [(EntryKind.CELL_READS, code), (EntryKind.CELL, compute_marker_fingerprint(code))]
+            for _, dependencies in examples:
+                names += [
+                    (EntryKind.CELL, compute(code, dependencies))
+                    for compute in (compute_cell_fingerprint, compute_rebase_fingerprint)
+                ]
+        names += [_get_name(item) for item in previous_entries if item.kind is EntryKind.CELL]
+        if any(self._prefetched.values()):
+            self._listings = fetch_listings(self._session, self._make_keys(list(dict.fromkeys(names))))
+
+    def discard_prefetched_cells(self) -> None:
+        self._listings = []
+        self._session.confirmer.discard_prepared_cells()
+
     def find_cell(self, code: Digest, state: State) -> SavedCell | Miss:
         """Return the oldest saved execution of `code` whose dependencies and inputs still hold."""
-        examples = self._prefetched.pop(code, [])
+        outcome = None
+        try:
+            return (outcome := self._find_cell(code, state))
+        finally:
+            if not (self._listings and isinstance(outcome, SavedCell)):
+                self.discard_prefetched_cells()
+
+    def _find_cell(self, code: Digest, state: State) -> SavedCell | Miss:
+        examples, listings = self._prefetched.pop(code, []), self._listings[::-1]
         find_changes = functools.cache(self._find_changes)
         observe = functools.partial(self._observe_present, find_changes)
-        previous_candidates = None
+        previous_candidates: list[Candidate] = []
         while True:
             read_sets = [_resolve_example(code, state, example) for example in examples]
-            reads_entries, candidates, markers = self._lookup_both_phases(code, read_sets, observe)
+            names = self._list_names(code, read_sets)
+            listing = listings.pop() if listings else {}
+            if not all(key in listing for key in self._make_keys(names)):
+                listing, listings = {}, []
+            likely_cells = [] if listing else [item.cell.entry for item in previous_candidates[-2:]]
+            with prepare_cells(self._session, likely_cells) if likely_cells else contextlib.nullcontext():
+                reads_entries, markers, positions, *entry_lists = self._lookup_entries(
+                    names, observe, listing
+                )
+            candidates = _create_candidates(code, read_sets, entry_lists)
+            # Only a hit is taken from the listings, and only if they have its entries outside the archive.
+            if listing and (
+                markers
+                or not candidates
+                or any(
+                    all(
+                        item.cell.entry not in listing[key] for key in self._make_keys([_get_name(item.cell)])
+                    )
+                    for item in candidates
+                )
+            ):
+                listings, previous_candidates = [], []
+                continue
             # Another kernel may have executed the cell since the prefetch.
             if reads_entries != [entry for entry, _ in examples]:
                 examples = self._load_examples([code], [reads_entries])[0]
@@ -187,7 +259,7 @@ class CellIndex:
             if candidates and candidates != previous_candidates:
                 previous_candidates = candidates
                 continue
-            lookup = self.lookups[code] = Lookup(state, read_sets, set(), markers)
+            lookup = self.lookups[code] = Lookup(state, read_sets, set(), markers, bool(positions))
             miss = Miss([item for _, item in examples])
             if any(self.is_marker_current(marker, state) for marker in markers):
                 return self._discard_matches(lookup, candidates, miss, find_changes)
@@ -213,7 +285,7 @@ class CellIndex:
     def list_candidates(self, code: Digest, read_sets: list[ReadSet]) -> list[Candidate]:
         """Return the executions that `read_sets` find without rebasing, in their order of precedence."""
         observe = functools.partial(self._observe_during, NO_CONTENT)
-        candidates = self._lookup_both_phases(code, read_sets, observe)[1] if read_sets else []
+        candidates = self._fetch_candidates(code, read_sets, observe)
         return [item for item in candidates if _is_exact(item, read_sets)]
 
     def publish_entries(self, entries: list[IndexedEntry]) -> list[list[Entry]]:
@@ -366,22 +438,18 @@ class CellIndex:
             states[example] = [own.get(identify_input(item)) or present.get(item, item) for item in record]
         return states
 
-    def _lookup_both_phases(
-        self, code: Digest, read_sets: list[ReadSet], observe: Observer
-    ) -> tuple[list[Entry], list[Candidate], list[Entry]]:
-        """Return the CELL_READS entries of `code`, the executions that `read_sets` find, and the markers."""
-        pairs = [(item.entry, item.fingerprint) for item in read_sets]
-        pairs += [(item.entry, item.rebase_fingerprint) for item in read_sets]
-        fingerprints = [compute_marker_fingerprint(code), *(fingerprint for _, fingerprint in pairs)]
-        reads_entries, markers, *entry_lists = self._lookup_entries(
-            [(EntryKind.CELL_READS, code), *((EntryKind.CELL, item) for item in fingerprints)], observe
-        )
-        candidates = [
-            create_candidate(code, *pair, entry)
-            for pair, entries in zip(pairs, entry_lists, strict=True)
-            for entry in entries
+    def _list_names(self, code: Digest, read_sets: list[ReadSet]) -> list[KeyName]:
+        """Return the keys of the read sets, the markers, the positions, and then those of `read_sets`."""
+        return [
+            (EntryKind.CELL_READS, code),
+            (EntryKind.CELL, compute_marker_fingerprint(code)),
+            self._position_name,
+            *((EntryKind.CELL, fingerprint) for _, fingerprint in _list_fingerprints(read_sets)),
         ]
-        return reads_entries, candidates, markers
+
+    def _fetch_candidates(self, code: Digest, read_sets: list[ReadSet], observe: Observer) -> list[Candidate]:
+        names = [(EntryKind.CELL, fingerprint) for _, fingerprint in _list_fingerprints(read_sets)]
+        return _create_candidates(code, read_sets, self._lookup_entries(names, observe))
 
     def _discard_matches(
         self, lookup: Lookup, candidates: list[Candidate], miss: Miss, find_changes: ChangeFinder
@@ -413,9 +481,7 @@ class CellIndex:
             return outcome
         # Its rival has arrived since the lookup, or else holds only for other variables.
         observe = functools.partial(self._observe_present, find_changes)
-        is_outdated = (
-            self._lookup_both_phases(outcome.record.code, lookup.read_sets, observe)[1] != candidates
-        )
+        is_outdated = self._fetch_candidates(outcome.record.code, lookup.read_sets, observe) != candidates
         return None if is_outdated else outcome
 
     def _match_candidates(
@@ -480,19 +546,46 @@ class CellIndex:
         return [[(entry, next(examples)) for entry in entries] for entries in entry_lists]
 
     def _lookup_entries(
-        self, names: list[tuple[EntryKind, Digest]], observe: Observer | None = None
+        self, names: list[KeyName], observe: Observer | None = None, listing: Listing | None = None
     ) -> list[list[Entry]]:
-        keys = [make_key(*name, namespace) for namespace in self._list_namespaces() for name in names]
-        lists, count = self._session.store.lookup(keys) if keys else [], len(names)
+        """A `listing` that is not empty answers in place of the index."""
+        keys, count = self._make_keys(names), len(names)
+        lists = (
+            [listing[key] for key in keys] if listing else self._session.store.lookup(keys) if keys else []
+        )
         if observe:
-            archive_histories(self._session.store, keys, lists)
+            # A notebook's invalidated positions stay in their list.
+            histories = [
+                [] if key[0] == EntryKind.TASK else item for key, item in zip(keys, lists, strict=True)
+            ]
+            archive_histories(self._session.store, keys, histories)
             acceptance = self._session.file_view.acceptance
             changes = acceptance.changes if acceptance else ()
             lists = expand_histories(self._session.store, keys, lists, observe, changes)
         return [[entry for entries in lists[index::count] for entry in entries] for index in range(count)]
 
+    def _make_keys(self, names: list[KeyName]) -> list[Key]:
+        return [make_key(*name, namespace) for namespace in self._list_namespaces() for name in names]
+
     def _list_namespaces(self) -> list[str]:
         return list(dict.fromkeys([self._session.namespace, SHARED_NAMESPACE]))
+
+
+def _get_name(item: IndexedEntry) -> KeyName:
+    return item.kind, item.fingerprint
+
+
+def _list_fingerprints(read_sets: list[ReadSet]) -> list[tuple[Entry, Digest]]:
+    """Return each CELL_READS entry with its CELL fingerprints, in their order of precedence."""
+    pairs = [(item.entry, item.fingerprint) for item in read_sets]
+    return pairs + [(item.entry, item.rebase_fingerprint) for item in read_sets]
+
+
+def _create_candidates(
+    code: Digest, read_sets: list[ReadSet], entry_lists: list[list[Entry]]
+) -> list[Candidate]:
+    pairs = zip(_list_fingerprints(read_sets), entry_lists, strict=True)
+    return [create_candidate(code, *pair, entry) for pair, entries in pairs for entry in entries]
 
 
 def _is_exact(candidate: Candidate, read_sets: list[ReadSet]) -> bool:

@@ -189,7 +189,8 @@ class CellRecorder:
         Its waits for tasks are used for the deferred imports that the cells `later_sources` may need.
         """
         markers = select_invalidation_markers(self._sequence.index, self._sequence.name, source)
-        inherited = find_inherited_markers(self._session, self._sequence.name, locate_cell)
+        lookup = self._sequence.index.lookups.get(source.digest)
+        inherited = find_inherited_markers(self._session, self._sequence.name, locate_cell, lookup)
         assumptions = self._session.file_view.assumptions
         assumptions.omitted_outputs.reused_paths.clear()
         assumptions.omitted_outputs.select_unwritten_reads = lambda observations: select_unwritten_reads(

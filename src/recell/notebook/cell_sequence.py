@@ -95,7 +95,7 @@ class CellSequence:
         session.on_notice = self.emit_notice
         session.file_view.files.begin_period()
         self._prefetcher: ImportPrefetcher | None = None
-        self.index = CellIndex(session)
+        self.index = CellIndex(session, name)
         self.files = CellFiles(session)
         self.restored_readings = RestoredReadings(self.emit_notice)
         self.initial_state = State()
@@ -119,6 +119,13 @@ class CellSequence:
 
     def emit_notice(self, text: str) -> None:
         self.emit(Notice(text))
+
+    def prefetch_cells(self) -> None:
+        """Call `CellIndex.prefetch_cells` with the last checkpoint as a hint."""
+        entries = []
+        with contextlib.suppress(ContentMissingError):
+            entries = self.previous_checkpoint.manifest.index_entries if self.previous_checkpoint else []
+        self.index.prefetch_cells(entries)
 
     def identify_source(
         self, source: CellSource, is_same_cell: Callable[[Step], bool] = lambda step: False

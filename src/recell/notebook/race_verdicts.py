@@ -14,11 +14,14 @@ from recell.formats.merkle import build_tree
 from recell.formats.records import encode_record, load_record
 
 
-def propose_verdict(session: Session, cell: IndexedEntry, has_won: bool) -> bool:
-    """Propose whether `cell` has won its race, and return the first proposal that any kernel made."""
+def propose_verdict(session: Session, cell: IndexedEntry, has_won: bool, is_new: bool = False) -> bool:
+    """Propose whether `cell` has won its race, and return the first proposal that any kernel made.
+
+    Unless `cell` `is_new`, it probably has a verdict, and reading that needs no write.
+    """
     store = session.store
     fingerprint = hash_parts(b"verdict", cell.fingerprint, msgspec.msgpack.encode(cell.entry))
     key = make_key(EntryKind.CELL, fingerprint, session.namespace)
     proposal = Entry(b"", build_tree(encode_record(has_won)).content)
-    entries = store.lookup([key])[0] or store.publish([(key, proposal)])[0]
+    entries = ([] if is_new else store.lookup([key])[0]) or store.publish([(key, proposal)])[0]
     return load_record(store, entries[0].result, bool)

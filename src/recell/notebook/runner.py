@@ -80,7 +80,6 @@ class NotebookRunner:
         self._poller = ProgressPoller(emit, request.has_terminal)
         check_plain_name(name)
         session.store.start_connections()
-        session.store.run(session.catalog.check_writable(name))
         self._spools, self._emit, self._restart_process = spools, emit, restart_process
         self.progress, document = RunProgress.decode(request.progress), Document(request.notebook)
         self._name, self._cells = name, document.code_cells
@@ -94,7 +93,8 @@ class NotebookRunner:
         self._last_index = len(self._sources)
         self._lost_indexes: set[int] = set()
         self._new_codes: set[bytes] = set()
-        self._pipeline = CellPipeline(session, name, document.namespace, emit, self._start_shell)
+        with session.store.run_meanwhile(session.catalog.check_writable(name)):
+            self._pipeline = CellPipeline(session, name, document.namespace, emit, self._start_shell)
         self._sequence = self._pipeline.sequence
         follow_notebook(lambda: [[source.text for source in self._sources]])
         self._sequence.required_executions = self.progress.required_executions
@@ -126,6 +126,7 @@ class NotebookRunner:
                 sequence.index.on_wait()
         if self._continuation is None:
             self._reruns.check_plan()
+            sequence.prefetch_cells()
         sequence.files.postpones_deletions = True
         try:
             while len(sequence.steps) < self._last_index and self._run_next_cell():
@@ -246,6 +247,7 @@ class NotebookRunner:
 
     def _execute_cell(self, source: CellSource, report: CellReport) -> None:
         recorder = self._recorder
+        self._sequence.index.discard_prefetched_cells()
         self._sequence.completed_work.prepare_execution(report.index)
         self._rewritten_inputs.prepare_execution()
         cell, error = self._run_source(report.index)

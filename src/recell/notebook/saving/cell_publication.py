@@ -53,12 +53,15 @@ class CellPublication:
         If `is_background`, this may raise UndecidedRaceError. The main thread then calls it again.
         """
         record, own = self._record, SavedCell(self._record, self._entry)
-        self._session.store.put_trees(self._unsaved_trees)
+        upload = self._session.confirmer.save_trees(self._unsaved_trees, self._entry)
+        with self._session.store.run_meanwhile(upload):
+            is_listed = record.volatile_reasons or self._is_published
+            variants = [] if is_listed else self._index.fetch_reads_variants(record.code)
         self._unsaved_trees.clear()
         self._session.require_contents(self._entry)
         if not record.volatile_reasons:
             self._session.file_view.start_record_preload(self._entry.observations)
-        winner = own if record.volatile_reasons else self._publish_cell(is_background)
+        winner = own if record.volatile_reasons else self._publish_cell(variants, is_background)
         # Another kernel's widgets and temporary directories are of no use in this one.
         return (
             own
@@ -67,11 +70,11 @@ class CellPublication:
             else winner
         )
 
-    def _publish_cell(self, is_background: bool) -> SavedCell:
+    def _publish_cell(self, reads_variants: list[bytes], is_background: bool) -> SavedCell:
         code, reads_entry = self._record.code, self._own.reads.entry
         if not self._is_published:
             # Publishing under an earlier read set would hide a rival that is already in use.
-            other_variants = set(self._index.fetch_reads_variants(code)) - {reads_entry.variant}
+            other_variants = set(reads_variants) - {reads_entry.variant}
             candidates = self._list_candidates(other_variants, is_background)
             if self._find_winner(candidates, is_background) and (
                 winner := self._decide_race([], is_background)
@@ -117,7 +120,9 @@ class CellPublication:
                 if (
                     variants[:1] in ([], [first.reads.entry.variant])
                     or first == lost_candidate
-                    or propose_verdict(self._session, first.cell, has_won=True)
+                    or propose_verdict(
+                        self._session, first.cell, has_won=True, is_new=first.cell == self._own.cell
+                    )
                 ):
                     return first_cell
                 lost_candidate = first

@@ -116,9 +116,11 @@ class CheckpointWriter:
         index_entries = list(dict.fromkeys(item for cell in cells for item in cell.index_entries))
         checkpoint = Checkpoint([cell.entry for cell in cells], index_entries, source_tree.content)
         tree = build_tree(encode_checkpoint(checkpoint))
-        self._session.store.put_trees(
-            [*(item for cell in cells for item in cell.unsaved_trees), source_tree, tree]
-        )
+        store, trees = self._session.store, [item for cell in cells for item in cell.unsaved_trees]
+        confirmer = self._session.confirmer
+        with store.run_meanwhile(confirmer.confirm_new_tasks(checkpoint.cells, self._session.namespace)):
+            store.run(confirmer.save_trees([*trees, source_tree, tree]))
+        store.contents.keep_trees([tree])
         if not (is_repeated and self._is_superseded(change)):
             if not self._run_cells.issubset(checkpoint.cells):
                 self._run_ids.append(os.urandom(16).hex())

@@ -12,11 +12,11 @@ from typing import NamedTuple
 import msgspec
 
 from recell.client.session import Session
-from recell.formats.digest import Digest, hash_parts
+from recell.formats.digest import Digest
 from recell.formats.entry import Entry, EntryKind, Key, make_key
 from recell.formats.errors import ContentMissingError
 from recell.formats.records import encode_record, load_record
-from recell.notebook.cell_index import compute_marker_fingerprint
+from recell.notebook.cell_index import Lookup, compute_marker_fingerprint, compute_position_fingerprint
 from recell.notebook.cell_source import CellSource
 from recell.notebook.checkpoints import StoredCheckpoint
 from recell.notebook.document import Document
@@ -58,15 +58,15 @@ def publish_position(session: Session, checkpoint: StoredCheckpoint, index: int,
 
 
 def find_inherited_markers(
-    session: Session, notebook_name: str, locate_cell: CellLocator
+    session: Session, notebook_name: str, locate_cell: CellLocator, lookup: Lookup | None
 ) -> InheritedMarkers:
-    """Return the pending markers of the invalidated cells that the executing cell replaces."""
+    """Return the pending markers of the invalidated cells that the cell of `lookup` replaces."""
     store, key, inherited = (
         session.store,
         _make_position_key(session, notebook_name),
         InheritedMarkers([], []),
     )
-    for entry in store.lookup([key])[0]:
+    for entry in store.lookup([key])[0] if lookup is None or lookup.may_inherit_markers else ():
         markers = []
         with contextlib.suppress(ContentMissingError):
             position = load_record(store, entry.result, _Position)
@@ -102,5 +102,4 @@ def _list_replacement_indexes(position: _Position, sources: Sequence[CellSource]
 
 
 def _make_position_key(session: Session, notebook_name: str) -> Key:
-    fingerprint = hash_parts(b"invalidated positions", notebook_name.encode())
-    return make_key(EntryKind.TASK, fingerprint, session.namespace)
+    return make_key(EntryKind.TASK, compute_position_fingerprint(notebook_name), session.namespace)

@@ -1,6 +1,7 @@
 """Tasks write whole Zarr chunks, and the client writes the rest."""
 
 import shutil
+import threading
 
 import dask.array as da
 import numpy as np
@@ -97,3 +98,27 @@ def test_restored_write_of_fill_values_deletes_the_chunk(project):
     target[:] = 7
     project.run()
     assert target[:].tolist() == [0, 0, 1, 1]
+
+
+def test_client_overlaps_writes_of_distinct_chunks(session, monkeypatch):
+    target = create_array("output.zarr", shape=VALUES.shape, chunks=(5, 7), dtype="f8")
+    target[:] = 1  # A task replaces no chunk.
+    barrier, assign = threading.Barrier(2, timeout=30), type(target).__setitem__
+    monkeypatch.setattr(type(target), "__setitem__", lambda *arguments: (barrier.wait(), assign(*arguments)))
+    da.store(da.from_array(VALUES, chunks=(5, 7)) * 2, target, lock=False)
+    np.testing.assert_equal(target[:], VALUES * 2)
+
+
+@pytest.mark.parametrize("failing_row", [0, 9])
+def test_failed_write_raises_after_the_others_have_ended(session, monkeypatch, failing_row):
+    target = create_array("output.zarr", shape=VALUES.shape, chunks=(1, 7), dtype="f8")
+    target[:] = 1
+
+    def assign_block(array, index, block):
+        if index[0].start == failing_row:
+            raise OSError("no space")
+
+    monkeypatch.setattr(type(target), "__setitem__", assign_block)
+    with pytest.raises(OSError, match="no space"):
+        da.store(da.from_array(VALUES, chunks=(1, 7)) * 2, target, lock=False)
+    assert not [thread for thread in threading.enumerate() if thread.name.startswith("dask-write")]

@@ -1,7 +1,7 @@
 """Decodes the steps of `dask.array.store`, and moves those that create whole Zarr chunks into tasks.
 
 Such a task is the only writer of its chunks, and they are its written files: staged, saved, and put back on a
-hit. Every other write runs in the client's thread, after all tasks have finished.
+hit. Every other write runs in the client, after all tasks have finished.
 """
 
 import functools
@@ -9,13 +9,18 @@ import inspect
 import itertools
 import os
 import sys
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Iterable
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import msgspec
 
-from recell.client.dask.graph.array_files import is_local_zarr_array, locate_array
+from recell.client.dask.graph.array_files import (
+    is_in_process_zarr_array,
+    is_local_zarr_array,
+    is_zarr_array,
+    locate_array,
+)
 from recell.client.dask.graph.costs import Kind, Profile
 from recell.client.dask.graph.expressions import CALL, OPERAND, compile_code, encode_literal
 from recell.client.dask.graph.nodes import (
@@ -53,7 +58,8 @@ def find_independent_writes(graph: Graph) -> list[Write] | None:
     target_paths: dict[int, Path | None] = {}
     writes = []
     for node in nodes:
-        target, index = _decode_write(node)
+        has_literals = all(operand.kind is Kind.LITERAL for operand in node.operands[1:])
+        target, index = _decode_write(node) if has_literals else (None, None)
         if id(target) not in target_paths:
             target_paths[id(target)] = locate_array(target)
         writes.append(Write(node, target, index, target_paths[id(target)]))
@@ -90,6 +96,19 @@ def distribute_writes(graph: Graph, writes: list[Write]) -> None:
         graph.nodes = [item for node in graph.nodes for item in (writers.get(node), node) if item]
 
 
+def find_concurrent_writes(steps: Iterable[Node]) -> set[Node]:
+    """Return the `steps` that replace whole Zarr chunks which no earlier one of the result replaces."""
+    nodes, chunks = set[Node](), set[tuple[str, str]]()
+    for node in steps:
+        if node.operation.profile.kind is Kind.LOCAL and all(map(_is_literal, node.operands[1:])):
+            target, index = _decode_write(node)
+            names = [] if is_in_process_zarr_array(target) else _list_chunk_names(target, index)
+            if names and chunks.isdisjoint(keys := [(target.path, name) for name in names]):
+                nodes.add(node)
+                chunks.update(keys)
+    return nodes
+
+
 def write_chunks(target: Any, index: tuple[slice, ...], block: Any) -> None:
     """Replace whole chunks of `target`. Their new content does not depend on what Zarr reads meanwhile."""
     with ignore_reads():
@@ -101,8 +120,16 @@ def write_chunks(target: Any, index: tuple[slice, ...], block: Any) -> None:
                     path.unlink(missing_ok=True)
 
 
+def _is_literal(node: Node) -> bool:
+    """Planning changes the `kind` of a literal that no task uses."""
+    return node.operation.profile.kind is Kind.LITERAL and not node.operands and node.container is None
+
+
 def _decode_write(node: Node) -> tuple[Any, Any]:
-    """Return the target and index of a LOCAL step that only assigns its first operand, or else Nones."""
+    """Return the target and index of a LOCAL step that only assigns its first operand, or else Nones.
+
+    The other operands must be literals.
+    """
     from dask.array.core import load_store_chunk
     from dask.array.optimization import fuse_slice
 
@@ -111,8 +138,6 @@ def _decode_write(node: Node) -> tuple[Any, Any]:
 
     values = [constant.value for constant in node.operation.constants]
     if list(filter(callable, values)) != [load_store_chunk] or node.operation.is_data:
-        return None, None
-    if any(operand.kind is not Kind.LITERAL for operand in node.operands[1:]):
         return None, None
     call = compile_code(node.operation.code)(
         [bind_arguments if callable(value) else value for value in values],
@@ -126,15 +151,15 @@ def _decode_write(node: Node) -> tuple[Any, Any]:
 
 def _creates_whole_chunks(write: Write, list_names: Callable[[str], Container[str]]) -> bool:
     """A task does not replace a chunk, because installing its file would first back the old one up."""
-    if not (keys := _list_chunk_names(write.target, write.index)):
+    if not (is_local_zarr_array(write.target) and (keys := _list_chunk_names(write.target, write.index))):
         return False
     names = list_names(str(write.path))  # A new array has few, which spares a request for each chunk.
     return not any(key.partition("/")[0] in names and os.path.lexists(f"{write.path}/{key}") for key in keys)
 
 
 def _list_chunk_names(target: Any, index: Any) -> list[str]:
-    """Return the files of `target[index]`, or none unless it consists of whole chunks of a local array."""
-    if not is_local_zarr_array(target) or type(index) is not tuple or not 0 < len(index) == target.ndim:
+    """Return the files of `target[index]`, or none unless it consists of whole chunks of a Zarr array."""
+    if not is_zarr_array(target) or type(index) is not tuple or not 0 < len(index) == target.ndim:
         return []
     try:
         chunk_shape = getattr(target, "shards", None) or target.chunks

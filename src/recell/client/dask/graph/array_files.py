@@ -41,7 +41,7 @@ def _get_array_path(array: Any) -> str:
 
 
 def is_local_zarr_array(value: Any) -> bool:
-    return _is_zarr_array(value) and bool(get_store_directory(_get_chunk_store(value)))
+    return is_zarr_array(value) and bool(get_store_directory(_get_chunk_store(value)))
 
 
 def get_store_directory(store: Any) -> str:
@@ -71,7 +71,7 @@ def locate_store(store: Any) -> Path | None:
 
 def locate_source(value: Any) -> Path | None:
     """As `locate_array`, but also for a Zarr array behind fsspec or a wrapper store."""
-    if not _is_zarr_array(array := _unwrap_array(value)):
+    if not is_zarr_array(array := _unwrap_array(value)):
         return locate_array(array)
     directory = locate_store(_get_chunk_store(array))
     return directory and _resolve_path(directory / array.path)
@@ -80,18 +80,18 @@ def locate_source(value: Any) -> Path | None:
 def locate_container(value: Any) -> Path | None:
     """Return the netCDF file or the whole local Zarr store that the array `value` reads, if any."""
     array = _unwrap_array(value)
-    return locate_store(_get_chunk_store(array)) if _is_zarr_array(array) else locate_array(array)
+    return locate_store(_get_chunk_store(array)) if is_zarr_array(array) else locate_array(array)
 
 
 def is_in_process_zarr_array(value: Any) -> bool:
     """Return whether `value` wraps a Zarr array whose store has neither a directory nor a file system."""
-    if not _is_zarr_array(array := _unwrap_array(value)):
+    if not is_zarr_array(array := _unwrap_array(value)):
         return False
     store = _get_chunk_store(array)
     return not (get_store_directory(store) or hasattr(store, "fs"))
 
 
-def _is_zarr_array(value: Any) -> bool:
+def is_zarr_array(value: Any) -> bool:
     return (get_defining_package(type(value)), type(value).__name__) == ("zarr", "Array")
 
 
@@ -120,7 +120,7 @@ def is_fast_to_decode(array: Any) -> bool:
 def get_compressed_chunk_shape(array: Any) -> tuple[int, ...]:
     """Return the shape of the units that reading `array` decompresses, or () if there are none."""
     array = _unwrap_array(array)
-    if _is_zarr_array(array):
+    if is_zarr_array(array):
         is_compressed = array.compressors if hasattr(array, "compressors") else array.compressor
         return tuple(array.chunks) if is_compressed else ()
     try:

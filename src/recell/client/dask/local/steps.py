@@ -1,9 +1,11 @@
 """Runs the LOCAL nodes of a graph in the calling thread, on the results of its tasks.
 
 These are the steps that assemble a collection, write to a file or an in-memory target, or hold an
-unserializable object. Running them in one thread gives each file and each Zarr chunk one writer.
+unserializable object. Running them in one thread gives each file and each Zarr chunk one writer. Only writes
+of distinct whole chunks overlap.
 """
 
+import functools
 from collections import Counter, deque
 from typing import Any
 
@@ -11,7 +13,9 @@ from recell.client.dask.futures import gather_futures, wait_for_failure
 from recell.client.dask.graph.costs import Kind
 from recell.client.dask.graph.expressions import compile_code
 from recell.client.dask.graph.nodes import Graph, Node
+from recell.client.dask.local.write_pool import WritePool
 from recell.client.dask.summaries.records import LOCAL_READS_TABLE_NAME
+from recell.client.dask.writes import find_concurrent_writes
 from recell.client.refs import Ref, RefList
 from recell.client.session import get_session
 from recell.fingerprint.input_binding import bind_inputs
@@ -69,17 +73,29 @@ def evaluate_nodes(graph: Graph, results: dict[Node, Ref], outputs: list[Node]) 
     values.update(known)
     graph.loaded_values.clear()
     known.clear()
-    for node in steps:
-        if node.container is not None:
-            values[node] = gather_futures(node.container)
-            continue
-        constants = [gather_futures(constant.value) for constant in node.operation.constants]
-        operands = [values[operand] for operand in node.operands]
-        values[node] = compile_code(node.operation.code)(constants, operands)
-        use_counts.subtract(node.operands)
-        for operand in node.operands:
-            if not use_counts[operand]:
-                values.pop(operand, None)
+    concurrent_writes = find_concurrent_writes(steps)
+    with WritePool() as pool:
+        for node in steps:
+            if node.container is not None:
+                values[node] = gather_futures(node.container)
+                continue
+            constants = [gather_futures(constant.value) for constant in node.operation.constants]
+            operands = [values[operand] for operand in node.operands]
+            call = functools.partial(compile_code(node.operation.code), constants, operands)
+            if node in concurrent_writes:
+                pool.start_write(call, getattr(operands[0], "nbytes", 0))
+                values[node] = None
+            else:
+                # Only a library step over other values cannot depend on a pending write or change its block.
+                if not (
+                    node.operation.profile.kind < Kind.OPAQUE and concurrent_writes.isdisjoint(node.operands)
+                ):
+                    pool.wait_for_writes()
+                values[node] = call()
+            use_counts.subtract(node.operands)
+            for operand in node.operands:
+                if not use_counts[operand]:
+                    values.pop(operand, None)
     return {node: values[node] for node in outputs}
 
 

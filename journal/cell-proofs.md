@@ -53,3 +53,10 @@ Lost disks, removed holders and restores can also lose the log, so the placement
 - A position asks every store node. The logs are permanent: at most 8 KiB for each partition.
 - A blob in a pack that has shown corruption used to be verified by its confirmation. Under a proof it is verified by the next read, scrub or `fsck`.
 - Runs under an import still confirm every task. GC follows an entry's task tree only in the shared namespace, so a proof would not protect theirs.
+
+## Independent test
+
+Real runs of a notebook with random task results, nested tasks and a random cell stayed consistent, and their checkpoints loaded whole, after each of these:
+an invalidation of a nested task from another notebook, or of a cell while a kernel was open; `delete`, two collections and a store's restart during an edit;
+continuous `gc --keep-unused 0s` with `prune`; every copy of a blob corrupted, and found by `fsck` or by a read; a truncated pack; a deleted index; an empty store;
+`cluster restore` from a backup older than an invalidation; an attached import; three racing first runs; and six kills during an edit. No defect was found.

@@ -78,3 +78,9 @@ Each cell locks, and then tests for another holder, so the later one always sees
 The later one therefore opens and closes the file once more before it unlocks. That open separates two close events, so the earlier cell sees either the lock or a close too many.
 
 It costs four `fcntl` calls for each written file, and one open for each directory. Other programs take no such lock, and a directory's locks are local to a machine, so the manual's limits for those remain.
+
+An independent test found two defects, both with two cells that have one SQLite database open. SQLite opens its file for writing even to read it.
+
+- Both cells were volatile although nobody wrote; in 0.3.0, the one that closed last was. A conflict now needs a signature other than the settled one from before
+  the cell's first open. That costs one more status call for each existing file that a cell opens for writing.
+- The extra open and close released the cell's POSIX locks on the file, if the connection outlived the cell. It now runs on an isolated thread, as does the lease test.

@@ -1,8 +1,13 @@
 """The watch of a cell's files, with its event reader delayed."""
 
+import fcntl
+
 import pytest
 
+from recell.formats.file_locks import LOCK_STRUCT
+from recell.tracing.files.timestamps import is_settled
 from recell.tracing.outputs.close_watch import CloseWatch, _start_event_reader
+from tests.support.cluster import wait_until
 
 
 @pytest.mark.parametrize("is_overwritten", [False, True])
@@ -88,3 +93,28 @@ def test_cell_is_no_conflict_for_other_names_or_after_its_close(tmp_path):
         (tmp_path / name).write_text("other")
     assert later_watch.close()[0] == set()
     assert earlier_watch.close()[0] == {str(tmp_path / "closed.txt")}
+
+
+@pytest.mark.parametrize("is_written", [False, True])
+def test_two_cells_that_open_one_file_conflict_only_if_it_changes(tmp_path, is_written):
+    """SQLite opens a database for writing in order to read it."""
+    path, watches = tmp_path / "shared.db", [create_independent_watch() for _ in range(2)]
+    path.write_text("old")
+    wait_until(lambda: is_settled(str(path), path.stat()))
+    for watch in watches:
+        watch.add_open(str(path))
+    with path.open("r+") as first, path.open("r+"):
+        first.write("new" if is_written else "")
+    assert [watch.close()[0] for watch in watches] == [{str(path)} if is_written else set()] * 2
+
+
+def test_cell_keeps_its_posix_lock_on_a_file_that_another_cell_has_open(tmp_path):
+    path, watches = tmp_path / "shared.db", [create_independent_watch() for _ in range(2)]
+    for watch in watches:
+        watch.add_open(str(path))
+    with path.open("w") as file:
+        fcntl.lockf(file, fcntl.LOCK_EX)
+        for watch in watches:
+            watch.close()
+        reply = fcntl.fcntl(file, fcntl.F_OFD_GETLK, LOCK_STRUCT.pack(fcntl.F_WRLCK, 0, 0, 0, 0))
+    assert LOCK_STRUCT.unpack(reply)[0] == fcntl.F_WRLCK

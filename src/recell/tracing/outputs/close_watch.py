@@ -33,8 +33,11 @@ from dataclasses import dataclass, field
 
 from recell.formats.digest import hash_parts
 from recell.formats.file_locks import open_preserving_locks
+from recell.formats.isolated_threads import call_isolated
 from recell.formats.system_calls import check_result, libc
+from recell.tracing.files.signatures import get_signature
 from recell.tracing.files.status import fetch_status
+from recell.tracing.files.timestamps import is_settled
 from recell.tracing.locations.paths import is_covered
 from recell.tracing.outputs.writer_locks import WriterLocks
 from recell.tracing.recording.access_log import AccessLog
@@ -84,6 +87,8 @@ class CloseWatch:
         self._file_watches: dict[str, int] = {}
         self._locks = WriterLocks()
         self._contended_paths: set[str] = set()
+        # From before the cell's first open of each path.
+        self._initial_signatures: dict[str, bytes] = {}
         self._events = _start_event_reader(os.getpid())
         self._events.watch = self
 
@@ -95,6 +100,8 @@ class CloseWatch:
                 self._files.pop(path, None)
                 return
             version = self._check_file(path)
+            if path not in self._initial_signatures:
+                self._initial_signatures[path] = _read_settled_signature(path) if version else b""
             file = self._files.setdefault(path, _File())
             file.open_count += 1
             self._locks.acquire_lock(path)
@@ -158,7 +165,7 @@ class CloseWatch:
             for watch_descriptor in (*self._directories, *self._file_watches.values()):
                 libc.inotify_rm_watch(self._events.descriptor, watch_descriptor)
         versions = {path: list(file.versions) for path, file in self._files.items() if file.versions}
-        return self._overwritten_paths, versions
+        return set(filter(self._may_have_changed, self._overwritten_paths)), versions
 
     def handle_event(self, watch_descriptor: int, mask: int, name: str) -> None:
         if mask == _IN_MODIFY:
@@ -202,6 +209,11 @@ class CloseWatch:
             file.open_count -= 1
             file.versions = set() if file.open_count else {version}
 
+    def _may_have_changed(self, path: str) -> bool:
+        """Opens for writing do not conflict if nobody wrote, as when two cells query one SQLite database."""
+        signature = self._initial_signatures.get(path)
+        return not signature or signature != _read_settled_signature(path)
+
     def _forget_file(self, path: str) -> None:
         if (file := self._files.pop(path, None)) and file.open_count:
             self._release_lock(path)
@@ -210,7 +222,7 @@ class CloseWatch:
         if path in self._contended_paths:
             self._contended_paths.remove(path)
             with contextlib.suppress(OSError):  # The open event keeps this close event from merging.
-                posix.close(posix.open(path, os.O_WRONLY | os.O_NONBLOCK | os.O_NOFOLLOW))
+                call_isolated(_cause_close_event, path)
         self._locks.release_lock(path)
 
     def _check_file(self, path: str) -> _Version:
@@ -302,8 +314,21 @@ def _start_event_reader(process_id: int) -> _EventReader:
     return _EventReader()
 
 
+def _cause_close_event(path: str) -> None:
+    """Call it through `call_isolated`. Otherwise it releases the cell's POSIX locks on `path`."""
+    posix.close(posix.open(path, os.O_WRONLY | os.O_NONBLOCK | os.O_NOFOLLOW))
+
+
+def _read_settled_signature(path: str) -> bytes:
+    """Return the signature of `path`, or b"" if it is absent or a write might leave that as it is."""
+    with contextlib.suppress(OSError):
+        if is_settled(path, status := fetch_status(path, follow_symlinks=False)):
+            return get_signature(status)
+    return b""
+
+
 def _is_file_open(path: str) -> bool:
-    return isinstance(_request_lease(path), BlockingIOError)
+    return isinstance(call_isolated(_request_lease, path), BlockingIOError)
 
 
 def _request_lease(path: str) -> OSError | None:

@@ -123,7 +123,8 @@ def test_work_reads_the_authors_time_of_an_included_input_or_fails(author, partn
     assert partner.run().texts == expected
     definition = (
         "import glob, os, recell\n"
-        "select_newest = lambda: max(glob.glob('deliveries/*'), key=os.path.getmtime)"
+        # The cases share a cluster, and must not share the task.
+        f"select_newest = lambda _={has_other_file}: max(glob.glob('deliveries/*'), key=os.path.getmtime)"
     )
     result = partner.run([definition, f"print({call})"], exit_code=int(has_other_file))
     if has_other_file:

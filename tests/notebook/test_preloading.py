@@ -1,5 +1,6 @@
 """Cell processes that are forks of a preload server: a cell cannot tell, and no server is outdated."""
 
+import copy
 import fcntl
 import functools
 import json
@@ -15,7 +16,9 @@ from concurrent.futures import ProcessPoolExecutor
 import psutil
 import pytest
 
+from recell.notebook.preloading.entropy import ImportEntropy
 from recell.notebook.preloading.server import MAX_SERVER_COUNT
+from recell.tracing.library_state.entropy import install_entropy_hooks
 from tests.support.cluster import wait_until
 from tests.support.notebooks import Project, build_notebook
 from tests.support.preloading import find_cell_processes, list_ready_servers, stop_servers, wait_for_servers
@@ -148,14 +151,41 @@ def test_fork_has_the_process_state_of_a_new_interpreter(session):
 
 
 def test_forks_draw_different_random_numbers(session):
-    session.run(["import numpy as np, random"])
-    samples = []
+    imports, samples = "import dask.array as da, numpy as np, random, scipy.stats", []
+    draws = "np.random.rand(), random.random(), scipy.stats.norm.rvs(), da.random.random(1).compute()[0]"
+    session.run([imports])
     for index in range(2):
-        source = f"print(np.random.rand(), random.random())\n{index};"
-        origin, result = session.run(["import numpy as np, random", source])
+        origin, result = session.run([imports, f"print({draws})\n{index};"])
         assert origin == "libraries"
         samples += result.texts[1].split()
-    assert len(set(samples)) == 4
+    assert len(set(samples)) == 8
+
+
+@pytest.mark.parametrize(
+    ("expression", "is_renewable"),
+    [
+        ("np.random.default_rng()", True),
+        ("np.random.RandomState()", True),
+        ("random.Random()", True),
+        ("np.random.default_rng(), generator.random()", False),
+        ("random.random()", False),
+        ("os.urandom(16)", False),
+        ("secrets.randbits(128)", False),
+        ("uuid.uuid4()", False),
+    ],
+)
+def test_entropy_of_an_import_is_renewed_or_prevents_forks(expression, is_renewable):
+    entropy, scope = ImportEntropy(), {"__name__": "library"}
+    install_entropy_hooks()
+    exec("import numpy as np, numpy.random, os, random, secrets, uuid", scope)
+    with entropy.record_draws():
+        exec(f"seeded = np.random.default_rng(1)\ngenerator = {expression.replace(', ', '; ')}", scope)
+    assert bool(entropy.unknown_draws) != is_renewable
+    if is_renewable:
+        inherited = copy.deepcopy(scope["generator"])
+        entropy.renew_generators()
+        assert scope["generator"].random() != inherited.random()
+        assert scope["seeded"].random() == scope["np"].random.default_rng(1).random()
 
 
 def test_changed_configuration_file_or_shadowing_module_replaces_the_server(session):

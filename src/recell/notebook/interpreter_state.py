@@ -152,10 +152,18 @@ class InterpreterState:
         self._emit: EventSink = emit
         self.background_work.record_engine_threads()
 
-    def preload_modules(self, names: Iterable[str], context: contextlib.AbstractContextManager[None]) -> None:
-        """Perform deferred imports inside `context`, as `synchronize_process` would for restored cells."""
+    def preload_modules(
+        self, names: Iterable[str], *contexts: contextlib.AbstractContextManager[None]
+    ) -> None:
+        """Perform deferred imports inside `contexts`, as `synchronize_process` would for restored cells."""
         listener = RepeatedImports(self.libraries.objects)
-        with self.shell.mute_outputs(), self.libraries.use_listener(listener), context:
+        with (
+            self.shell.mute_outputs(),
+            self.libraries.use_listener(listener),
+            contextlib.ExitStack() as stack,
+        ):
+            for context in contexts:
+                stack.enter_context(context)
             for name in names:
                 self.imports.preload_module(name)
 

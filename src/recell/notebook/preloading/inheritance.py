@@ -42,13 +42,11 @@ def copy_variables() -> dict[bytes, bytes]:
 
 
 def reset_module_state() -> None:
-    """Renew what modules derive from the process, entropy or the clock at import. `random` does so itself."""
+    """Renew what modules derive from the process, entropy or the clock at import."""
     renew_process_token()
     preparation_time.open_statistics()
     module: Any = logging
     module._startTime = time.time_ns() if isinstance(module._startTime, int) else time.time()
-    if generators := sys.modules.get("numpy.random.mtrand"):
-        generators._rand.seed()
 
 
 def _reopen_stream(stream: Any, descriptor: int) -> None:

@@ -16,6 +16,7 @@ from recell.formats.module_names import get_package
 from recell.libraries.packages import AUDITED_PACKAGES, DEFERRED_PACKAGES, is_audited
 from recell.notebook.cell_sequence import Step, enter_notebook_directory
 from recell.notebook.cell_source import CellSource
+from recell.notebook.preloading.entropy import ImportEntropy
 from recell.notebook.preloading.inheritance import copy_variables, replace_variables
 from recell.notebook.process.settings import ProcessSettings, is_process_setting
 from recell.notebook.records import ReadKind
@@ -43,6 +44,8 @@ def list_preloadable_modules(steps: Iterable[Step]) -> tuple[str, ...]:
             package = get_package(item.module)
             if item.is_replayed or item.environment or package in local_names or not is_audited(package):
                 return tuple(names)
+            if item.module.startswith(("distributed", "dask.distributed")):
+                continue  # Its import draws the id that tells the futures of two processes apart.
             if package in DEFERRED_PACKAGES and (item.module in leading_names or not has_changes):
                 names[item.module] = None
         if has_changes:
@@ -61,23 +64,26 @@ class PreloadedLibraries:
         initial_path, directory = list(sys.path), os.path.dirname(path)
         enter_notebook_directory(directory)
         search_path, variables = list(sys.path), copy_variables()
+        self._entropy = ImportEntropy()
         spools = [Spool.create(), Spool.create()]
         self._shell = HeadlessShell.create(lambda message_type, content: None, spools)
         inputs.add_path(getattr(self._shell.profile_dir, "location", None))
         interpreter = prepare_interpreter(self._shell, directory, ProcessSettings(directory), False)
         with self._shell.capture_streams():
-            interpreter.preload_modules(module_names, inputs.record_accesses())
+            interpreter.preload_modules(module_names, inputs.record_accesses(), self._entropy.record_draws())
         interpreter.libraries.watch.add_packages(AUDITED_PACKAGES)  # The first use of a library would.
         for spool in spools:
             spool.file.close()
-        self.has_changed_path, self._initial_path = sys.path != search_path, initial_path
+        self.can_fork = sys.path == search_path and not self._entropy.unknown_draws
+        self._initial_path = initial_path
         self._changed_variables = {
             name: (variables.get(name), value) for name, value in copy_variables().items() - variables.items()
         }
 
-    def reset_search_path(self) -> None:
-        """The run connects before it enters the notebook's directory."""
-        sys.path[:] = self._initial_path
+    def prepare_fork(self) -> None:
+        """Is called in a new cell process."""
+        sys.path[:] = self._initial_path  # The run connects before it enters the notebook's directory.
+        self._entropy.renew_generators()
 
     def attach_shell(
         self, on_message: Callable[[str, dict[str, Any]], None], spools: Sequence[Spool]

@@ -91,7 +91,7 @@ class PreloadServer:
             self._libraries = PreloadedLibraries(self._notebook_path, self._module_names, self._inputs)
         preparation_time.close_statistics()
         self._can_fork = not (
-            (self._libraries and self._libraries.has_changed_path)
+            (self._libraries and not self._libraries.can_fork)
             or self._inputs.has_temporary_directory
             or len(os.listdir("/proc/self/fd")) > _DESCRIPTOR_COUNT  # Forks would share an open file.
             or threading.active_count() > 1
@@ -150,7 +150,7 @@ class PreloadServer:
         inheritance.replace_variables(self._variables | variables)
         inheritance.reset_module_state()
         if self._libraries:
-            self._libraries.reset_search_path()
+            self._libraries.prepare_fork()
         os.write(reply, marshal.dumps(os.getpid()))
         os.close(reply)
         return ForkedProcess(pipes, self._libraries)

@@ -7,6 +7,7 @@ entropy that libraries read to name things, to import or to unpickle does not co
 import functools
 import posix
 import sys
+from collections.abc import Callable
 from typing import Any
 
 from recell.fingerprint.context import is_decoding
@@ -19,6 +20,8 @@ _FORWARDING_MODULES = (__name__, patch_function.__module__, "random", "secrets",
 # Its calls are those that the user put in a Dask graph.
 _GRAPH_EVALUATOR_MODULE = "recell.client.dask.graph.expressions"
 
+# Each receives the entropy of every SeedSequence that has no seed.
+numpy_seed_listeners: list[Callable[[int], None]] = []
 _reads: set[object] = set()
 
 
@@ -65,6 +68,8 @@ def _create_numpy_entropy(bit_count: int) -> int:
     """`RandomState(seed)` reads entropy too, but releases it before it returns."""
     call_site = _locate_caller()
     _record_read(data := posix.urandom(bit_count // 8))
+    for listener in numpy_seed_listeners:
+        listener(int.from_bytes(data))
 
     class Entropy(int):
         def __reduce__(self) -> tuple[Any, ...]:

@@ -72,3 +72,13 @@ that the call was faster than saving. That was not built, for the reason in the 
 - **Pricing slices without their fetch.** With keeping at 6 passes instead of 32, the omitted 4 mattered: 20 copies of a broadcast climatology, 2.1 GB, looked cheaper than its one block.
 - **Demoting any inner step of a saved variable.** If that step stands for an earlier variable that is too cheap to save by itself, an edit of the later variable would repeat it.
   I found that by reading.
+
+## Independent test
+
+Two-stage rechunks of 72 MB and dataframe shuffles ran on 3 workers of a shared machine, most with an unseeded user function upstream. Every answer was right, and that
+function never ran again, after: killing two workers or all, restarting them in turn, pausing one, killing a store node with a worker, `gc` during and after the run,
+and a 30 MB worker cache. Two users at once, and an input replaced during the run, also ended with consistent answers.
+
+A rechunk of 1.6 GB on four workers of 700 MiB left 10 MB in the store. When three of them were stopped during the run, it left 1.0 GB for GC: a consumer cannot
+tell a stopped holder from an unreachable one, so recomputed values pass through the store. With 400 MiB the run fails with the memory error, since one task holds 200 MB of
+Dask's intermediate blocks and their concatenation. 0.3.0 plans the same tasks.

@@ -28,7 +28,7 @@ share can be constant. On a shared mount the limit is the metadata server ([shar
 | How does a worker get the record? | It fetches it by its digest. | An upload by the client after a miss. It could not be verified, and is the work per file that this removes. |
 | What does a later question about these files cost on a shared mount? | The proof is remembered without its paths. They are loaded once a sixteenth of the files has been asked for, minus what the run wrote meanwhile. | Loading them at once, which an edit of a threshold never needs. |
 
-Local files are checked after the request, as before, so two local records that overlap are both checked. On a shared mount, a second record with the
+Local stamps are not remembered, so two local records that overlap are both checked. On a shared mount, a second record with the
 same directories is compared with the remembered stamps in the client. So is any record once the run has written a file, since MooseFS's delay depends on the names.
 
 ## Measurements
@@ -61,6 +61,8 @@ CPU time. Each repeated the search for edits in the installed packages that its 
 | The record is checked by digest | The reading cell's check, 20,000 files; one or two runs | 130, 160 ms | 63 ms |
 | A package is examined once, until a cell executes or a period begins | CPU time of the small records, three alternating runs | 187-190 ms | 69-75 ms |
 | The search for guarded files looks for the written paths in the encoded record | Decodings of the large record per edit, by reading the code; not timed | 2 | 0 |
+| The check starts with the prefetch of the likely cells, and any execution or file change of the run discards it | The wait for that record at its cell's lookup, three alternating runs | 82, 126, 74 ms | 3, 23, 1 ms |
+| Only the source lines of a package's RECORD are matched | CPU time for six packages, median of five | 20.5 ms | 15.9 ms |
 | The recorded digests are loaded only once hashing would cost as much | Not timed | | |
 
 ## Tried and dropped
@@ -82,7 +84,7 @@ of local files that needs no worker: 2.9 and 3.2 s with both paused, on a heavil
 ## What is left
 
 - Before the first cell executes, the client still fetches the record and copies it into the log that protects inputs from being rewritten: 13 ms for 20,000 files.
-- Checks start when a cell is looked up, not at the start of the run. A local check must follow the effects of the cells above it.
+- An early check is repeated if a cell above it executes or restores a file. A kernel starts none.
 - Restoring a lazily opened dataset still asks about each of its files in the client.
 
 ## The first run's calls per file

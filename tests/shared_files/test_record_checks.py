@@ -208,3 +208,16 @@ def test_run_executes_a_cell_after_one_of_its_many_files_changes(cluster, tmp_pa
     assert list_record_processes(cluster)
     project.write_file("data/a_long_name_of_an_input_5999", "2")
     assert project.run().texts == ["6001\n"]
+
+
+def test_restored_write_to_one_of_many_inputs_follows_the_early_check(cluster, tmp_path):
+    project, name = Project(tmp_path), "data/a_long_name_of_an_input_{}"
+    for index in range(6000):
+        project.write_file(name.format(index), "1")
+    reader = f"print(sum(int(open({name!r}.format(index)).read()) for index in range(6000)))"
+    writer = f"with open({name.format(0)!r}, 'w') as file: file.write('5')"
+    project.run([writer])
+    project.write_file(name.format(0), "1")
+    assert project.run([reader]).texts == ["6000\n"]
+    result = project.run([writer, reader])
+    assert (result.executed, result.texts[1]) == ([2], "6004\n")

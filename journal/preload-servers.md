@@ -1,0 +1,82 @@
+# Forking the cell process from a preload server
+
+## The problem
+
+An edit of the heatwave example (4,000 files) took 4.3 s against 3.3 s for its last cells as a plain script. In its timeline, library imports were 1.69 s,
+start-up 0.29 s and the shell 0.20 s. None of that depends on the edit. All figures here are from a shared 32-core machine at loads of 30 to 190.
+
+**The roofline.** The plain script took 3.71 s, of which 2.36 s were imports. The remaining 1.35 s, or 36%, is the cells' own code, mostly drawing a figure.
+The target of half the script therefore leaves 0.5 s on that machine for everything else: an interpreter for the controller, the fork, a connection,
+the check of inputs, the tasks, capturing and saving. Preloading is necessary for it, and is not sufficient.
+
+## What a fork must inherit
+
+| Option | Result |
+| --- | --- |
+| One daemon for the account, which applies the command's attributes in each fork | Rejected by reasoning. A process cannot join another session, so `/dev/tty`, `getpass`, Ctrl-Z and signals to the group would need emulation, also for a cell's subprocesses. Groups, a control group or a raised hard limit cannot be applied without privileges. |
+| **One server for each session and set of attributes, named by their digest** | Chosen. The fork calls `setpgid`, so job control is the kernel's. A batch job cannot find a login's server. |
+
+The price is that each terminal has a first run, and a command that leads its session never gets a server. Variables must be equal, apart from a few of recell's own, because native code reads them
+unobserved. A sweep over a variable would start a server for each value, so each new server announces itself, and one exits after six announcements without a use.
+The address is an abstract socket, which needs no cleanup, and binding it is the lock against two starts. Both ends check the peer's account.
+
+The controller sends its request before it imports anything, and reads the answer afterwards. That hides the server's check of 1,833 paths (22 ms) and two forks (13 ms each with 3,000 modules).
+A run inside a cell or task gets no server, because the outer tracer would miss a process that is no descendant.
+
+## Which libraries
+
+| Option | Result |
+| --- | --- |
+| Import common libraries, and hide them from `sys.modules` until a cell imports them | Rejected by reasoning. Their patches, warning filters and registrations stay visible, an executed import would record no inputs, and a native module cannot be imported again when that matters. |
+| The leading import statements of the source | Rejected by reasoning. The records are more exact, and the rerun cases, whose cells start with a counter, would never have used it. It remains for a cell that also changes settings. |
+| **The deferred imports of the first restored cells** | Chosen. The engine already performs those at any time before their first use, so the server is one more such time. |
+
+The server creates the shell and all hooks first. pandas asks for the shell at import, and a library that binds a function at import must get the patched one.
+Whether those cells are restored is known only after the fork. If not, the run restarts before any cell has executed, through the mechanism for going back.
+Other audited packages, such as seaborn, are imported in the run: nobody has examined what they keep from the process, and sympy, from memory, draws the base of its dummy indexes.
+
+## Measurements
+
+`python -m benchmarks.edit_overhead --files 4000 --edits 3 --stores 2 --workers 2`, with all processes on three shared cores, alternately, and every answer checked. Median (range) in seconds.
+
+| Mode | Edit | Share of the plain script's 3.71 (3.70-3.90) | Unchanged |
+| --- | --- | --- | --- |
+| No server | 4.35 (3.95-4.88) | 1.17 | 0.63 (0.61-0.69) |
+| Engine and IPython | 4.20 (3.94-4.68) | 1.13 | Not measured |
+| Libraries too | 2.72 (2.70-3.17) | 0.73 | 0.50 (0.50-0.58) |
+
+The gain of the engine alone is within the noise. Half of the script is missed, and so is 0.25 s for an unchanged run. The forked edit's timeline, 2.93 s in all:
+
+| Stage | s |
+| --- | --- |
+| The cells' code | 0.93 |
+| Waiting for 100 tasks on those cores | 0.39 |
+| Waiting for the controller's request; the controller's interpreter and both exits | 0.13; 0.21 |
+| Capturing; saving and the commit | 0.33; 0.24 |
+| Lookups with the check of inputs; connecting | 0.33; 0.09 |
+| Loading variables | 0.18 |
+| Library imports; the shell | 0.03; 0.02 |
+
+| Smaller change | Its own measurement |
+| --- | --- |
+| The server takes the first snapshot of library state | Main thread's CPU time of three edits: 1.61-1.64 s before, 1.50-1.73 s after. Not above the noise. A profile had 0.2 of 5.3 s there. |
+| xarray's `is_dask_collection` does not import Dask for an object without `__dask_graph__` | 1.57-1.69 s after, also within the noise. Dask is no longer imported, and the imports in a forked edit fell from 0.27 to 0.03 s, in different runs. It helps without a server too. |
+| The server imports the task client | 14 ms of CPU time |
+
+Not built: forking the controller too, which would save its imports of click and msgspec and add a second layer of signal forwarding; a standby supervisor; connecting before the arguments are parsed.
+
+## What went wrong
+
+- **Unseeded Dask samples were equal in all runs.** I seeded numpy's global generator again, and missed the one that `dask.array` has. An independent test found it. The server now records the entropy that imports draw,
+  and each fork seeds every such generator again. With all the packages imported there are four. Any other draw, or a sample at import, prevents preloading, except in a table of modules that only draw names.
+  That rule found `distributed`'s `Future._uid`, so it is not preloaded. A sample from a numpy generator that its import then discards cannot be told from `RandomState(seed)`, which draws entropy too. Native code's own draws are not seen.
+- The first two versions never forked, and every test passed, because a refusal falls back to a new interpreter. The stopwatch kept `/proc/self/schedstat` open, and glibc's `posix_spawn` leaves
+  signals 32 and 33 ignored. The tests now assert where each process came from.
+- `FileIO.__init__` does not reset the cached `seekable`, so a fork with a pipe failed. It gets a new `FileIO` below the old text stream.
+- The signature of a container's root file system has a random token of the process, which forks would have shared. A test compares the engine's module constants between two interpreters.
+- The promise check finds the client to pause among the controller's children, and would have paused only the controller again.
+
+## Jupyter
+
+Not built. Jupyter starts each kernel as the leader of a new session and signals that group, so a kernel needs a server across sessions and a launcher that forwards signals. Its shell exists only once
+ipykernel has opened its sockets, so libraries could not be imported under it beforehand. The engine's imports alone are paid when the notebook opens, before any edit.

@@ -53,6 +53,8 @@ class Program(msgspec.Struct, array_like=True):
     by the indices of its operands. `occurrence` only keeps equal calls of an opaque function apart
     within a graph, and `repetition` those of a random function in successive graphs.
     `watch` applies to the last step.
+
+    The encoding is part of each task's fingerprint. A new field would hide the results of 0.3.0's bundles.
     """
 
     operations: list[tuple[bytes, tuple[int, ...]]]
@@ -63,6 +65,11 @@ class Program(msgspec.Struct, array_like=True):
     occurrence: int = 0
     repetition: int = 0
     watch: Watch | None = None
+
+
+class TransientProgram(Program):
+    """A Program whose outputs at `transient_positions` stay on the worker. Any Program decodes as one."""
+
     transient_positions: list[int] = []
 
 
@@ -128,7 +135,7 @@ class ProgramRunner:
 
 register_dask_reducers()  # A worker packs the arrays that a task returns, so the client need not.
 install_name_hook()  # The tasks of `open_mfdataset(parallel=True)` name layers.
-_decode_program = msgspec.msgpack.Decoder(Program).decode
+_decode_program = msgspec.msgpack.Decoder(TransientProgram).decode
 
 
 def _run_program(program: Program, functions: Sequence[Any], inputs: Sequence[Any]) -> list[Any]:

@@ -33,6 +33,9 @@ class BlockDigest:
 
     digest: Digest
 
+    # The serialized name is part of each consumer's fingerprint, and saved results refer to it.
+    __module__ = "recell.client.dask.program"
+
 
 def keep_blocks(blocks: Sequence[Any], use_counts: Sequence[int]) -> list[BlockDigest]:
     """Keep each of `blocks` until tasks have loaded it `use_counts` times."""

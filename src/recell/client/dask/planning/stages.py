@@ -14,7 +14,7 @@ from recell.client.dask.local.mutation import Watch
 from recell.client.dask.planning.constants import CapturedConstant
 from recell.client.dask.planning.read_windows import find_read_windows
 from recell.client.dask.planning.tiles import pack_partial_results
-from recell.client.dask.program import Program, ResultMode
+from recell.client.dask.program import Program, ResultMode, TransientProgram
 from recell.client.dask.sample_counts import sample_counts
 from recell.formats.digest import Digest, hash_parts
 
@@ -214,8 +214,9 @@ class StageBuilder:
         steps = [[positions[node.operation], *map(get_index, node.operands)] for node in nodes]
         windows = {indices[read]: window for read, window in find_read_windows(nodes, outputs).items()}
         program = Program(list(encodings), steps, list(map(get_index, outputs)), mode, windows)
-        if mode is ResultMode.PARTS:
-            program.transient_positions = _list_transient_positions(outputs)
+        if mode is ResultMode.PARTS and (transient_positions := _list_transient_positions(outputs)):
+            program = TransientProgram(*msgspec.structs.astuple(program))
+            program.transient_positions = transient_positions
         if self._forbids_mutation and outputs[0].kind is Kind.OPAQUE:
             program.watch = _create_watch(program, nodes, constants, functions)
         return program, functions, tuple(table.inputs)

@@ -102,3 +102,10 @@ Real installations with uv, on a notebook of 39 cells: 13 operations, each in tw
 The second cell of each pair executed with the first. A client with another tzdata was refused by the shared worker, with both versions in the error.
 `accept-environment` accepted numpy, also for nested tasks, and refused tzdata for the task that differed. `--missing-inputs=assume` kept netCDF and Zarr results.
 A search of the sources of Dask, distributed and donfig found PyYAML only in configuration, command-line programs, cluster dumps and tests.
+
+## The bytecode directory
+
+Under conda, the lock file of a notebook that imported one small library also listed matplotlib, threadpoolctl and typing-extensions. Python had written the bytecode
+of a one-file module to a temporary file in `site-packages/__pycache__`, which the `open` hook took for the data of a package `__pycache__`. Each distribution
+that has a one-file module and no `top_level.txt` provided that package, because pip and conda list bytecode in `RECORD`. uv does not, so the other environments passed.
+`get_packages` now leaves the name out. My first two tests passed without the change: a reference run had compiled the module, and then no library imported it.

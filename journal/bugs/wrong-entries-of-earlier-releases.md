@@ -49,3 +49,6 @@ The guess above that the encoding of functions had changed was wrong: only the v
 The rule is applied at each lookup, so the work executes once its inputs arrive. With real bundles of 0.3.0 and no inputs, three notebooks (a lazy `read_csv` dataframe,
 two chained maps, a lazy netCDF dataset) gave 0.3.0's outputs unedited and after two edits, with and without `--from-cell`. In the first run, 3 of 5, 4 of 6 and 4 of 6 cells executed,
 against 2 under 0.3.0. Under an import with assumed inputs, each miss costs one more lookup; I did not time it.
+
+The old fingerprint of a Dask task also covers its encoded `Program`. Transient values added a field to that, and the lazy dataframe failed again, although its plan was unchanged.
+Only a program with transient outputs has the field now. `BlockDigest` keeps its serialized name for the same reason.

@@ -127,6 +127,21 @@ def read_table(): return (pathlib.Path(__file__).parent / 'tables/values.txt').r
         assert project.check().counts["task"] == 4
 
 
+def test_bytecode_directory_is_no_package(tmp_path, site_directory, cluster, monkeypatch):
+    monkeypatch.delenv("PYTHONDONTWRITEBYTECODE")
+    (site_directory / "__pycache__").mkdir()
+    install_library(site_directory, "model", "1.0", "import weights")
+    install_library(site_directory, "weights", "1.0")
+    project = Project(tmp_path)
+    for version, executed in [(1, [1]), (2, [])]:
+        install_library(site_directory, "unused", version)
+        # pip and conda list the bytecode that they compile.
+        record_path = site_directory / f"unused-{version}.dist-info/RECORD"
+        record_path.write_text("__pycache__/unused.cpython-311.pyc,,\nunused.py,,\n")
+        assert project.run(["import model; print(model.__name__)"]).executed == executed
+    assert list(site_directory.glob("__pycache__/weights.*.pyc"))
+
+
 def test_requirement_of_native_code_counts(tmp_path, site_directory, cluster):
     command = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", site_directory / "core.so"]
     subprocess.run(command, input="int get_value() { return 1; }", text=True, check=True)

@@ -153,7 +153,8 @@ def get_packages(distribution_name: str) -> set[str]:
     packages = _read_metadata(distribution, "top_level.txt").split() or re.findall(
         r"\n(\w+)[/.]", "\n" + _read_metadata(distribution, "RECORD")
     )
-    return {*packages, *distribution.packages} or {distribution_name.replace("-", "_")}
+    # All one-file modules of a directory share their bytecode directory.
+    return {*packages, *distribution.packages} - {"__pycache__"} or {distribution_name.replace("-", "_")}
 
 
 @functools.cache

@@ -75,6 +75,8 @@ def test_proof_survives_a_collection_a_restart_and_locks(create_cluster):
     cluster = create_cluster()
     cell, _ = create_proven_cell(cluster)
     with open_session(cluster) as session:
+        collect_garbage(session)  # It begins an epoch above the author's stamps.
+    with open_session(cluster) as session:
         collect_garbage(session)
         lock = (make_key(EntryKind.TASK, os.urandom(32)), Entry(b"", INLINE_TAG))
         session.store.publish([lock])

@@ -45,9 +45,8 @@ def test_cell_is_not_restored_after_a_forced_cell_above_it_replaced_its_task(clu
     project = Project(tmp_path)
     cells = [
         f"import os, recell\n@recell.task\ndef draw(seed={os.urandom(8)!r}): return os.urandom(8)",
-        "print(draw.submit().result())",
+        "%%recell force\nprint(draw.submit().result())",
         "print(draw.submit().result(), end='\\n')",
     ]
-    first_texts = project.run(cells).texts
-    texts = project.run([cells[0], f"%%recell force\n{cells[1]}", cells[2]]).texts
+    first_texts, texts = (project.run(cells).texts for _ in range(2))
     assert texts[1] == texts[2] != first_texts[2]

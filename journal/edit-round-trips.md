@@ -3,7 +3,7 @@
 ## Problem
 
 Each restored cell looked itself up twice, fetched its observations, walked its blobs, read its task list, looked its tasks up and loaded its record, in sequence.
-Each executed cell took about ten more requests. On one machine that hides behind imports; a client 30 ms away paid 4 s for it in the heatwave edit.
+Each executed cell took about ten more requests. On one machine that hides behind imports; a client 30 ms away paid 4 s more for the heatwave edit.
 
 `unshare -rn python -m benchmarks.round_trips` puts a delaying proxy between the client and the store nodes, since this kernel has no netem. Its count is the time that a delay of 200 ms adds, divided by 200 ms.
 It includes 4 round trips to connect (TCP, TLS, the hello, the routes) and one to close the session. The machine was shared, at loads of 30 to 100, which moves a count by several round trips.
@@ -11,9 +11,12 @@ It includes 4 round trips to connect (TCP, TLS, the hello, the routes) and one t
 | Edit | Before | After |
 | --- | --- | --- |
 | `recell run`, 6 cells, 2 executed | 55 | 27 |
-| `recell run`, heatwave example, 15 cells, 7 executed | 158 | 66 |
+| `recell run`, heatwave example, 15 cells, 7 executed | 158 | 70 |
 | A new kernel, 6 cells | 53 | 37 |
 | A live kernel, 2 executed cells | 19 | 17 |
+
+"Before" is one edit at each delay, and "After" the faster of two. At 30 ms the heatwave edit took 11.0 s against 7.0 s without a delay before, and 6.9-7.8 s against 4.4-6.7 s afterwards.
+The versions were not timed alternately, so only the counts are comparable.
 
 **The target of 12 for one map is missed.** Restoring is now a constant number of round trips; executing and saving a cell is not.
 

@@ -1,5 +1,7 @@
 """A periodic timer fails no file operation of native code, and its handler can still end a wait."""
 
+import textwrap
+
 import pytest
 
 PROBES = """
@@ -36,3 +38,17 @@ def test_native_probes_find_their_file(process, directory, timer, name):
 @pytest.mark.parametrize("wait", ["os.read(reader, 1)", "lock.acquire()"])
 def test_handler_ends_a_blocking_call(process, wait):
     assert process.execute(WATCHDOG.format(wait=wait)).result == "interrupted"
+
+
+def test_handler_ends_a_blocking_call_in_a_fork(process):
+    """Tasks and preloaded runs execute in forks, where `main_thread().native_id` is the parent's."""
+    watchdog = textwrap.indent(WATCHDOG.format(wait="os.read(reader, 1)"), "    ")
+    source = f"""
+import faulthandler
+if (child_id := os.fork()) == 0:
+    faulthandler.dump_traceback_later(30, exit=True)
+{watchdog}
+    os._exit(0 if result == "interrupted" else 2)
+result = os.waitpid(child_id, 0)[1]
+"""
+    assert process.execute(source).result == 0

@@ -6,6 +6,7 @@ import logging
 import os
 import posix
 import sys
+import threading
 import time
 from typing import Any
 
@@ -45,6 +46,7 @@ def reset_module_state() -> None:
     """Renew what modules derive from the process, entropy or the clock at import."""
     renew_process_token()
     preparation_time.open_statistics()
+    vars(threading.main_thread())["_native_id"] = threading.get_native_id()
     module: Any = logging
     module._startTime = time.time_ns() if isinstance(module._startTime, int) else time.time()
 

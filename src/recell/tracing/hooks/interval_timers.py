@@ -6,6 +6,7 @@ or lock, which the Python handler may be meant to end. So a thread interrupts th
 """
 
 import contextlib
+import os
 import signal
 import threading
 import time
@@ -61,7 +62,8 @@ class RestartingTimers:
         while signal.getitimer(which)[1] and thread.ident:
             time.sleep(_CHECK_INTERVAL)
             with contextlib.suppress(OSError):
-                call = read_untraced(f"/proc/self/task/{thread.native_id}/syscall")
+                # The main thread has the id of the process. In a fork, its `native_id` is the parent's.
+                call = read_untraced(f"/proc/self/task/{os.getpid()}/syscall")
                 if call == previous_call and _is_restarted_wait(call):
                     signal.pthread_kill(thread.ident, signal.SIGRTMAX)
                 previous_call = call

@@ -1,5 +1,6 @@
 """Cell processes that are forks of a preload server: a cell cannot tell, and no server is outdated."""
 
+import contextlib
 import copy
 import fcntl
 import functools
@@ -116,7 +117,8 @@ for name, module in sorted(sys.modules.items()):
     assert {line.split()[1] for line in first ^ second} == {b"_process_token"}
 
 
-DESCRIPTION = """import os, resource, signal, sys, warnings
+DESCRIPTION = """import os, resource, signal, sys, threading, warnings
+print(threading.main_thread().native_id == os.getpid())
 print(sys.argv, sys.path, sorted(os.environ), os.getcwd(), os.getpgrp(), sys.flags.hash_randomization)
 print(sorted(name for name in sys.modules if not name.startswith('recell')), warnings.filters)
 print([(item.name, item.seekable(), item.line_buffering) for item in (sys.__stdout__, sys.__stderr__)])
@@ -298,6 +300,31 @@ finally:
     session.project.write_notebook([source])
     outcome = session.call(interact_with_run, session.project, *descriptors)
     assert outcome == ("engine\nfirst second\ncleaned up\n", 1)
+
+
+def suspend_run_and_exit_parent(project):
+    """Return the output of a stopped job whose shell has exited without signalling it."""
+    shell = f"""import os, signal, subprocess, sys
+command = [sys.executable, '-P', '-m', 'recell', 'run', {str(project.notebook_path)!r}]
+process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, process_group=0)
+print(process.stdout.readline().decode(), process.stdout.readline().decode())
+os.killpg(process.pid, signal.SIGSTOP)
+os.waitpid(process.pid, os.WUNTRACED)"""
+    return project.run_python("-c", shell).stdout.split()
+
+
+def test_stopped_run_ends_with_its_shell(session):
+    session.run([])
+    session.project.write_notebook(
+        [f"{ORIGIN}\nimport time\nprint(os.getpid(), flush=True)\ntime.sleep(600)"]
+    )
+    origin, process_id = session.call(suspend_run_and_exit_parent, session.project)
+    try:
+        assert origin == "engine"
+        wait_until(lambda: not psutil.pid_exists(int(process_id)))
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(os.getpgid(int(process_id)), signal.SIGKILL)
 
 
 def test_death_of_a_fork_is_reported(session):

@@ -162,6 +162,9 @@ class PreloadServer:
 
 
 def _monitor_process(process_id: int, connection: socket.socket, received: list[int]) -> NoReturn:
+    # With a parent in this session, the command's process group would not be orphaned when its shell exits,
+    # and a stopped run would get no SIGHUP.
+    os.setsid()
     for descriptor in received:
         os.close(descriptor)
     _, status, usage = os.wait4(process_id, 0)

@@ -74,6 +74,7 @@ Not built: forking the controller too, which would save its imports of click and
   signals 32 and 33 ignored. The tests now assert where each process came from.
 - `FileIO.__init__` does not reset the cached `seekable`, so a fork with a pipe failed. It gets a new `FileIO` below the old text stream.
 - The signature of a container's root file system has a random token of the process, which forks would have shared. A test compares the engine's module constants between two interpreters.
+- pandas imports numexpr where it is installed, and its native threads prevented preloading. The server now stops that pool, and each fork starts it again.
 - The promise check finds the client to pause among the controller's children, and would have paused only the controller again.
 
 ## Jupyter

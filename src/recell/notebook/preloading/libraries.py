@@ -72,6 +72,9 @@ class PreloadedLibraries:
         with self._shell.capture_streams():
             interpreter.preload_modules(module_names, inputs.record_accesses(), self._entropy.record_draws())
         interpreter.libraries.watch.add_packages(AUDITED_PACKAGES)  # The first use of a library would.
+        # pandas imports numexpr, whose pool a fork would lose. A size of 1 stops its threads.
+        numexpr = sys.modules.get("numexpr")
+        self._numexpr_thread_count = numexpr.set_num_threads(1) if numexpr else 0
         for spool in spools:
             spool.file.close()
         self.can_fork = sys.path == search_path and not self._entropy.unknown_draws
@@ -84,6 +87,8 @@ class PreloadedLibraries:
         """Is called in a new cell process."""
         sys.path[:] = self._initial_path  # The run connects before it enters the notebook's directory.
         self._entropy.renew_generators()
+        if self._numexpr_thread_count:
+            sys.modules["numexpr"].set_num_threads(self._numexpr_thread_count)
 
     def attach_shell(
         self, on_message: Callable[[str, dict[str, Any]], None], spools: Sequence[Spool]

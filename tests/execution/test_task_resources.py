@@ -103,6 +103,32 @@ def test_resources_are_no_part_of_an_identity(cluster, tmp_path):
         assert (result.texts[2], result.counts) == ("1\n", {})
 
 
+def test_resources_of_a_method_or_an_argument_are_no_part_of_an_identity(cluster, tmp_path):
+    project = Project(tmp_path)
+    definitions = """
+import recell
+child = recell.task(lambda index: COUNT('child') and index, OPTIONS)
+apply = recell.task(lambda item: COUNT('apply') and type(item).__name__)
+
+class Model:
+    @recell.task(OPTIONS)
+    def fit(self, index):
+        return COUNT('fit') and index
+"""
+    calls = """
+items = [child, lambda: child.submit(1), Model(), [child, recell.put(2)]]
+print(apply.map(items).result(), apply.submit(item=child).result(), Model().fit.submit(3).result())"""
+    first = project.run([definitions.replace("OPTIONS", ""), calls])
+    assert first.counts == {"apply": 5, "fit": 1}
+    for options in ("memory='100M'", "memory='200M'"):
+        result = project.run([definitions.replace("OPTIONS", options), calls])
+        assert (result.texts, result.counts) == (first.texts, {})
+    assert (
+        project.run([definitions.replace("OPTIONS", "memory='200M', version='2'"), calls]).counts
+        == first.counts
+    )
+
+
 def test_nested_task_has_its_newest_resources(harness):
     harness.start_worker("--slots", "3")
     source = """
@@ -110,11 +136,13 @@ def test_nested_task_has_its_newest_resources(harness):
             return subprocess.getoutput("echo $OMP_NUM_THREADS")
 
         parent = recell.task(lambda index: child.submit(index).result())
+        apply = recell.task(lambda task, index: task.submit(index).result())
         for cpu_count in (2, 3):
             child = recell.task(read_thread_count, cpus=cpu_count)
             print(parent.submit(cpu_count).result())
+            print(apply.submit(child, -cpu_count).result())
     """
-    assert harness.run_script(source) == "2\n3"
+    assert harness.run_script(source) == "2\n2\n3\n3"
 
 
 def test_embedded_cluster_has_named_resources_and_refuses_a_larger_task_at_once(tmp_path):

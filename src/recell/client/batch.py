@@ -9,7 +9,7 @@ from typing import cast
 import msgspec
 from blake3 import blake3
 
-from recell.client.capture import CapturedArgument, Unhashed, resolve_argument
+from recell.client.capture import CapturedArgument, resolve_argument, resolve_identity
 from recell.client.refs import RefList
 from recell.client.results import ResultColumn
 from recell.client.samples import SampleRanks
@@ -124,7 +124,7 @@ class Batch(ResultColumn):
                 group = msgspec.structs.replace(group, environment=versions | group.environment)
             if self.force_id:
                 group = msgspec.structs.replace(group, force_id=self.force_id)
-            self._prefix = _hash_prefix(self.definition.identity, keywords)
+            self._prefix = _hash_prefix(self.definition.identity, self.keywords)
             self._group = group
         return self._group
 
@@ -152,7 +152,7 @@ class Batch(ResultColumn):
         return fingerprints
 
     def compute_legacy_fingerprints(self, indices: Sequence[int]) -> list[Digest]:
-        return self._hash_calls(_hash_prefix(self.definition.legacy_identity, self.get_keywords()), indices)
+        return self._hash_calls(_hash_prefix(self.definition.legacy_identity, self.keywords), indices)
 
     def _hash_calls(self, prefix: Digest, indices: Sequence[int]) -> list[Digest]:
         columns = [_resolve_column(column, indices, is_for_identity=True) for column in self.arguments]
@@ -163,8 +163,9 @@ class Batch(ResultColumn):
         return fingerprints
 
 
-def _hash_prefix(identity: Digest, keywords: dict[str, Argument]) -> Digest:
-    return hash_parts(identity, msgspec.msgpack.encode(keywords))
+def _hash_prefix(identity: Digest, keywords: dict[str, CapturedArgument]) -> Digest:
+    identities = {name: resolve_identity(argument) for name, argument in keywords.items()}
+    return hash_parts(identity, msgspec.msgpack.encode(identities))
 
 
 def are_contents(arguments: Iterable[CapturedArgument]) -> bool:
@@ -185,8 +186,5 @@ def _resolve_column(
     items = list(map(column.__getitem__, indices))
     if are_contents(items):
         return cast(list[Argument], items)
-    skipped_type = Unhashed if is_for_identity else None
-    return [
-        item if type(item) is bytes else b"" if type(item) is skipped_type else resolve_argument(item)
-        for item in items
-    ]
+    resolve = resolve_identity if is_for_identity else resolve_argument
+    return [item if type(item) is bytes else resolve(item) for item in items]

@@ -41,6 +41,12 @@ class Unserializable(Unhashed, frozen=True):
     """An argument `value` that cannot leave this process."""
 
 
+class Scheduled(Unhashed, frozen=True):
+    """An argument that reaches tasks with resources. A fingerprint covers `identity`, which omits those."""
+
+    identity: "Content | PendingComposite"
+
+
 class PendingComposite(msgspec.Struct, frozen=True):
     template: Content
     inputs: RefList
@@ -113,11 +119,16 @@ class Capture:
     def _capture_block(self, values: Sequence[Any]) -> list[CapturedArgument]:
         inner_values = [value.value if type(value) is Unhashed else value for value in values]
         templates = [_extract_refs(value) for value in inner_values if type(value) is not Ref]
-        contents = self.capture_payloads(serialize_many(template for template, _ in templates))
-        serialized = (
-            PendingComposite(content, RefList(segments=segments)) if segments is not None else content
+        identities: dict[int, Content | Payload] = {}
+        contents = self.capture_payloads(serialize_many((item for item, _ in templates), identities))
+        captured: list[CapturedArgument] = [
+            _attach_inputs(content, segments)
             for content, (_, segments) in zip(contents, templates, strict=True)
-        )
+        ]
+        for index, item in identities.items():
+            identity = item if isinstance(item, bytes) else build_tree(item).content
+            captured[index] = Scheduled(captured[index], _attach_inputs(identity, templates[index][1]))
+        serialized = iter(captured)
         arguments = [value if type(value) is Ref else next(serialized) for value in inner_values]
         pairs = zip(values, arguments, strict=True)
         return [Unhashed(argument) if type(value) is Unhashed else argument for value, argument in pairs]
@@ -147,6 +158,17 @@ def resolve_argument(argument: CapturedArgument) -> Argument:
     if isinstance(argument, Unhashed):
         return resolve_argument(argument.value)
     return Composite(argument.template, argument.inputs.get_contents())
+
+
+def resolve_identity(argument: CapturedArgument) -> Argument:
+    """Return what a fingerprint covers of `argument`, all of whose Refs are saved."""
+    if type(argument) is Unhashed:
+        return b""
+    return resolve_argument(argument.identity if isinstance(argument, Scheduled) else argument)
+
+
+def _attach_inputs(template: Content, segments: list[Segment] | None) -> Content | PendingComposite:
+    return template if segments is None else PendingComposite(template, RefList(segments=segments))
 
 
 def _extract_refs(value: object) -> tuple[object, list[Segment] | None]:

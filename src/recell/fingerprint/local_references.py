@@ -21,7 +21,12 @@ def hash_definition(value: object, encoder: Encoder, namespace: dict[str, Any] |
     context = encoder.context
     if id(value) not in context.digests:
         sibling = encoder.create_sibling(
-            EncodingContext(namespace, is_digest_only=True, probes=context.probes)
+            EncodingContext(
+                namespace,
+                is_digest_only=True,
+                omits_scheduling=context.omits_scheduling,
+                probes=context.probes,
+            )
         )
         sibling.encode(value)
         context.digests[id(value)] = (sibling.compute_digest(), sibling.findings, value)

@@ -58,11 +58,16 @@ def serialize(value: object) -> Payload:
 
     Frames after the first alias the value's arrays: store or copy them before the value can change.
     """
-    return _Batch().serialize(value)
+    return _Batch().encode(value).build_payload()
 
 
-def serialize_many(values: Iterable[object]) -> list[Content | Payload]:
-    """Serialize each of `values`, giving the content of a payload that is inline."""
+def serialize_many(
+    values: Iterable[object], identities: dict[int, Content | Payload] | None = None
+) -> list[Content | Payload]:
+    """Serialize each of `values`, giving the content of a payload that is inline.
+
+    `identities` receives, by index, the serialization without task resources of each value that has any.
+    """
     values = list(values)
     if CONTAINER_TYPES.issuperset(map(type, values)) and find_plain_containers(values) is not None:
         contents = [_INLINE_TEMPLATE % opcodes for opcodes in encode_plain_values(values)]
@@ -72,7 +77,7 @@ def serialize_many(values: Iterable[object]) -> list[Content | Payload]:
             else _build_frame_payload(item[1:])
             for item in contents
         ]
-    batch = None
+    batch = identity_batch = None
     results: list[Content | Payload] = []
     for value in values:
         encode_atom = ATOM_ENCODERS.get(type(value))
@@ -82,10 +87,11 @@ def serialize_many(values: Iterable[object]) -> list[Content | Payload]:
             results.append(_INLINE_TEMPLATE % opcodes if is_inline else _build_atom_payload(opcodes))
             continue
         batch = batch or _Batch()
-        payload = batch.serialize(value)
-        frames = payload.frames
-        is_inline = len(frames) == 1 and len(frames[0]) <= MAX_INLINE_SIZE and not payload.links
-        results.append(INLINE_TAG + frames[0] if is_inline else payload)
+        encoder = batch.encode(value)
+        if identities is not None and encoder.findings.has_scheduling_attributes:
+            identity_batch = identity_batch or _Batch(omits_scheduling=True)
+            identities[len(results)] = _build_content(identity_batch.encode(value))
+        results.append(_build_content(encoder))
     return results
 
 
@@ -109,6 +115,13 @@ def deserialize_inline(contents: Iterable[Content]) -> list[Any]:
     return [deserialize([item[1:]]) if _STACK_GLOBAL in item else loads(item[1:]) for item in contents]
 
 
+def _build_content(encoder: Encoder) -> Content | Payload:
+    payload = encoder.build_payload()
+    frames = payload.frames
+    is_inline = len(frames) == 1 and len(frames[0]) <= MAX_INLINE_SIZE and not payload.links
+    return INLINE_TAG + frames[0] if is_inline else payload
+
+
 def _build_atom_payload(opcodes: bytes) -> Payload:
     """Return what an Encoder gives for the atom with `opcodes`."""
     suffix = pickle.MEMOIZE if len(opcodes) > MAX_REPEATED_SIZE else b""
@@ -122,12 +135,12 @@ def _build_frame_payload(frame: bytes) -> Payload:
 class _Batch:
     """Serializes values between which no user code runs, encoding and verifying each class once."""
 
-    def __init__(self) -> None:
-        self._context = EncodingContext()
+    def __init__(self, omits_scheduling: bool = False) -> None:
+        self._context = EncodingContext(omits_scheduling=omits_scheduling)
         self._class_encoders: dict[type, Encoder | None] = {}
 
-    def serialize(self, value: object) -> Payload:
-        return encode_verified(value, self._context, self._encode_value).build_payload()
+    def encode(self, value: object) -> Encoder:
+        return encode_verified(value, self._context, self._encode_value)
 
     def _encode_value(self, value: object, context: EncodingContext) -> Encoder:
         cls = type(value)
@@ -136,9 +149,11 @@ class _Batch:
         return encode_value(value, context)
 
     def _continue_from_class(self, cls: type) -> Encoder:
-        encoders = _constant_class_encoders if cls in _constant_class_encoders else self._class_encoders
+        omits_scheduling = self._context.omits_scheduling
+        is_constant = cls in _constant_class_encoders and not omits_scheduling
+        encoders = _constant_class_encoders if is_constant else self._class_encoders
         if (encoder := encoders.get(cls)) is None:
-            encoder = create_encoder(EncodingContext())
+            encoder = create_encoder(EncodingContext(omits_scheduling=omits_scheduling))
             encoder.encode_statement(cls)
             encoders[cls] = encoder
         return encoder.clone()

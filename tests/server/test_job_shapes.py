@@ -87,6 +87,18 @@ print(client.submit(describe_job, resources={"license": 1, "GPU": 1}).result())"
     assert (tmp_path / "logs/1.log").read_text().endswith("epilogue\n")
 
 
+def test_job_starts_with_a_shared_gpu_an_unset_directory_and_an_alias_of_python(job_project):
+    setup = f"""{IMPORTS}
+cluster = SLURMCluster(
+    cores=2, processes=2, memory="600MiB", n_workers=2, local_directory="$UNSET_DIRECTORY",
+    job_extra_directives=["--gres=gpu:1"], worker_extra_args=["--resources GPU=1"],
+    python="{os.path.dirname(sys.executable)}/python{sys.version_info.major}.{sys.version_info.minor}",
+)
+client = Client(cluster)"""
+    task = "client.submit(subprocess.getoutput, 'echo $CUDA_VISIBLE_DEVICES', resources={'GPU': 1})"
+    assert job_project.run([setup, f"print({task}.result())"]).texts[1] == "0\n"
+
+
 def test_new_cluster_after_close_runs_its_tasks_on_its_own_queue(job_project):
     source = """
 cluster = SLURMCluster(cores=1, memory="1GiB", queue="{queue}", n_workers=1)

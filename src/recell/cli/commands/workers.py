@@ -155,7 +155,7 @@ def _create_shape(name: str, cluster_file: str, options: dict[str, Any]) -> JobS
     if directory := options["scratch_directory"]:
         # The job's shell expands variables, and nothing else.
         expression = re.sub(r'[\\"`]|\$(?!\w|\{\w+\})', r"\\\g<0>", os.path.expanduser(directory))
-        setup_commands += (f'export TMPDIR="{expression}"', 'mkdir -p "$TMPDIR"')
+        setup_commands += (f'export TMPDIR="{expression}"', 'mkdir -p "${TMPDIR:=/tmp}"')
     settings = WorkerSettings(
         cluster_file=cluster_file,
         slot_count=options["slots"],

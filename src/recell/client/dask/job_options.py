@@ -1,8 +1,10 @@
 """Translates the options of dask-jobqueue into arguments of `recell workers`, or refuses them by name."""
 
 import math
+import os
 import re
 import shlex
+import shutil
 import sys
 from collections.abc import Sequence
 from typing import Any
@@ -100,7 +102,7 @@ class JobOptions:
         names = {name for name, value in self._options.items() if value is not None}
         if unsupported := sorted(names - _SUPPORTED_OPTIONS - _INAPPLICABLE_OPTIONS):
             raise self._create_error(", ".join(unsupported))
-        if (python := self._get_option("python")) not in (None, sys.executable):
+        if (python := self._get_option("python")) and not _is_own_interpreter(python):
             raise self._create_error(f"python={python!r}", "Jobs run the kernel's own Python")
         if "bash" not in (shebang := self._get_option("shebang") or "bash"):
             raise self._create_error(f"shebang={shebang!r}", "The job script needs bash")
@@ -150,6 +152,15 @@ class JobOptions:
         return ValueError(
             f"{self._scheduler_name.upper()}Cluster under recell does not support {subject}. {advice}"
         )
+
+
+def _is_own_interpreter(command: str) -> bool:
+    """The interpreters of two virtual environments are links to one file, so the directory counts too."""
+    path = shutil.which(command)
+    return path is not None and all(
+        os.path.samefile(*pair)
+        for pair in ((path, sys.executable), map(os.path.dirname, (path, sys.executable)))
+    )
 
 
 def _parse_walltime(walltime: object, scheduler_name: str) -> int:

@@ -101,7 +101,8 @@ class JobShape(msgspec.Struct, frozen=True):
         return scheduler.render_script(resources, [*commands, *settings.teardown_commands])
 
     def _collect_named_resources(self) -> dict[str, float]:
-        """A directive may request the GPUs."""
+        """A directive may request the GPUs. A worker with more than its job has would not start."""
         match = _GPU_DIRECTIVE.search("\n".join(self.resources.directives))
         gpu_count = self.resources.gpu_count or (int(match[1] or 1) if match else 0)
-        return ({GPU: float(gpu_count)} if gpu_count else {}) | self.settings.named_resources
+        named = self.settings.named_resources
+        return named | ({GPU: float(min(named.get(GPU, gpu_count), gpu_count))} if gpu_count else {})

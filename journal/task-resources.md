@@ -71,7 +71,7 @@ Only the variable was tested, with SLURM's mock GPUs.
 
 A parent's snapshot contains the `Task` objects that it names, with their attributes. The payload must keep the resources and the identity must not, so the function is encoded
 a second time without them, only if it reaches such a task. A `Task` without resources has no such attribute, so existing fingerprints are unchanged. An argument is identified by
-its stored bytes, so a `Task` that is passed as one still counts whole.
+its stored bytes, so one that reaches such a task is serialized a second time too, and the fingerprint takes that content. A stored `Task` still counts whole.
 
 ## Saying that no worker can run a task
 
@@ -89,6 +89,23 @@ Draining the old jobs then only frees their allocation.
 
 I expected `dask.annotate` to need only the layers of the live graph. A layer of an earlier cell is a placeholder without annotations until it is read, which a test with a restored
 cell showed. They are collected as layers are translated.
+
+## Independent test
+
+| Finding | Fix |
+| --- | --- |
+| An edit of `memory` executed the calls again that received the task, or a function that names it. | The second serialization above. |
+| So did an edit of a task that is a method, because the token of its class was a digest of the resources too. | The token's encoder inherits the omission. |
+| `LocalCluster(resources=...)` followed by `resources=` failed, although it works in Dask and ran in 0.3.0. | See below. |
+| `--resources GPU=1` with two processes and `--gres=gpu:1` declared two GPUs, so no worker could start. | The job's request is the maximum. |
+| `local_directory` with an unset variable ended every job, and `python` refused `python3` of the kernel's own environment. | `/tmp`, and a comparison of files. |
+
+A `LocalCluster` cannot give resources to a worker that others share. Dropping the demand would run all tasks at once, which is what the option is there to prevent.
+So every worker has an amount of 1 of any name with the prefix `LocalCluster:`, and a task reserves its fraction of the declared cluster. No message changed.
+The declaration is a Dask option outside the section `recell`, which every computation reads.
+
+Nothing failed in a detached run through expiring jobs (tests/server/test_detached_workflow.py, 46 s on a shared machine), in `cancel` and a second `--submit` of a notebook with a
+`SLURMCluster`, in three levels of nested tasks that each reserved most of one worker, or in memory kills by the worker below a blocked parent. A kill by the kernel remains untried.
 
 ## Cost
 

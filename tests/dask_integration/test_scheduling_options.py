@@ -77,3 +77,33 @@ def test_uploaded_module_is_importable_and_an_input(project):
         assert project.run(cells).texts[3] == f"{day_count + 1}\n"
     edited = project.run([*cells[:3], "print(client.submit(count_days, 2).result())"])
     assert (edited.executed, edited.texts[3]) == ([4], "202\n")
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "client = Client(LocalCluster(n_workers=1, resources={'GPU': 1, 'disk': 2}))",
+        "client = Client(processes=False, resources={'GPU': 1, 'disk': 2})",
+        "with dask.config.set({'distributed.worker.resources': {'GPU': 1, 'disk': 2}}):\n"
+        "    cluster = LocalCluster(n_workers=1)\nclient = Client(cluster.scheduler_address)",
+    ],
+    ids=["cluster", "client", "configuration"],
+)
+def test_resources_of_a_local_cluster_limit_its_tasks(wide_project, source):
+    cells = [
+        f"import dask, time\nfrom distributed import Client, LocalCluster\n{source}",
+        "def measure_interval(index):\n    start_time = time.time()\n    time.sleep(0.3)\n"
+        "    return start_time, time.time()",
+    ]
+    wide_project.run([*cells, "client.get_executor(resources={'disk': 1}).submit(abs, -1).result()"])
+    computation = """
+futures = client.map(measure_interval, range(2), resources={'GPU': 1})
+with dask.annotate(resources={'GPU': 1, 'disk': 1}):
+    futures.append(client.compute(dask.delayed(measure_interval)(2)))
+times = [item for interval in sorted(client.gather(futures)) for item in interval]
+print(times == sorted(times))"""
+    result = wide_project.run(
+        [*cells, computation, "client.submit(abs, 1, resources={'disk': 3})"], exit_code=1
+    )
+    assert (result.executed, result.texts[2]) == ([3, 4], "True\n")
+    assert "a worker of the LocalCluster has 2" in result.process.stderr

@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 
 from recell.execution.protocol import Amounts, WorkerInfo
-from recell.formats.resources import Resources
+from recell.formats.resources import LOCAL_CLUSTER_PREFIX, Resources
 
 # Keys of Amounts. No named resource has such a name.
 SLOTS = "#slots"
@@ -35,7 +35,8 @@ def compute_demand(resources: Resources | None, info: WorkerInfo) -> Amounts | N
 
 def count_fitting(demand: Amounts, free: Amounts) -> int:
     """Return how many tasks with `demand` fit into `free` together."""
-    return max(int(min(free.get(name, 0) / size + _TOLERANCE for name, size in demand.items() if size)), 0)
+    counts = (_get_amount(free, name) / size for name, size in demand.items() if size)
+    return max(int(min(counts) + _TOLERANCE), 0)
 
 
 def count_concurrent_tasks(resources: Resources | None, info: WorkerInfo, remaining_time: float) -> int:
@@ -50,5 +51,9 @@ def subtract_demands(amounts: Amounts, demands: Iterable[Amounts]) -> Amounts:
     remainder = dict(amounts)
     for demand in demands:
         for name, size in demand.items():
-            remainder[name] = remainder.get(name, 0) - size
+            remainder[name] = _get_amount(remainder, name) - size
     return remainder
+
+
+def _get_amount(amounts: Amounts, name: str) -> float:
+    return amounts.get(name, float(name.startswith(LOCAL_CLUSTER_PREFIX)))

@@ -7,6 +7,8 @@ from collections.abc import Mapping
 from typing import NamedTuple
 
 GPU = "GPU"
+# Every worker has an amount of 1 of each resource whose name starts with this.
+LOCAL_CLUSTER_PREFIX = "LocalCluster:"
 DURATION_FACTORS = {"s": 1, "m": 60, "h": 3600, "d": 86_400}
 # Prefixes are binary, as in batch systems.
 SIZE_FACTORS = {

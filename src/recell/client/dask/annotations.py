@@ -10,6 +10,7 @@ from dask.base import annotate, get_annotations
 
 from recell.client.dask.graph.nodes import Node, collect_unsaved_nodes
 from recell.client.dask.layers.writer import get_key_name
+from recell.client.dask.local_resources import translate_resources
 from recell.client.session import get_session
 from recell.formats.resources import Resources, merge_resources, parse_resources
 
@@ -79,4 +80,6 @@ def _parse_annotations(annotations: Mapping[str, Any], key: object) -> Schedulin
     }
     if not isinstance(retries := values.pop("retries", 0) or 0, int):
         raise ValueError(f"retries must be an integer or a function of the key, not {retries!r}")
+    if "resources" in values:
+        values["resources"] = translate_resources(values["resources"])
     return SchedulingOptions(retries, parse_resources(**values) if values else None)

@@ -18,6 +18,7 @@ from recell.client.dask.attached_cluster import SCHEDULER_ADDRESS, AttachedClust
 from recell.client.dask.evaluation import submit_keys
 from recell.client.dask.futures import Future, gather_futures, parse_timeout, replace_futures
 from recell.client.dask.local.semantics import has_client, set_has_client
+from recell.client.dask.local_resources import translate_resources
 from recell.client.dask.scheduler import dask_get
 from recell.client.dask.waiting import find_futures
 from recell.client.executor import Executor
@@ -117,7 +118,8 @@ class AttachedClient(ClusterHandle):
 
     def get_executor(self, pure: bool = True, retries: int | None = None, **hints: Any) -> Executor:
         report_ignored_options(hints)
-        return Executor(cache=pure, retries=retries or 0, resources=hints.get("resources"))
+        resources = translate_resources(hints.get("resources"))
+        return Executor(cache=pure, retries=retries or 0, resources=resources)
 
     def sync(self, func: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
         """Call `func`, and wait for its result if it is a coroutine function."""

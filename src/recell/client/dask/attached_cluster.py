@@ -3,6 +3,7 @@
 import importlib
 from typing import Any, Self
 
+from recell.client.dask.local_resources import LocalResources
 from recell.client.session import get_session
 from recell.execution.protocol import GET_QUEUE_STATUS
 from recell.tracing.scope import mark_volatile
@@ -34,6 +35,7 @@ class ClusterHandle:
 
 class AttachedCluster(ClusterHandle):
     scheduler_address = SCHEDULER_ADDRESS
+    local_resources: LocalResources | None = None
 
     @property
     def workers(self) -> dict[str, dict[str, Any]]:

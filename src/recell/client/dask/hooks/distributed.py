@@ -13,6 +13,7 @@ from typing import Any
 from recell.client.dask.attached_client import AttachedClient, open_client
 from recell.client.dask.attached_cluster import SCHEDULER_ADDRESS, AttachedCluster
 from recell.client.dask.local.semantics import has_client
+from recell.client.dask.local_resources import parse_local_resources, set_local_resources
 from recell.client.dask.waiting import AsCompleted, find_futures, wait_for_futures
 from recell.client.session import get_session
 from recell.tracing.hooks.callers import is_user_call
@@ -102,6 +103,10 @@ def _create_client(address: Any = None, *arguments: Any, **options: Any) -> Atta
     is_local = address is None or address == SCHEDULER_ADDRESS or isinstance(address, AttachedCluster)
     if is_local and not options.get("asynchronous"):
         get_session().notify("Client() is attached to the recell cluster; its worker options are ignored")
+        if address is None:
+            set_local_resources(parse_local_resources(options))
+        elif isinstance(address, AttachedCluster):
+            set_local_resources(address.local_resources)
         return open_client()
     get_session().notify(
         "this Client uses another Dask scheduler, so cells that use it run every time. "
@@ -114,7 +119,11 @@ def _create_cluster(*arguments: Any, **options: Any) -> AttachedCluster | None:
     if options.get("asynchronous"):
         return None
     get_session().notify("LocalCluster() is attached to the recell cluster and starts no process")
-    return AttachedCluster()
+    cluster = AttachedCluster()
+    if resources := parse_local_resources(options):
+        cluster.local_resources = resources
+        set_local_resources(resources)  # A Client may get only the address of the cluster.
+    return cluster
 
 
 def _create_batch_cluster(scheduler_name: str, /, *arguments: Any, **options: Any) -> AttachedCluster | None:

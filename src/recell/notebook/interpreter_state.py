@@ -290,7 +290,11 @@ class InterpreterState:
     def _import_by_name(self, original: Function, /, *arguments: Any, **keywords: Any) -> Any:
         module, tracker = original(*arguments, **keywords), self.shell.namespace.listener
         if type(tracker) is AccessTracker and is_recording() and is_user_call(_FORWARDING_MODULES):
-            self._use_libraries(tracker, [getattr(module, "__name__", "sys")])
+            name = getattr(module, "__name__", "sys")
+            self._use_libraries(tracker, [name])
+            if is_core(get_package(name)):  # The cell may patch it, or read an earlier cell's patch.
+                tracker.imports.add(name)
+                self.prepare_use(self.variables.state, [], {name})
         return module
 
     def _prepare_module_lookups(self, tracker: AccessTracker, code: CodeType) -> None:

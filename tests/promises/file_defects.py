@@ -96,3 +96,7 @@ def invalidate_only_cells() -> None:
         "recell.notebook.saving.forced_execution",
         lambda module: vars(module).update(publish_invalidation_marker=lambda *arguments: None),
     )
+    call_after_import(
+        "recell.notebook.saving.edited_cells",
+        lambda module: vars(module).update(publish_position=lambda *arguments: None),
+    )

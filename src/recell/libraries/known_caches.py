@@ -30,6 +30,7 @@ KNOWN_CACHES = dict.fromkeys(_EXEMPT_PACKAGES, ".") | {
     "_ctypes": "_pointer_type_cache",
     "_osx_support": "_cache_default_sysroot",
     "_plotly_utils": "_file_permissions _not_importable",
+    "_pydatetime": "_normalize_century",
     "_pydecimal": "_current_context_var",
     "_sqlite3": "adapters+ converters+",
     "_strptime": "_TimeRE_cache _regex_cache",
@@ -39,6 +40,7 @@ KNOWN_CACHES = dict.fromkeys(_EXEMPT_PACKAGES, ".") | {
         AccessLogger._FORMAT_CACHE AccessLogger._cached_tz AccessLogger._cached_tz_expires StreamReader.*
         _CLOSE_FUTURES _DNSResolverManager._instance _cached_current_datetime _cached_formatted_datetime
         """,
+    "ast": "_Unparser _line_pattern",
     "astropy": """
         .extern AiryDisk2D._j1 AiryDisk2D._rz BaseCoordinateFrame._frame_class_cache BaseCoordinateFrame.cache
         BaseCoordinateFrame.info BaseRepresentation.* BitFlagNameMeta._cache
@@ -62,6 +64,7 @@ KNOWN_CACHES = dict.fromkeys(_EXEMPT_PACKAGES, ".") | {
     "cf_xarray": "OPTIONS",
     "cftime": "_TimeRE_cache _regex_cache",
     "click": "Command._help_option _getchar _local",
+    "collections": "heapq",
     "copyreg": "_extension_cache",
     "ctypes": "CDLL.* LibraryLoader.* _c_functype_cache _pointer_type_cache",
     "dask": """
@@ -96,7 +99,7 @@ KNOWN_CACHES = dict.fromkeys(_EXEMPT_PACKAGES, ".") | {
     "geopandas": ".io.file",
     "geoviews": "weighted_regrid._files weighted_regrid._weights",
     "getpass": "getpass",
-    "gettext": "_translations",
+    "gettext": "_token_pattern _translations",
     "h5py": "File._in_memory_file_counter",
     "hashlib": "__builtin_constructor_cache",
     "holoviews": """
@@ -115,6 +118,7 @@ KNOWN_CACHES = dict.fromkeys(_EXEMPT_PACKAGES, ".") | {
     "ipaddress": "_BaseV4._netmask_cache _BaseV6._netmask_cache _address_fmt_re",
     "jinja2": "BaseLoader.* Environment.* LRUCache.* Template.* _lexer_cache",
     "joblib": ".externals BACKENDS+ JOBLIB_MMAPS _backend _executor_args",
+    "locale": "_percent_re",
     "logging": "Logger.manager Logger.root _handlerList _handlers root",
     "lxml": "_cache",
     "mailbox": "Maildir._count",
@@ -192,7 +196,7 @@ KNOWN_CACHES = dict.fromkeys(_EXEMPT_PACKAGES, ".") | {
     "plotly": """
         RenderersConfig._to_activate TemplatesConfig._templates TemplatesConfig._validator _KALEIDO_AVAILABLE
         """,
-    "posixpath": "_varprog _varprogb",
+    "posixpath": "_varprog _varprogb _varsub _varsubb",
     "pyarrow": """
         _dataset_pq _logical_type_map _numpy_logical_type_map _orc_fileformat _orc_imported
         _pandas_logical_type_map
@@ -267,7 +271,7 @@ KNOWN_CACHES = dict.fromkeys(_EXEMPT_PACKAGES, ".") | {
         _typeprog _url_tempfiles ftpcache
         """,
     "urllib3": "PoolManager.* _HTTP2ProbeCache.* _HTTP2_PROBE_CACHE wait_for_socket",
-    "uuid": "_last_timestamp _node",
+    "uuid": "_last_counter_v7 _last_timestamp _last_timestamp_v6 _last_timestamp_v7 _node",
     "warnings": "_filters_version _onceregistry filters onceregistry",
     "xarray": """
         .backends.file_manager FILE_CACHE OPTIONS _PickleWorkaround._initialized

@@ -59,7 +59,7 @@ The gain of the engine alone is within the noise. Half of the script is missed, 
 
 | Smaller change | Its own measurement |
 | --- | --- |
-| The server takes the first snapshot of library state | Main thread's CPU time of three edits: 1.61-1.64 s before, 1.50-1.73 s after. Not above the noise. A profile had 0.2 of 5.3 s there. |
+| The server takes the first snapshot of library state | Main thread's CPU time of three edits: 1.61-1.64 s before, 1.50-1.73 s after. Not above the noise. A profile had 0.2 of 5.3 s there. Removed again, because it caused reruns (below). |
 | xarray's `is_dask_collection` does not import Dask for an object without `__dask_graph__` | 1.57-1.69 s after, also within the noise. Dask is no longer imported, and the imports in a forked edit fell from 0.27 to 0.03 s, in different runs. It helps without a server too. |
 | The server imports the task client | 14 ms of CPU time |
 
@@ -76,6 +76,15 @@ Not built: forking the controller too, which would save its imports of click and
 - The signature of a container's root file system has a random token of the process, which forks would have shared. A test compares the engine's module constants between two interpreters.
 - pandas imports numexpr where it is installed, and its native threads prevented preloading. The server now stops that pool, and each fork starts it again.
 - The promise check finds the client to pause among the controller's children, and would have paused only the controller again.
+
+An independent test compared edit sequences in forks and in new interpreters, and drove runs from an interactive shell. It found these:
+
+- **A fork watched more libraries.** The server took a snapshot of all 434 audited packages, on the guess that the first use of a library does. The tested notebook's new interpreter watches 7 to 9. On Python 3.14,
+  `ast.unparse`, which the engine calls, assigns a lazy global. Only a fork saw that, so an edited threshold executed an unrelated cell below. The server now takes no snapshot,
+  and 3.14's lazy globals are known caches.
+- **`main_thread().native_id` was the server's.** `threading` does not renew it after a fork, in 3.11 or 3.14. The handler of a periodic timer then never ended a blocking call, in any forked process.
+- **A stopped run outlived a killed shell.** The monitor was a parent in the same session, so the process group was not orphaned and got no SIGHUP. The monitor now starts its own session.
+- Not changed: numcodecs records the importing process's id, so Blosc probably uses one thread in a fork. This was not measured.
 
 ## Jupyter
 

@@ -140,6 +140,21 @@ def test_cells_and_their_fingerprints_are_the_same_with_preloaded_libraries(sess
     assert (new.texts[:3], new.images) == (forked.texts[:3], forked.images)
 
 
+def test_fork_watches_the_same_packages_as_a_new_interpreter(session):
+    """A lazy global of a package that only the fork watches would make the following cells execute."""
+    source = """import gc
+gc.unfreeze()
+numpy.ones(1)
+watches = [item for item in gc.get_objects() if type(item).__name__ == 'LibraryWatch']
+print(sorted(name for watch in watches for name in watch.list_packages()))
+del watches"""
+    session.run(["import numpy"])
+    origin, forked = session.run(["import numpy", f"{source}\n1;"])
+    new = session.run(["import numpy", f"{source}\n2;"], RECELL_PRELOAD="off")[1]
+    assert origin == "libraries" and "'numpy'" in new.texts[1]
+    assert forked.texts[1] == new.texts[1]
+
+
 def test_fork_has_the_process_state_of_a_new_interpreter(session):
     imports = "import matplotlib.pyplot as plt, netCDF4, pandas as pd"
     description = f"netCDF4.Dataset\n{DESCRIPTION}"

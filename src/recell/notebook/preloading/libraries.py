@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import TYPE_CHECKING, Any
 
 from recell.formats.module_names import get_package
-from recell.libraries.packages import AUDITED_PACKAGES, DEFERRED_PACKAGES, is_audited
+from recell.libraries.packages import DEFERRED_PACKAGES, is_audited
 from recell.notebook.cell_sequence import Step, enter_notebook_directory
 from recell.notebook.cell_source import CellSource
 from recell.notebook.preloading.entropy import ImportEntropy
@@ -71,7 +71,6 @@ class PreloadedLibraries:
         interpreter = prepare_interpreter(self._shell, directory, ProcessSettings(directory), False)
         with self._shell.capture_streams():
             interpreter.preload_modules(module_names, inputs.record_accesses(), self._entropy.record_draws())
-        interpreter.libraries.watch.add_packages(AUDITED_PACKAGES)  # The first use of a library would.
         # pandas imports numexpr, whose pool a fork would lose. A size of 1 stops its threads.
         numexpr = sys.modules.get("numexpr")
         self._numexpr_thread_count = numexpr.set_num_threads(1) if numexpr else 0

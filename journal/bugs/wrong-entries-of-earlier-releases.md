@@ -52,3 +52,20 @@ against 2 under 0.3.0. Under an import with assumed inputs, each miss costs one 
 
 The old fingerprint of a Dask task also covers its encoded `Program`. Transient values added a field to that, and the lazy dataframe failed again, although its plan was unchanged.
 Only a program with transient outputs has the field now. `BlockDigest` keeps its serialized name for the same reason.
+
+## Plans of 0.3.0
+
+That fixture is too small for the planner to have a choice. With 54 MB of netCDF and a rolling mean, the partner's edit failed with and without `--from-cell`:
+the planner now saves variables and keeps transient values, so its tasks are not those of the bundle.
+
+| Option | Outcome |
+| --- | --- |
+| Rely on the checkpoint's saved blocks | Failed in that case. |
+| Keep a copy of the old planner | Not built: about 430 lines, most of them equal to the present ones. |
+| Mark nodes `is_legacy`, and skip the new rules for them | Chosen: about ten conditions. |
+
+The mark applies once the notebook has a cell of an earlier release under an import with assumed inputs. Such a partner's later cells get no variable boundaries, as under 0.3.0.
+A new planning rule must skip those nodes too. `test_legacy_plans.py` has a rolling mean, a cumulative sum, a rechunk, a grouped anomaly, a point selection and two block functions.
+
+It also found a gap in the rule for old entries. A block function whose input is only a digest reads the file again, but does not record that read, so its entry used no assumed input.
+Such a call now takes its old entry if the call that made the digest did.

@@ -38,9 +38,9 @@ def list_versions():
     return versions | {"python": "{}.{}".format(*sys.version_info), "recell": ""}
 
 
-def import_fixture(name, root, cluster):
+def import_fixture(name, root, cluster, archive_path=ARCHIVE_PATH):
     """Skip the test unless this environment has the author's versions, as any reuse requires."""
-    with tarfile.open(ARCHIVE_PATH) as archive:
+    with tarfile.open(archive_path) as archive:
         archive.extraction_filter = getattr(tarfile, "data_filter", None)  # Absent before Python 3.11.4.
         archive.extractall(root)
     expected_versions, versions = json.loads((root / "versions.json").read_text()), list_versions()
@@ -81,14 +81,14 @@ def test_lazy_dataframe_reuses_the_tasks_that_read_its_file(cluster, tmp_path):
     assert partner.run(cells).texts[2] == "4.0\n"
 
 
-def create_fixture():
-    with tempfile.TemporaryDirectory() as scratch, tarfile.open(ARCHIVE_PATH, "x:xz") as archive:
+def create_fixture(archive_path, notebooks, write_inputs):
+    with tempfile.TemporaryDirectory() as scratch, tarfile.open(archive_path, "x:xz") as archive:
         cluster = initialize_cluster(Path(scratch, "cluster"))
         cluster.start()
         try:
             author = create_fixture_project(Path(scratch), cluster)
-            author.write_file("days.csv", INPUT_TEXT)
-            for name, cells in NOTEBOOKS.items():
+            write_inputs(author)
+            for name, cells in notebooks.items():
                 author.name = f"fixture/{name}"
                 author.run(cells)
                 options = ["--thin"] if name == "tasks" else []
@@ -100,4 +100,4 @@ def create_fixture():
 
 
 if __name__ == "__main__":
-    create_fixture()
+    create_fixture(ARCHIVE_PATH, NOTEBOOKS, lambda author: author.write_file("days.csv", INPUT_TEXT))

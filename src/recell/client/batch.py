@@ -46,7 +46,8 @@ class Batch(ResultColumn):
     `is_logged` means that a TaskLog has the batch, and that its owner reports the failures.
     `written_files` are those of that log. `subtrees` are the task trees of the calls that submitted tasks.
     `withdrawn_indices` are calls that the submitter then made itself.
-    `legacy_indices` are calls that were offered an imported result of 0.3.0.
+    `legacy_indices` are calls that were offered an imported result of 0.3.0. `repeated_calls` has, by
+    index, the calls whose work a call repeats because their results are only digests.
     If it `uses_transient_values`, its inputs or the parts of its results may stand for values that only
     workers hold. A batch that `is_repetition` executes such calls again, and saves nothing.
     With `samples`, equal calls that draw unseeded random numbers do not share a result.
@@ -93,6 +94,7 @@ class Batch(ResultColumn):
         self.updated_files: list[UpdatedFile] = []
         self.withdrawn_indices: set[int] = set()
         self.legacy_indices: set[int] = set()
+        self.repeated_calls: dict[int, list[tuple[ResultColumn, int]]] = {}
         self.retry_counts: dict[int, int] = collections.defaultdict(int)
         self._group: TaskGroup | None = None
         self._prefix = b""

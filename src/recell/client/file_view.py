@@ -39,13 +39,17 @@ from recell.tracing.view import capture_view
 
 
 class FileView:
-    """Tasks resolve relative paths in `directory`. `namespace` is that of the import in use, if any."""
+    """Tasks resolve relative paths in `directory`. `namespace` is that of the import in use, if any.
+
+    `uses_legacy_plans` says that the notebook has a cell of 0.3.0 from an import with assumed inputs.
+    """
 
     def __init__(self, store: BlockingStore, directory: str, notify: Callable[[str], None]) -> None:
         self.store, self.directory, self.notify = store, directory, notify
         self.namespace = SHARED_NAMESPACE
         self.assumed_inputs: list[Observation] = []
         self.assumptions = Assumptions()
+        self.uses_legacy_plans = False
         self.acceptance: EnvironmentAcceptance | None = None
         self.site_inputs: list[Observation] = []
         # One attribute, because any thread may replace the view and what it was computed from.

@@ -27,10 +27,22 @@ def find_legacy_candidates(
     validator.find_changes({item: None for match in matches if match for item in match[1]})
     candidates = []
     for index, fingerprint, match in zip(indices, fingerprints, matches, strict=True):
-        if match and (lacks_arguments or not validator.used_assumptions.isdisjoint(match[1])):
+        if match and (
+            lacks_arguments
+            or not validator.used_assumptions.isdisjoint(match[1])
+            or _repeats_legacy_call(batch, index)
+        ):
             batch.fingerprints[index] = fingerprint
             batch.legacy_indices.add(index)
             candidates.append(
                 Candidate(batch, index, [replace(match[0], flags=match[0].flags & ~DIGEST_ONLY)])
             )
     return candidates
+
+
+def _repeats_legacy_call(batch: Batch, index: int) -> bool:
+    """Return whether the call at `index` would repeat the work of a call that this site cannot execute."""
+    return any(
+        isinstance(column, Batch) and other_index in column.legacy_indices
+        for column, other_index in batch.repeated_calls.get(index, ())
+    )

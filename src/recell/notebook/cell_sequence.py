@@ -281,6 +281,12 @@ class CellSequence:
         origin = Origin(index, source, self.state)
         self.steps.append(Step(origin, cell, origin.state.apply_record(cell.record, origin), messages))
         self.process_settings.apply_settings(self.state.settings)
+        if (
+            self.session.file_view.assumptions
+            and self.session.namespace
+            and cell.record.cell_version < CELL_VERSION
+        ):
+            self.session.file_view.uses_legacy_plans = True
         self._steps_by_code.setdefault(cell.record.code, []).append(self.steps[-1])
         self._has_temporary_directories |= bool(
             cell.record.temporary_directories or cell.record.exclusive_directories

@@ -120,7 +120,8 @@ def _evaluate_graph(
     summaries = load_summaries(segments, emulates_threads) if can_summarize else []
     saved_blocks = SavedBlocks(summaries, shared)
     source.saved_blocks = saved_blocks if saved_blocks.layers else None
-    source.variable_names = list_variable_names(nearest)
+    source.is_legacy = get_session().file_view.uses_legacy_plans
+    source.variable_names = set() if source.is_legacy else list_variable_names(nearest)
     source.grids |= saved_blocks.grids
     has_diverged = False
     while True:

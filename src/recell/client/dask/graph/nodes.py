@@ -50,6 +50,9 @@ class Node(msgspec.Struct, eq=False):
     `container` is the value of a data node whose operation would build copies of its lists and dicts.
     `is_variable` says that the value is a block of a lazy variable from an earlier cell. A PERSISTED node
     `is_library_step` if it stands for the saved result of one.
+    A node that `is_legacy` is planned exactly as release 0.3.0 did, so that its tasks are those of a bundle
+    whose inputs are absent (journal/bugs/wrong-entries-of-earlier-releases.md). If such a node is saved only
+    for its several uses, it `is_recomputable` if it was exact before.
 
     planning.py sets the other fields. To obtain the value a consumer pays `cost` and loads `loaded_size`,
     which is in `fetch_count` saved results, or 0 if any of it is read from a file.
@@ -96,6 +99,8 @@ class Node(msgspec.Struct, eq=False):
     follows_transient: bool = False
     follows_stored: bool = False
     task_tile: Tile | None = None
+    is_legacy: bool = False
+    is_recomputable: bool = False
 
     def __repr__(self) -> str:
         return f"<Node {self.key!r}>"

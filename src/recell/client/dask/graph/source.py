@@ -165,12 +165,14 @@ class GraphSource:
     """The definitions of the keys of `graph`, an expression or a mapping, translated on demand.
 
     A packed layer is not read until one of its keys is needed. `high_level_graphs` are those of `graph`.
-    The caller sets `variable_names` to the layers that are arrays of the notebook's variables.
+    The caller sets `variable_names` to the layers that are arrays of the notebook's variables, or else
+    `is_legacy` (see Node).
     """
 
     def __init__(self, graph: Any) -> None:
         self.saved_blocks: BlockProvider | None = None
         self.variable_names: set[str] = set()
+        self.is_legacy = False
         self.high_level_graphs: list[HighLevelGraph] = []
         self._unread_layers: dict[Any, Any] = {}
         self._inner_layers: dict[str, InnerLayers] = {}

@@ -48,6 +48,7 @@ def translate_source(
                 if operand is None and create_root and (subtree := create_root(operand_key)):
                     operand, window_end = subtree[0], window_end - subtree[1]
                 if operand:
+                    operand.is_legacy = source.is_legacy
                     nodes.append(translated.setdefault(operand_key, operand))
             if operand is None:
                 stack.append((key, operation, operand_keys, operands))
@@ -68,6 +69,7 @@ def translate_source(
                     node.size, node.is_block = costs.DEFAULT_BLOCK_SIZE if size < 0 else size, bool(size)
             else:
                 nodes.append(node := create_node(key, operation, tuple(operands), size))
+                node.is_legacy = source.is_legacy
                 if operation.is_data:
                     node.container = source.containers.get(key)
             if size and get_key_name(key) in variable_names and not node.is_variable:

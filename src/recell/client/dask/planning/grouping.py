@@ -142,13 +142,12 @@ class _Grouping:
         is_transient = node.is_transient or node.is_large or (not node.is_saved and can_be_transient(node))
         estimate_cost = _estimate_keep_cost if is_transient else estimate_save_cost
         whole_cost = (
-            estimate_cost(0 if node.is_saved else node.size)
+            estimate_cost(0 if node.is_saved and not node.is_legacy else node.size)
             + len(tasks) * node.size * costs.FETCH_COST_PER_BYTE
         )
         parts_size = sum(part.size for part in parts)
-        split_cost = (
-            estimate_cost(parts_size) + parts_size * costs.FETCH_COST_PER_BYTE + len(parts) * costs.PART_COST
-        )
+        fetch_cost = 0 if node.is_legacy else parts_size * costs.FETCH_COST_PER_BYTE
+        split_cost = estimate_cost(parts_size) + fetch_cost + len(parts) * costs.PART_COST
         gain = repeat_cost - (whole_cost - costs.MIN_TASK_COST) - len(tasks) * costs.PART_COST
         if (
             node in self._broadcast_nodes
@@ -157,7 +156,9 @@ class _Grouping:
             self._save_with_peers(node)
             return {node}
         repeats_decoding = (
-            not node.is_saved and len(tasks) > 1 and self._decoding.repeats_decoding(node, parts)
+            not (node.is_saved or node.is_legacy)
+            and len(tasks) > 1
+            and self._decoding.repeats_decoding(node, parts)
         )
         if self._limit_repetition(node, tasks, 0 if repeats_decoding else min(whole_cost, split_cost)):
             return roots

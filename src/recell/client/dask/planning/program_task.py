@@ -60,6 +60,9 @@ class ProgramTask(Task[..., Any]):
         batch = Batch(definition.definition, len(codes), columns, {}, trees, session.namespace)
         batch.samples, batch.affinities = samples.add_batch(batch.fingerprints, batch.results), affinities
         batch.uses_transient_values = uses_transient_values
+        for index, item in enumerate(options if batch.has_legacy_fingerprints else ()):
+            digests = map(inputs[index].__getitem__, item[0] if item else ())
+            batch.repeated_calls[index] = [(ref.column, ref.index) for ref in digests]
         session.submitter.add_batch(batch)
         return RefList.from_column(batch)
 

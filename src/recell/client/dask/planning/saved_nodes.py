@@ -81,7 +81,9 @@ def plan_graph(graph: Graph, combined_nodes: Iterable[Node] = ()) -> dict[Node, 
             continue
         if node.kind is slice_kind:
             source = node.operands[0]
-            if not node.size:
+            if node.is_legacy:
+                node.size = node.size or source.size // len(slices[source]) + 1
+            elif not node.size:
                 sizes = estimate_slice_sizes(source.size, slices[source], extents)
                 for sibling, size in zip(slices[source], sizes, strict=True):
                     sibling.size = sibling.size or size
@@ -91,6 +93,7 @@ def plan_graph(graph: Graph, combined_nodes: Iterable[Node] = ()) -> dict[Node, 
         # An edit of a threshold in the computing cell could not start at a transient value.
         is_implicit = (
             node in compared
+            and not node.is_legacy
             and not node.follows_stored
             and (node.follows_transient or _is_worth_sharing(node, use_counts[node]))
         )
@@ -119,10 +122,12 @@ def plan_graph(graph: Graph, combined_nodes: Iterable[Node] = ()) -> dict[Node, 
             continue
         if not _is_worth_sharing(node, use_counts.get(node, 1)):
             continue
-        if _is_worth_sharing(node, 1) and (not is_expanded(node) or node.cost > costs.MAX_SERIAL_COST):
+        if _is_worth_sharing(node, 1) and (
+            node.is_legacy or not is_expanded(node) or node.cost > costs.MAX_SERIAL_COST
+        ):
             mark_always_saved(node, graph)
         else:
-            node.is_shared = can_be_transient(node)
+            node.is_shared, node.is_recomputable = can_be_transient(node), node.is_exact
             (mark_transient if node.is_shared else mark_saved)(node)
     return slices
 
@@ -146,7 +151,7 @@ def _reduces_saved_results(node: Node) -> bool:
 
 def can_be_transient(node: Node) -> bool:
     """Return whether the unsaved library step `node` would be large for the store."""
-    return node.size >= costs.MIN_TRANSIENT_SIZE and not is_reduced(node)
+    return node.size >= costs.MIN_TRANSIENT_SIZE and not is_reduced(node) and not node.is_legacy
 
 
 def mark_transient(node: Node) -> None:
@@ -309,4 +314,5 @@ def _combines_one_layer(node: Node, operands: set[Node]) -> bool:
         for operand in operands
         if operand.kind
     }
-    return node.kind is _INEXACT and len(operands) > 1 and len(names) == 1 and None not in names
+    is_combining = node.kind is _INEXACT and len(operands) > 1 and len(names) == 1 and None not in names
+    return is_combining and not node.is_legacy

@@ -48,6 +48,8 @@ class Stage:
                 continue
             stage = source if isinstance(source, Stage) else source.stage
             self.depth = max(self.depth, stage.depth + 1)
+            if self.root.is_legacy and stage.mode is ResultMode.DIGEST:
+                packages |= stage.packages
         self.packages = frozenset(packages)
 
 
@@ -164,6 +166,10 @@ class StageBuilder:
 
     def _get_operand_source(self, operand: Node) -> Source:
         """A large block counts by its digest even if it is saved, so that no boundary affects a call."""
+        if operand.is_legacy and operand.size >= costs.MIN_DIGEST_ONLY_SIZE:
+            if operand.is_recomputable if operand.is_saved else operand.is_exact:
+                return self._build_pure_stage([operand], ResultMode.DIGEST)
+            return self.get_source(operand)
         is_library_step = operand.kind < Kind.PERSISTED or operand.is_library_step
         if not is_library_step or operand.size < costs.MIN_DIGEST_ONLY_SIZE:
             return self.get_source(operand)

@@ -24,4 +24,4 @@ as one with `exist_ok=True` does.
 **Test.** `tests/outputs/test_directory_guards.py`, `tests/bundle/test_restored_outputs.py`.
 
 An independent test ran guards with a deleted directory, a retargeted link, a file in the directory's place, a listing and an earlier test in the same cell. All equalled a fresh run.
-One stale answer predates the rule and also holds for `Path.mkdir(exist_ok=True)`: a cell that catches the error of a missing parent is restored after that parent was deleted.
+If the parent of a guarded `os.mkdir` is deleted, a restore creates it where a fresh run fails. That is the documented rule for outputs, and predates this one.

@@ -2,17 +2,23 @@ import os
 import time
 import types
 
+import msgspec
 import pytest
 
 from recell.formats.errors import StorageFullError
 from recell.formats.trace import Observation, ObservationKind
-from recell.tracing.files.delegation import MIN_LARGE_FILE_SIZE
+from recell.tracing.files.delegation import MIN_LARGE_FILE_SIZE, HashRequest
 from recell.tracing.files.digests import MIN_SHARED_BYTES, FileDigests
 from recell.tracing.files.resolver import ViewFileResolver
-from recell.tracing.files.serving import serve_request
+from recell.tracing.files.serving import hash_requested_ranges
 from recell.tracing.observations.assumptions import Assumptions
 from recell.tracing.observations.validation import Validator
 from recell.tracing.view import capture_view
+
+
+def serve_request(data):
+    parts = hash_requested_ranges(msgspec.msgpack.decode(data, type=HashRequest))
+    return None if parts is None else msgspec.msgpack.encode(parts)
 
 
 class MemoryIndex(dict):

@@ -78,6 +78,9 @@ A saved state that lacks one has changed. One that has more still holds, so a pa
 The price is one wait in the batch queue per prologue, also if nothing else would execute, and again after `gc` has removed the unused entry. Bundles lack it.
 A cell that uses such a library only in the kernel also executes once.
 
+An independent test confirmed that under SLURM: a new prologue submitted one job and restored the cell with tasks, and neither a second run nor a client with an empty cache submitted another.
+While the partition was down, the run waited with a notice that named only an internal function. The task is now named after the prologue.
+
 ## What remains
 
 A job inherits its submitter's variables, and the script sees only changes. An export that equals the first user's own value is therefore not learned. That user's results

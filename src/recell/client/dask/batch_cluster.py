@@ -129,7 +129,8 @@ class BatchCluster(AttachedCluster):
             commands_id = compute_prologue_id(commands)
         # Later cells would execute again if the wait or the task were in the running cell's record.
         with preparation_time, get_session().submitter.record_tasks(), contextlib.suppress(NoJobError):
-            if names := " ".join(Task(list_prologue_exports).submit(commands_id).result()):
+            probe = Task(list_prologue_exports, name="the first run of job_script_prologue")
+            if names := " ".join(probe.submit(commands_id).result()):
                 public_values.add(names)
                 os.environ[COMPUTED_NAMES_VARIABLE] = names
 

@@ -42,3 +42,5 @@ The machine was shared, at load 55 to 80, so the spread is large.
 
 Dask's concurrency grows with its workers, and the kernel's does not, so Dask should lead on a larger cluster. That was not measured.
 The limit of 10 is the size of botocore's default connection pool, and was not tuned.
+
+An independent test stored blocks that mix whole and partial chunks and shards, locally and on S3, also with `return_stored=True`. All values were right, and a copy without the local stores restored them.

@@ -42,3 +42,9 @@ A restored cell may be replayed for an unsaved object, and its uploads cannot be
 what a later cell of the run had written. The outputs are therefore compared before and after a replay.
 
 Tests: `tests/tracing/test_s3_outputs.py`, against SeaweedFS. AWS itself was not tried.
+
+## Independent test
+
+Against SeaweedFS, every answer was right after: an edit above that wrote or deleted the same objects, also from a child process; a deleted chunk; a colleague's copy that
+reused the store and then overwrote it; edits of a store's creation and of a `region` write below it; and a kill of the run after 13 of 400 uploads.
+A search of the cluster's files, the client's directory and the project found no secret key.

@@ -24,3 +24,6 @@ real files, and a replay is refused once a later append has changed what they wr
 **Open.** An appending cell that leaves an unsaved object or changes a library's state runs every time. One test is expected to fail.
 
 **Cost.** Each replaced file is hashed once more, if it is small or a cell of this kernel wrote it.
+
+**Independent test.** No append was lost or doubled after an edit above it; a removed, duplicated or reordered append; a damaged, deleted or externally extended store; a colleague's copy;
+or a killed run and a killed worker during the append. In Jupyter, each further execution of the cell appended once more, also in a second kernel.

@@ -383,8 +383,10 @@ def test_colleague_with_equal_inputs_checks_a_sealed_url(cluster, author, source
     ],
     ids=["cell", "task", "file", "file_and_task"],
 )
-def test_token_that_a_module_read_at_import_is_not_saved(cluster, author, token_source, call):
-    secret = "-".join("".join(random.choices(string.ascii_lowercase, k=6)) for _ in range(4))  # A passphrase.
+@pytest.mark.parametrize("is_passphrase", [False, True], ids=["hexadecimal", "passphrase"])
+def test_token_that_a_module_read_at_import_is_not_saved(cluster, author, token_source, call, is_passphrase):
+    passphrase = "-".join("".join(random.choices(string.ascii_lowercase, k=6)) for _ in range(4))
+    secret = passphrase if is_passphrase else f"s{os.urandom(16).hex()}"
     author.environment["API_TOKEN"] = secret if "environ" in token_source else ""
     author.write_file("token.txt", secret)
     author.write_file("settings.py", f"import os\nTOKEN = {token_source}")

@@ -222,7 +222,8 @@ def finish_writer(cluster, client):
 
 
 @pytest.mark.parametrize(
-    ("mode", "is_notebook", "has_mark"), [("w", False, True), ("w+", True, False), ("a", True, True)]
+    ("mode", "is_notebook", "has_mark"),
+    [("w", False, True), ("w+", True, True), ("w+", True, False), ("a", True, True)],
 )
 def test_task_of_a_killed_client_keeps_the_output_of_a_run_in_another_directory(
     create_client, mode, is_notebook, has_mark

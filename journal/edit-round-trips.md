@@ -53,3 +53,11 @@ the question whether a missed task was invalidated, and the upload of its task l
 | Saving cells behind the later ones | It would remove 3 to 6 for each executed cell. But a cell that then loses its race has been used by later cells, whose files and output cannot be taken back. It needs a rule for which cells may run ahead, such as those that write no file. |
 | One request that a store node expands into the publication and both listings | Sound, and 2 fewer for each cell, but the nodes would have to know the layout of cell keys. |
 | Sending the first requests with the TLS hello | 2 fewer for each process. |
+
+## Independent test
+
+The [scenarios of the proofs](cell-proofs.md#independent-test) and those of [record checks](record-checks.md#independent-test), except the faults of workers, passed again with the batches.
+So did a restored cell that removes or replaces an input of a later cell whose check had started early, and a store that 0.3.0 wrote.
+
+The read sets are now listed before a long upload ends, so the check before a publication can miss a rival with a new read set. By reading the code, the listing after the
+publication and the rival's verdict still give one winner. That order was not run with a slow upload.

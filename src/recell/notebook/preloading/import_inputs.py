@@ -30,6 +30,8 @@ class ImportInputs:
         self.has_temporary_directory = False
         self._searched_names: set[str] = set()
         self._paths: set[str] = set(_SYSTEM_FILES)
+        if zone := os.environ.get("TZ", "").removeprefix(":"):  # The C library reads its file only once.
+            self.add_path(os.path.join(os.environ.get("TZDIR") or "/usr/share/zoneinfo", zone))
         self._listed_paths: set[str] = set()
         self._written_paths: set[str] = set()
         self._versions: list[tuple[Callable[[str], object], str, object]] = []

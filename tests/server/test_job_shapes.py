@@ -6,6 +6,7 @@ import sys
 
 import pytest
 
+from recell.server.batch.schedulers import Slurm
 from tests.server.test_batch_workers import job_project, list_job_states, run_scaler, slurm  # noqa: F401
 from tests.support.cluster import run_recell, wait_until
 from tests.support.notebooks import Project
@@ -134,3 +135,13 @@ for options, expected in [
 SLURMCluster(cores=1, memory="1GiB", interface="ib0");"""
     result = Project(tmp_path).run([IMPORTS, source])
     assert result.texts[1] == "True\n" * 5 and "interface: no effect" in result.process.stderr
+
+
+def test_cancellation_is_a_reason_only_for_a_job_that_has_started(slurm):
+    for options in (["--wrap=scancel $SLURM_JOB_ID; sleep 100"], ["--hold", "--wrap=true"]):
+        subprocess.run(["sbatch", "--job-name=short", "--output=/dev/null", *options], check=True)
+    scheduler = Slurm()
+    scheduler.cancel_jobs(["2"])
+    wait_until(lambda: not scheduler.list_jobs("short") and "1" in scheduler.find_end_reasons("short", ["1"]))
+    reasons = scheduler.find_end_reasons("short", ["1", "2"])
+    assert reasons["1"].startswith("CANCELLED after") and not reasons["2"]

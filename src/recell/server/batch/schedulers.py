@@ -126,10 +126,12 @@ class Slurm(Scheduler):
 
     def find_end_reasons(self, name: str, job_ids: Sequence[str]) -> dict[str, str]:
         reasons = dict.fromkeys(job_ids, "")
-        for job_id, state, elapsed, limit, *cause in map(str.split, self._query_jobs(name, "%i %T %M %l %r")):
+        # The node list, in brackets, is empty if the job never started.
+        lines = self._query_jobs(name, "%i %T %M %l [%N] %r")
+        for job_id, state, elapsed, limit, nodes, *cause in map(str.split, lines):
             if job_id in reasons and state == "COMPLETING":
                 del reasons[job_id]
-            elif job_id in reasons and state != "COMPLETED" and (state, elapsed) != ("CANCELLED", "0:00"):
+            elif job_id in reasons and state != "COMPLETED" and (state, nodes) != ("CANCELLED", "[]"):
                 detail = "" if cause == ["None"] else f" ({' '.join(cause)})"
                 reasons[job_id] = f"{state}{detail} after {elapsed}, with a time limit of {limit}"
         return reasons

@@ -84,3 +84,6 @@ libraries, and one case of `station_list_url_fails_partner.py`, which was tried 
 
 With 24 slots, beside other work that kept the load near 50, all stages took 37 minutes at cb4c9f25. I extrapolated 16 to 18 minutes on 32 cores, which was wrong: at e679f642, in a fresh clone on
 an idle machine, they took 25 minutes (`tests` 1,507 s, `oldest` 1,490 s), since about 29,500 test-seconds are bound by the CPU. On 2 cores the same work takes hours, as it did before.
+
+At b3d4b39a, with more Dask tests and two more stages, `oldest` had run only 40% of its tests after 26 minutes, on its 3 processes, while other stages had ended.
+It now gets 5 processes and `conda` 7. That was not timed.

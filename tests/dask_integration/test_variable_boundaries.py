@@ -78,6 +78,8 @@ def test_saving_a_variable_does_not_repeat_the_calls_that_use_it(project):
     "definition", [GRADIENT, "derived = tas.rolling(time=3).mean()"], ids=["values", "parts"]
 )
 def test_partner_without_the_input_edits_the_threshold(project, create_cluster, definition):
+    # With other tests' data, the run would reuse their work, and the bundle would include the input.
+    project.run_python("-c", WRITE_INPUT.replace("rng(0)", "rng(1)").replace("False)", "False, mode='w')"))
     project.run(build_cells(definition, 0.5))
     partner = import_for_partner(project, create_cluster, "--thin", "--editable-from", "4")
     assert not (partner.directory / "data.zarr").exists()

@@ -10,7 +10,8 @@ from typing import Any, NamedTuple
 _SMALL_SLOT_COUNT = 8
 _SLOT_SIZE = 2 * ctypes.sizeof(ctypes.c_ssize_t)
 _UNUSED, _ACTIVE, _DELETED = range(3)
-_DELETED_KEY = ctypes.c_ssize_t.in_dll(ctypes.pythonapi, "_PySet_Dummy").value
+# The interpreter's variable that has the address of the key in a deleted slot.
+_deleted_key = ctypes.c_ssize_t.in_dll(ctypes.pythonapi, "_PySet_Dummy")
 
 _read_memory = ctypes.PYFUNCTYPE(ctypes.py_object, ctypes.c_void_p, ctypes.c_ssize_t)(
     ("PyBytes_FromStringAndSize", ctypes.pythonapi)
@@ -41,7 +42,7 @@ def read_table(items: set[Any] | frozenset[Any]) -> SetTable:
     addresses, masks = (map(operator.attrgetter(name), [fields]) for name in ("table", "mask"))
     sizes = map(_SLOT_SIZE.__mul__, map((1).__add__, masks))
     keys = memoryview(next(map(_read_memory, addresses, sizes))).cast("l")[::2]
-    kinds = {0: _UNUSED, _DELETED_KEY: _DELETED}
+    kinds = {0: _UNUSED, _deleted_key.value: _DELETED}
     return SetTable(bytes(map(kinds.get, keys, itertools.repeat(_ACTIVE))), fields.finger)
 
 
@@ -60,9 +61,8 @@ def _install_table(result: Any, items: Sequence[Any], table: SetTable) -> Any:
     if not len(result) == len(items) == table.slots.count(_ACTIVE) or _UNUSED not in table.slots:
         return None
     entries = zip(map(id, items), map(hash, items), strict=True)
-    pairs = (
-        next(entries) if kind == _ACTIVE else (_DELETED_KEY, -1) if kind else (0, 0) for kind in table.slots
-    )
+    deleted_entry = _deleted_key.value, -1
+    pairs = (next(entries) if kind == _ACTIVE else deleted_entry if kind else (0, 0) for kind in table.slots)
     data = array.array("l", itertools.chain.from_iterable(pairs)).tobytes()
     # The set owns one reference to each item, so its table can be exchanged for another with the same keys.
     fields = _SetFields.from_address(id(result) + object.__basicsize__)

@@ -137,6 +137,13 @@ class StorageEngine:
     def get_metadata(self, name: str) -> bytes | None:
         return self.table.get([METADATA_PREFIX + name.encode()])[0]
 
+    def scan_metadata(self, prefix: str) -> dict[str, bytes]:
+        """Return, in order of their names, the values whose names start with `prefix`."""
+        start = METADATA_PREFIX + prefix.encode()
+        return {
+            key[1:].decode(): value for key, value in self.table.scan(start, start + b"\xff", sys.maxsize)
+        }
+
     def set_metadata(self, name: str, value: bytes | None) -> None:
         self._apply_changes({METADATA_PREFIX + name.encode(): value})
 

@@ -142,3 +142,42 @@ def test_task_gets_an_assignment_to_a_listed_cache(project, module_name, target,
     edited = project.run([cells[0], f"pass\n{cells[1]}"])
     assert (edited.texts[-1], edited.counts) == (f"[{value}]\n", {})
     assert project.run([f"import recell, {module_name}", cells[1]]).texts[-1] != f"[{value}]\n"
+
+
+@pytest.mark.parametrize(
+    ("statements", "expression"),
+    [
+        ("for key in ['TEMPDIR']:\n    setattr(tempfile, key.lower(), 'VALUE')", "tempfile.tempdir"),
+        ("def configure(module):\n    module.tempdir = 'VALUE'\nconfigure(tempfile)", "tempfile.tempdir"),
+        (
+            "def configure():\n    import tempfile as alias\n    alias.tempdir = 'VALUE'\nconfigure()",
+            "tempfile.tempdir",
+        ),
+        ("PIL.Image.MIME['OWN'] = 'VALUE'", "PIL.Image.MIME.get('OWN')"),
+        (
+            "from PIL.Image import MIME as table\ntable.update(OWN='VALUE')\ndel table",
+            "PIL.Image.MIME.get('OWN')",
+        ),
+        (
+            "def configure(table):\n    table['OWN'] = 'VALUE'\nconfigure(PIL.Image.MIME)",
+            "PIL.Image.MIME.get('OWN')",
+        ),
+    ],
+)
+def test_task_gets_an_indirect_change_to_a_listed_cache(project, statements, expression):
+    for value in ["/tmp/.", "/tmp/./."]:
+        cells = [
+            "import recell, tempfile, PIL.Image",
+            statements.replace("VALUE", value),
+            build_call([expression]),
+        ]
+        assert project.run(cells).texts[-1] == f"[{value!r}]\n"
+    assert project.run([*cells[:2], f"pass\n{cells[2]}"]).texts[-1] == f"[{value!r}]\n"
+
+
+def test_own_container_with_the_name_of_a_listed_cache_reruns_no_task(project):
+    definitions = "import re, recell\nclass Table:\n    def add(self, key): self._cache[key] = 1"
+    for pattern, task_count in [("a+", 1), ("b+", 0)]:
+        source = f"table = Table()\ntable._cache = {{}}\ntable.add(re.compile({pattern!r}).pattern)"
+        result = project.run([definitions, f"{source}\n{build_call(['re.escape(str(1))'])}"])
+        assert (result.texts[-1], result.counts.get("task", 0)) == ("['1']\n", task_count)

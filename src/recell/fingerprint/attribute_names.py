@@ -2,6 +2,7 @@
 
 import dis
 import functools
+import re
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from types import CodeType
@@ -13,8 +14,14 @@ from recell.formats.instructions import iterate_instructions
 _REFLECTIVE_NAMES = frozenset(
     {"__dict__", "__getattribute__", "attrgetter", "getattr", "getmembers", "setattr", "vars"}
 )
+_STORING_NAMES = frozenset({"__dict__", "__setattr__", "patch", "setattr", "vars"})
 # Code that only removes items, as in `library.cache.clear()`, says nothing about those that are added later.
 _MUTATING_METHODS = frozenset({"add", "append", "extend", "insert", "setdefault", "update"})
+# With these, a string can name a module.
+_MODULE_LOADING_NAMES = frozenset({"__import__", "import_module", "modules", "patch"})
+_VARIABLE_LOAD = re.compile("LOAD_(NAME|GLOBAL|FAST|DEREF)")
+# In `AttributeNames.mutated_roots`, this stands for a parameter, which may hold any container.
+PARAMETER = "<parameter>"
 
 
 @dataclass
@@ -22,21 +29,30 @@ class AttributeNames:
     """`accessed` includes `stored`, which are assigned or deleted on another object than `self`.
 
     `mutated` are the attributes and globals that hold a container in which the code stores items.
-    `stored_paths` are the targets of statements like `a.b.c = value`.
+    `mutated_roots` are the variables, also local ones, at which the expression for such a container starts.
+    `paths` are the longest chains like `a.b.c` that the code evaluates, and `bindings` the variables that it
+    assigns one to. A path can start at the dotted name of a module.
     """
 
     accessed: set[str] = field(default_factory=set)
     stored: set[str] = field(default_factory=set)
     mutated: set[str] = field(default_factory=set)
     global_names: set[str] = field(default_factory=set)
-    stored_paths: set[tuple[str, ...]] = field(default_factory=set)
+    mutated_roots: set[str] = field(default_factory=set)
+    paths: set[tuple[str, ...]] = field(default_factory=set)
+    bindings: set[tuple[str, tuple[str, ...]]] = field(default_factory=set)
 
     def add_names(self, other: "AttributeNames") -> None:
         self.accessed |= other.accessed
         self.stored |= other.stored
         self.mutated |= other.mutated
         self.global_names |= other.global_names
-        self.stored_paths |= other.stored_paths
+        self.mutated_roots |= other.mutated_roots
+        self.paths |= other.paths
+        self.bindings |= other.bindings
+
+    def may_store_computed_names(self) -> bool:
+        return not _STORING_NAMES.isdisjoint(self.accessed) or "patch" in self.global_names
 
     def is_reflective(self) -> bool:
         return not _REFLECTIVE_NAMES.isdisjoint(self.accessed)
@@ -47,7 +63,7 @@ def find_attribute_names(code: CodeType) -> AttributeNames:
     """Analyze `code` and the code nested in it. The result is cached and must not be modified."""
     names = AttributeNames(global_names=analyze_code(code).global_names)
     for nested in iterate_code(code):
-        names.stored_paths.update(tuple(path) for _, path in iterate_stored_paths(nested))
+        _collect_paths(nested, names)
         previous_argument: object = None
         # By the position at which an expression starts, the last name that it has loaded.
         last_names: dict[object, str] = {}
@@ -70,6 +86,45 @@ def find_attribute_names(code: CodeType) -> AttributeNames:
             names.accessed |= reflective_names | {item for item in nested.co_consts if type(item) is str}
     names.accessed |= names.stored
     return names
+
+
+def _collect_paths(code: CodeType, names: AttributeNames) -> None:
+    """Add the `paths`, `bindings` and `mutated_roots` of `code` to `names`."""
+    parameters = code.co_varnames[: code.co_argcount + code.co_kwonlyargcount]
+    loads_modules = not _MODULE_LOADING_NAMES.isdisjoint(code.co_names)
+    path: tuple[str, ...] = ()
+    module_name, is_import = "", False
+    last_variables: tuple[str, ...] = ()
+    # By the position at which an expression starts, the variable that it has loaded first.
+    roots: dict[object, str] = {}
+    for item in iterate_instructions(code):
+        operation, argument = item.opname, item.argval
+        start = item.positions and (item.positions.lineno, item.positions.col_offset)
+        is_attribute = operation in ("LOAD_ATTR", "LOAD_METHOD")
+        is_mutation = operation == "STORE_SUBSCR" or (is_attribute and argument in _MUTATING_METHODS)
+        # An instruction that loads two locals has the position of the first, not of the container.
+        if is_mutation and (root := roots.get(start, last_variables[0] if last_variables else "")):
+            names.mutated_roots.add(PARAMETER if root in parameters and root != "self" else root)
+        if operation == "EXTENDED_ARG" or (is_attribute and not is_mutation):
+            path = (*path, argument) if path and is_attribute else path
+            continue
+        # Python 3.13 stores and loads two locals with one instruction.
+        variables = argument if type(argument) is tuple else (argument,)
+        if path and operation.startswith("STORE_") and operation not in ("STORE_ATTR", "STORE_SUBSCR"):
+            names.bindings.add((variables[0], path))
+        names.paths.update([path] if path and not is_import else ())
+        path, is_import = (), operation.startswith("IMPORT_")
+        if _VARIABLE_LOAD.search(operation):
+            path = variables[-1:]
+            names.paths.update((name,) for name in variables[:-1])
+            roots.setdefault(start, variables[0])
+            last_variables = variables[1:] or last_variables
+        elif operation == "IMPORT_NAME":
+            module_name, path = argument, (argument.partition(".")[0],)
+        elif operation == "IMPORT_FROM":  # Also the last step of `import a.b as c`.
+            path = (module_name,) if module_name.endswith(f".{argument}") else (module_name, argument)
+        elif loads_modules and type(argument) is str and operation == "LOAD_CONST":
+            names.paths |= {(argument,), (argument.rpartition(".")[0],)}
 
 
 def iterate_stored_paths(code: CodeType) -> Iterator[tuple[int, list[str]]]:

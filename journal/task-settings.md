@@ -64,3 +64,13 @@ value is sent if the name is listed. There is no earlier value to compare with, 
 
 Sending was not enough for astropy. After the assignment was removed, the cell with the task was restored, because no change of astropy had been recorded
 for the assigning cell. `ConfigItem.__set__` is now a setter.
+
+Resolving only such statements missed `setattr`, aliases and items. Matching the stored name alone, on any object, was rejected without building it:
+`self._cache[key] = value` in a user's class would send `re._cache`. The rule now follows the chains of names that the code evaluates, through its assignments and imports.
+
+| A chain ends at | Sent |
+| --- | --- |
+| A module, class or instance, which may therefore be a target, an argument or an alias | Its listed attributes that the code stores on any object. If the code uses `setattr`, `vars` or `__dict__`, also the public ones and those that a string names. |
+| A listed container | Its items, if the code stores items through that chain, an alias of it, or any parameter |
+
+My first version took `import re` itself for such a use of `re`, and the test with a `_cache` of the user's own failed.

@@ -52,9 +52,9 @@ def list_assigned_caches(packages: Set[str]) -> list[Setting]:
             for name, value in _list_stored_attributes(owner):
                 settings[module_name, (*keys, name)] = value
                 required_settings[module_name, (*keys, name)] = name
-    for *path, name in mutated_paths:
-        is_candidate = path and not packages.isdisjoint(list_caching_packages(name))
-        for owner, (module_name, keys) in _iterate_owners(path, packages) if is_candidate else ():
+    for *owner_path, name in mutated_paths:
+        is_candidate = owner_path and not packages.isdisjoint(list_caching_packages(name))
+        for owner, (module_name, keys) in _iterate_owners(owner_path, packages) if is_candidate else ():
             container = getattr(owner, "__dict__", {}).get(name) if is_cache(owner, name) else None
             is_tracked = f"{module_name}:{name}" in TRACKED_ELSEWHERE
             for key, value in () if is_tracked else _list_items(container):

@@ -293,6 +293,29 @@ def test_task_of_a_killed_client_does_not_reopen_a_later_output_for_appending(cr
     assert (client.directory / "result.txt").read_text() == "new"
 
 
+def test_task_of_a_killed_client_does_not_append_to_a_later_output_with_equal_content(create_client):
+    cluster, client = create_client(stores=1, workers=1)
+    (client.directory / "later").mkdir()
+    script = client.start_script("""
+        @recell.task
+        def append_rows():
+            for index in range(4):
+                if index == 3:
+                    wait_for_gate(0)
+                with open("result.txt", "a") as file:
+                    file.write("row")
+
+        append_rows.submit().result()
+    """)
+    wait_until(lambda: client.count_starts() == 1)
+    script.kill()
+    script.wait()
+    source = "with open('../result.txt', 'w') as file: file.write('row' * 3)"
+    read_output(start_later_notebook(client, source))
+    finish_writer(cluster, client)
+    assert (client.directory / "result.txt").read_text() == "row" * 3
+
+
 def test_run_shares_a_log_and_a_database_with_a_killed_run_in_another_directory(create_client):
     connect = "import sqlite3; database = sqlite3.connect('%sa.db'); database.execute('create table %s(x)'); "
     cluster, client, _ = kill_client_of_writer(create_client, "a", connect % ("", "old"))

@@ -333,6 +333,26 @@ def test_library_result_is_not_reused_under_a_prologue_that_adds_its_variable(jo
     assert job_project.run([build_cluster_cell(["export GRID=$(echo fine)"]), reader]).texts[1] == "fine\n"
 
 
+@pytest.mark.parametrize("colleague_variables", [{}, {"GRID": "coarse"}])
+def test_export_that_equals_the_shell_of_the_first_user_counts_for_a_colleague(
+    job_project, colleague_variables
+):
+    project, environment = job_project, job_project.environment.copy()
+    project.write_file("site-packages/grids.py", "import os\nNAME = os.getenv('GRID')")
+    reader = "import grids\nprint(client.submit(lambda: COUNT('task') and grids.NAME).result())"
+    project.environment = environment | colleague_variables
+    project.run([build_cluster_cell([]), reader])
+    cancel_jobs()
+    setup = build_cluster_cell(["export GRID=$(echo fine)"])
+    project.environment = environment | {"GRID": "fine"}
+    assert project.run([setup, reader]).texts[1] == "fine\n"
+    # The first user's job is still connected, and has not recorded GRID as an export.
+    project.environment = environment | colleague_variables
+    assert project.run([setup, reader]).texts[1] == "fine\n"
+    project.environment = environment | {"GRID": "fine", "UNRELATED_VARIABLE": "1"}
+    assert not project.run([setup, reader]).counts
+
+
 def test_prologue_is_probed_once_and_keeps_the_results_that_read_no_export(job_project, tmp_path):
     project = job_project
     project.write_file("site-packages/grids.py", "import os\nNAME = os.getenv('GRID')")

@@ -8,6 +8,7 @@ import subprocess
 from collections.abc import Collection
 from typing import Any
 
+import msgspec
 from dask.utils import parse_bytes
 
 from recell.client.batch_workers import WORKERS_COMMAND, NoJobError
@@ -21,19 +22,21 @@ from recell.client.dask.job_prologue import (
 )
 from recell.client.session import get_session
 from recell.client.task import Task
-from recell.execution.prologue_probe import list_prologue_exports
+from recell.execution.prologue_probe import report_prologue_exports
 from recell.formats.digest import compute_short_id
 from recell.formats.stopwatch import preparation_time
 from recell.tracing.environment.job_variables import (
     COMPUTED_NAMES_VARIABLE,
+    INHERITED_VARIABLE,
     JOB_CLUSTER_OPTION,
     JOB_PROLOGUE_VARIABLE,
     PROLOGUE_VARIABLE,
     REQUEST_VARIABLE,
+    InheritedVariables,
     encode_job_assignments,
     get_job_cluster_id,
 )
-from recell.tracing.environment.variables import public_values
+from recell.tracing.environment.variables import hash_library_variables, public_values
 from recell.tracing.scope import suspend_tracing
 
 # The limit of `adapt()` without a maximum.
@@ -71,7 +74,8 @@ class BatchCluster(AttachedCluster):
         self._request_jobs(self._count_jobs(*map(limits.get, names)) or DEFAULT_MAX_JOB_COUNT)
 
     def close(self, *arguments: Any, **options: Any) -> None:
-        if get_job_cluster_id(os.environ.get(REQUEST_VARIABLE, "")) in ("", self._compute_id()):
+        cluster_id = get_job_cluster_id(os.environ.get(REQUEST_VARIABLE, ""))
+        if not cluster_id or cluster_id.startswith(self._compute_id()):
             self._request_jobs(0)
 
     def job_script(self) -> str:
@@ -93,9 +97,14 @@ class BatchCluster(AttachedCluster):
             assignments = evaluate_assignments(self._prologue) if job_count else {}
             has_other_exports = may_export_other_variables(self._prologue, assignments)
             prologue_id = compute_prologue_id(self._prologue) if has_other_exports else ""
-        arguments = [*self._arguments, f"--max-jobs={job_count}", JOB_CLUSTER_OPTION + self._compute_id()]
+            # A job records only the exports that change its submitter's values, so it serves no other shell.
+            shell_id = hash_library_variables(get_session().file_view.get_view()) if prologue_id else ""
+        cluster_id = self._compute_id() + shell_id
+        arguments = [*self._arguments, f"--max-jobs={job_count}", JOB_CLUSTER_OPTION + cluster_id]
         # The jobs of another prologue have another name, so that they do not count towards `job_count`.
-        arguments.append(f"--name-suffix=-{compute_short_id(repr([*self._arguments, prologue_id]))}")
+        arguments.append(
+            f"--name-suffix=-{compute_short_id(repr([*self._arguments, prologue_id, cluster_id]))}"
+        )
         if prologue_id:
             arguments.append(f"--setup=export {JOB_PROLOGUE_VARIABLE}={prologue_id}")
         request = os.environ[REQUEST_VARIABLE] = json.dumps(arguments) if job_count else ""
@@ -104,6 +113,7 @@ class BatchCluster(AttachedCluster):
         values = encode_job_assignments(assignments) | {
             PROLOGUE_VARIABLE: prologue_id,
             COMPUTED_NAMES_VARIABLE: "",
+            INHERITED_VARIABLE: "",
         }
         for name, value in values.items():
             if job_count and value:
@@ -129,10 +139,17 @@ class BatchCluster(AttachedCluster):
             commands_id = compute_prologue_id(commands)
         # Later cells would execute again if the wait or the task were in the running cell's record.
         with preparation_time, get_session().submitter.record_tasks(), contextlib.suppress(NoJobError):
-            probe = Task(list_prologue_exports, name="the first run of job_script_prologue")
-            if names := " ".join(probe.submit(commands_id).result()):
-                public_values.add(names)
-                os.environ[COMPUTED_NAMES_VARIABLE] = names
+            probe = Task(report_prologue_exports, name="the first run of job_script_prologue")
+            computed_names, inherited_names, shell_id = probe.submit(commands_id).result()
+            is_complete = shell_id == hash_library_variables(get_session().file_view.get_task_view())
+            inherited = InheritedVariables(commands_id, inherited_names, is_complete)
+            for name, value in (
+                (COMPUTED_NAMES_VARIABLE, " ".join(computed_names)),
+                (INHERITED_VARIABLE, msgspec.json.encode(inherited).decode()),
+            ):
+                if value:
+                    public_values.add(value)
+                    os.environ[name] = value
 
     def __repr__(self) -> str:
         return f"<{self._arguments[0].upper()}Cluster: attached to recell>"

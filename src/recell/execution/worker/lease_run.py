@@ -253,6 +253,8 @@ class LeaseRun:
         task_id = self._find_running_task()
         if task_id and request is UpdateRequest.CONNECTION:
             return await self._resources.arbiter.authorize_effect(task_id)
+        if task_id and request is UpdateRequest.REPEATED_APPEND:
+            return await self._resources.writers.authorize_append(task_id)
         if task_id and self._process and request in (UpdateRequest.CHANGE, UpdateRequest.IRREVERSIBLE_CHANGE):
             directory = self._group.definition.view.directory
             self._resources.writers.add_writer(task_id, directory, self._process.get_process_id())

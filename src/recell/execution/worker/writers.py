@@ -27,6 +27,7 @@ class Writers:
         self._on_addition = on_addition
         self._writers: dict[AttemptRecord, tuple[TaskId, str, int]] = {}
         self._marked: dict[AttemptRecord, int] = {}  # With their process ids.
+        self._superseded: set[AttemptRecord] = set()  # A run in another directory has not waited for them.
         self._has_writers = asyncio.Event()
 
     def add_writer(self, task_id: TaskId, directory: str, process_id: int) -> None:
@@ -39,6 +40,7 @@ class Writers:
     def remove_finished(self) -> None:
         """Call this periodically. An announcement per task would cost each queue a message."""
         self._writers = {record: item for record, item in self._writers.items() if self._is_running(record)}
+        self._superseded &= self._writers.keys()
         self.directories = frozenset(directory for _, directory, _ in self._writers.values())
 
     async def list_abandoned(self, directory: str) -> list[AbandonedWriter]:
@@ -49,9 +51,22 @@ class Writers:
             if writer_directory == directory:
                 writers.append(AbandonedWriter(description))
             elif record in self._marked or not self._claims.is_failing_over(record):
+                self._superseded.add(record)
                 files = await asyncio.to_thread(describe_written_files, process_id, description)
                 writers.append(AbandonedWriter(description, files))
         return writers
+
+    async def authorize_append(self, task_id: TaskId) -> bool:
+        """Revoke `task_id` if a later run may have rewritten a file that it has closed and now reopens.
+
+        Only a superseded attempt asks its queue, so the tasks of living runs continue in a store outage.
+        """
+        if (record := self._claims.table.records.get(task_id)) in self._superseded:
+            if await self._claims.has_run_ended(task_id):
+                self._claims.revoke_attempt(task_id)
+                return False
+            self._superseded -= {record}
+        return True
 
     async def mark_abandoned_files(self) -> None:
         """Until cancelled, mark the files that running writers whose run has ended have open for writing.

@@ -3,6 +3,7 @@
 import json
 from collections.abc import Iterable, Mapping
 
+import msgspec
 from msgspec.structs import replace
 
 from recell.formats.trace import Observation, ObservationKind, View
@@ -18,12 +19,15 @@ SESSION_ASSIGNMENTS_VARIABLE = "RECELL_JOB_SESSION_ASSIGNMENTS"
 PROLOGUE_VARIABLE = "RECELL_JOB_PROLOGUE"
 # In a client: the names of those other variables that libraries may read, separated by spaces.
 COMPUTED_NAMES_VARIABLE = "RECELL_JOB_COMPUTED_NAMES"
+# In a client: an `InheritedVariables`, as JSON.
+INHERITED_VARIABLE = "RECELL_JOB_INHERITED_VARIABLES"
 CLIENT_VARIABLES = (
     REQUEST_VARIABLE,
     ASSIGNMENTS_VARIABLE,
     SESSION_ASSIGNMENTS_VARIABLE,
     PROLOGUE_VARIABLE,
     COMPUTED_NAMES_VARIABLE,
+    INHERITED_VARIABLE,
 )
 # In a job: the id of its prologue, and the names of the variables that it changed, separated by whitespace.
 JOB_PROLOGUE_VARIABLE = "RECELL_JOB_PROLOGUE_ID"
@@ -33,6 +37,22 @@ JOB_CLUSTER_VARIABLE = "RECELL_JOB_CLUSTER_ID"
 JOB_CLUSTER_OPTION = "--job-cluster-id="
 # The detail of a VARIABLE note if user code read the variable.
 USER_READ_DETAIL = "user"
+
+
+class InheritedVariables(msgspec.Struct, array_like=True, frozen=True):
+    """The `names` of the library variables in the shell whose job reported the exports of `commands_id`.
+
+    That report lacks an export which changed nothing there. It `is_complete` for a shell with equal values.
+    """
+
+    commands_id: str
+    names: list[str]
+    is_complete: bool
+
+
+def decode_inherited_variables(view: View) -> InheritedVariables | None:
+    text = view.environ.get(INHERITED_VARIABLE)
+    return msgspec.json.decode(text, type=InheritedVariables) if text else None
 
 
 def encode_job_assignments(assignments: Mapping[str, str | None]) -> dict[str, str]:

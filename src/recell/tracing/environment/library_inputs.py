@@ -14,7 +14,7 @@ from recell.formats.digest import hash_parts
 from recell.formats.trace import Observation, ObservationKind, View
 from recell.libraries.packages import is_audited
 from recell.tracing.environment.binaries import find_library, list_shared_libraries, select_variables
-from recell.tracing.environment.job_variables import COMPUTED_NAMES_VARIABLE
+from recell.tracing.environment.job_variables import COMPUTED_NAMES_VARIABLE, decode_inherited_variables
 from recell.tracing.environment.package_variables import NATIVE_VARIABLES, select_source_variables
 from recell.tracing.environment.programs import find_program
 from recell.tracing.environment.variables import select_library_variables
@@ -38,6 +38,8 @@ _GDAL_PACKAGES = ("rasterio", "fiona", "osgeo")
 VARIABLE_DIGEST_SIZE = 16
 # With this suffix and an empty digest, a state lists a variable whose value a job's prologue computes.
 _COMPUTED_SUFFIX = " (from job_script_prologue)"
+# With an empty digest, this says that the work ran under a prologue that may export one of its variables.
+_PROLOGUE_MARKER = "that job_script_prologue {} may export"
 VARIABLE_KINDS = frozenset({ObservationKind.LIBRARY_VARIABLES, ObservationKind.BINARY_VARIABLES})
 LIBRARY_KINDS = VARIABLE_KINDS | {
     ObservationKind.CONFIGURATION,
@@ -58,6 +60,7 @@ class LibraryInputs:
     def __init__(self, view: View, package_edits: dict[str, bytes] | None = None) -> None:
         self._view, self._package_edits = view, package_edits
         self._computed_names = view.environ.get(COMPUTED_NAMES_VARIABLE, "").split()
+        self._inherited = decode_inherited_variables(view)
 
     @cached_property
     def _variables(self) -> dict[str, str]:
@@ -66,9 +69,8 @@ class LibraryInputs:
     @cached_property
     def signature(self) -> bytes:
         """Identifies all the variables. An observation of VARIABLE_KINDS that has it still holds."""
-        return hash_parts(msgspec.msgpack.encode([*sorted(self._variables.items()), *self._computed_names]))[
-            :16
-        ]
+        parts = [*sorted(self._variables.items()), *self._computed_names, *filter(None, [self._inherited])]
+        return hash_parts(msgspec.msgpack.encode(parts))[:16]
 
     def observe_subjects(self, subjects: Iterable[tuple[ObservationKind, str]]) -> list[Observation]:
         """Return the observations of `subjects`, with one for all of LIBRARY_VARIABLES."""
@@ -108,6 +110,8 @@ class LibraryInputs:
         if self._computed_names:
             computed_names = self.select_read_variables(kind, subject, self._computed_names)
             digests |= {name + _COMPUTED_SUFFIX: b"" for name in computed_names}
+        if self._inherited and (names or self.select_read_variables(kind, subject, self._inherited.names)):
+            digests[_PROLOGUE_MARKER.format(self._inherited.commands_id)] = b""
         return msgspec.msgpack.encode(dict(sorted(digests.items())))
 
     def get_present_state(self, observation: Observation) -> bytes:
@@ -127,8 +131,10 @@ class LibraryInputs:
         digests = decode_variable_digests(observation)
         for name in self.select_read_variables(kind, subject, list(filter(digests.get, digests))):
             del digests[name]
-        digests |= msgspec.msgpack.decode(state, type=dict[str, bytes])
-        return msgspec.msgpack.encode(dict(sorted(digests.items())))
+        present_digests = msgspec.msgpack.decode(state, type=dict[str, bytes])
+        if self._inherited and self._inherited.is_complete:
+            present_digests.pop(_PROLOGUE_MARKER.format(self._inherited.commands_id), None)
+        return msgspec.msgpack.encode(dict(sorted((digests | present_digests).items())))
 
     def rebase_options(self, item: Observation) -> Observation:
         """Return a task's observation `item` as an input of the work that submitted it under this view.

@@ -6,7 +6,7 @@ import re
 import sys
 from collections.abc import Mapping
 
-from recell.formats.digest import hash_parts
+from recell.formats.digest import compute_short_id, hash_parts
 from recell.formats.trace import View
 
 _HOST_VARIABLE = re.compile(
@@ -67,6 +67,10 @@ def select_library_variables(view: View) -> dict[str, str]:
         if value is not None
         and not (is_session_variable(name) or value.startswith(installations) or "/site-packages/" in value)
     }
+
+
+def hash_library_variables(view: View) -> str:
+    return compute_short_id(repr(sorted(select_library_variables(view).items())))
 
 
 def select_variable_names(subject: str, environ: Mapping[str, str]) -> list[str]:

@@ -30,6 +30,7 @@ class UpdateRequest(enum.IntEnum):
     RESTART = 4  # It should start again without staging, and continues only if that would repeat an update.
     FAIL = 5  # It can neither continue nor start again.
     CONNECTION = 6  # It will use the network, so it must have no second attempt. It changes no file.
+    REPEATED_APPEND = 7  # It will open a file for appending again, which a later run may have rewritten.
 
 
 class UpdatedFile(NamedTuple):

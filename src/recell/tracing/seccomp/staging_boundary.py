@@ -390,6 +390,8 @@ class StagingBoundary:
             is_rewritten = bool(self._tails) and self._may_be_later_output(path)
         if is_rewritten and (status := get_status(path)) and status.st_size:
             self._recorder.request_permission(UpdateRequest.CHANGE)
+        if path in self._tails:  # A rewrite can have equal bytes.
+            self._recorder.request_permission(UpdateRequest.REPEATED_APPEND)
         self._tails[path] = _read_tail(path)
 
     def _is_unused(self, path: str) -> bool:

@@ -51,8 +51,19 @@ but an output whose data is still buffered looks the same.
 The marks stay for a cell that began before the kill.
 
 A task that reopens a file for each row has no descriptor to list. Before an append it compares the 256 bytes that ended the file at its last open, and
-confirms its claim again if they differ. Confirming every append would stop living tasks in a store outage. A rewrite with equal bytes there passes for an append.
+confirms its claim again if they differ. Confirming every append would stop living tasks in a store outage. 
 The first test of this passed without the change: a task's second append ends staging, which already asks the worker. Only the third did not.
+
+A rewrite with equal bytes there passed for an append, and a deterministic rerun writes exactly that. Only the last option was built:
+
+| Option | Result |
+| --- | --- |
+| Hash the whole file, or compare its times | An equal rewrite has an equal hash, and the task's own writes, which nothing observes, change the times. |
+| List the appended paths as open files, so that a truncation gives them a new inode | After an unlink, ext4 and XFS reuse the inode's number. |
+| Ask the queue at each append | One network round trip per row, and it stops a killed run's rewrite although no later run exists. |
+| Ask the worker at each repeated append | Chosen. It answers from memory, unless it has described that attempt to a run in another directory. Then it revokes the attempt if its run has still ended. |
+
+The comparison of the bytes stays for a cell that began before the kill.
 
 A queue that has just restarted knows no writers until the workers have registered again, which takes up to 0.2 s.
 

@@ -81,7 +81,21 @@ A cell that uses such a library only in the kernel also executes once.
 An independent test confirmed that under SLURM: a new prologue submitted one job and restored the cell with tasks, and neither a second run nor a client with an empty cache submitted another.
 While the partition was down, the run waited with a notice that named only an internal function. The task is now named after the prologue.
 
-## What remains
+## Exports that change nothing
 
-A job inherits its submitter's variables, and the script sees only changes. An export that equals the first user's own value is therefore not learned. That user's results
-observe the value, but a colleague who lacks it can reuse a result from before the prologue. A report per shell environment would close that, and make every colleague wait for a job.
+A job inherits its submitter's variables, and the script sees only changes. An export that equalled the first user's value was therefore not learned, and a colleague
+who lacked the variable, or had another value, reused a result from before the prologue. A test on SLURM gave `None` and `coarse` for `fine`.
+Only the last option was built.
+
+| Option | Outcome |
+| --- | --- |
+| A report per shell | Exact, but each colleague waits for a job before any lookup. |
+| Trace the prologue with `set -x` or a `DEBUG` trap | Misses a `module load` that does nothing because the submitter had loaded the module, which is the likeliest case. |
+| Report a digest of each inherited variable | Exact and free of reruns, but colleagues could test guesses of passwords that no notebook reads. |
+| Count every inherited variable as computed | Colleagues with another `conda activate` line would share nothing that uses GDAL. |
+| Report the inherited names and one digest of all values; mark the results that read one | Chosen. |
+
+A library state that covers a variable of either shell gets a marker with the id of the prologue, without its login commands. A client with the reporter's digest does not need
+the marker, since the report is complete for it. Any other client does. The price is one rerun, for such a client, of work that predates the prologue and whose libraries read a variable that is set.
+
+The same blind spot was in the jobs: one that outlived its run served the next shell of its user without the unrecorded export. The id of the job's cluster now includes the digest.

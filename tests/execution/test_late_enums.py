@@ -1,4 +1,4 @@
-"""A module keeps its own enum if the copy in a task's result cannot stand for it."""
+"""The copy of an enum in a task's result becomes the enum of its module, when that is imported."""
 
 import pytest
 
@@ -30,8 +30,20 @@ def test_import_after_a_returned_member_matches_a_plain_import(tmp_path, cluster
     project.write_file("units.py", MODULE_SOURCE + body)
     cells = [
         "import os, recell",
-        "def get_unit():\n  os.environ['SCALE'] = '2'\n  import units\n  return units.Unit.KELVIN",
-        "unit = recell.task(get_unit).submit().result()",
-        f"import units\nmember = units.Unit.KELVIN\nprint({condition})",
+        "def get_unit():\n  os.environ['SCALE'] = '2'\n  import units\n  return units.Unit.KELVIN, units.Unit",
+        "unit, cls = recell.task(get_unit).submit().result()",
+        f"import units\nmember = units.Unit.KELVIN\nprint({condition}, cls is units.Unit, unit is member)",
     ]
-    assert project.run(cells).texts[-1] == "True\n"
+    assert project.run(cells).texts[-1] == "True True True\n"
+
+
+def test_import_fails_if_it_changes_the_value_of_a_returned_member(tmp_path, cluster):
+    project = Project(tmp_path)
+    project.write_file("units.py", MODULE_SOURCE + "KELVIN = [os.getenv('SCALE')]")
+    cells = [
+        "import os, recell",
+        "def get_unit():\n  os.environ['SCALE'] = '2'\n  import units\n  return units.Unit",
+        "cls = recell.task(get_unit).submit().result()",
+        "cls.KELVIN\ntry:\n  import units\nexcept ImportError as error:\n  print(error)",
+    ]
+    assert "units.Unit has other values in this process" in project.run(cells).texts[-1]

@@ -37,4 +37,4 @@ and the repeated import had silently covered for it.
 ## What remains
 
 A class from a late import reaches the client as a copy, which is replaced when the client imports the module. The members of an enum cannot be
-replaced, so the copy becomes the module's enum, or [that takes over its members](bugs/late-import-returns-other-class.md).
+replaced, so [the copy becomes the module's enum](bugs/late-import-returns-other-class.md).

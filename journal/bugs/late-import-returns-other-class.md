@@ -24,3 +24,8 @@ runs on it. Failing the import was rejected, because a script that loads such a 
 
 An independent test found that the copy kept its `functools.cache` and `cached_property` methods, so the module's own enum read copied globals: `member.options is units.OPTIONS` was false.
 A copy with any such descriptor that reads globals is no longer adopted.
+
+**One rule for all enums.** A returned *class* still stayed a copy whenever the module kept its own enum, so `cls is units.Unit` was false. Replacing references to it cannot reach tuples or frames.
+Now the class statement redefines the copy in place. A metaclass after `EnumType` in the method resolution order stands in for `type.__new__`: it resets the copy's attributes and bases, and runs
+`__set_name__` and `__init_subclass__`. Constructors and descriptors are then the module's own, which removed both rules above and their tests of adoptability.
+A value that is not a constant can be compared only after the module has run; if it differs, the import fails. Tests: `tests/execution/test_late_enums.py`.

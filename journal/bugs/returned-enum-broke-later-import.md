@@ -10,4 +10,4 @@
 
 **Test.** `tests/execution/test_late_enums.py`.
 
-**Cost.** For other enums, the returned member is still not the module's, which is a known issue.
+**Cost.** For other enums, the returned member was still not the module's, until [the copy was redefined in place](late-import-returns-other-class.md).

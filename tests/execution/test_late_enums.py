@@ -30,7 +30,7 @@ def test_import_after_a_returned_member_matches_a_plain_import(tmp_path, cluster
     project.write_file("units.py", MODULE_SOURCE + body)
     cells = [
         "import os, recell",
-        "def get_unit():\n  os.environ['SCALE'] = '2'\n  import units\n  return units.Unit.KELVIN, units.Unit",
+        "def get_unit():\n  os.environ['SCALE'] = '2'\n  from units import Unit\n  return Unit.KELVIN, Unit",
         "unit, cls = recell.task(get_unit).submit().result()",
         f"import units\nmember = units.Unit.KELVIN\nprint({condition}, cls is units.Unit, unit is member)",
     ]

@@ -56,5 +56,15 @@ has been idle for 20 ms, and is dropped when the creator gets a seccomp filter o
 
 A small stream first took 770 to 1,030 µs, with a round trip for each read. A file under 64 kB is now read and closed in one. A long stream still pays a copy and a round trip per read.
 
-Where the system gives no such thread (not Linux, both calls refused, or no thread can start), a descriptor is retained whenever the process has another
+**Where both calls are refused,** as in a container on Linux before 5.9, the thread is started by a short-lived `clone` without `CLONE_FILES`. A thread shares its
+creator's table, so the result is an ordinary thread with a copy. 500 such threads in a row worked on Python 3.11 and 3.14.
+
+| Option, by reasoning | Why not |
+| --- | --- |
+| A helper process that reopens an `O_PATH` descriptor | Started in a cell, it has the cell's filter, so its reads would be recorded as the cell's. |
+| Serving the requests on the clone itself | It borrows another thread's thread-local storage, and `pthread_exit` at the interpreter's end would destroy that thread's stack. |
+| A write lease around the close | Exact, but only for the file's owner, and not on NFS. |
+| A second scan after the close, and an error | It misses a thread that opens, locks and closes between the scans. |
+
+Where the system gives no such thread (not Linux, or no thread can start), a descriptor is retained whenever the process has another
 one of that file. A lock can then still be lost if another thread opens the file and locks it between that scan and the close.

@@ -95,6 +95,7 @@ os.close = posix.close = lock_and_close
 os.close = posix.close = lock_and_close.__defaults__[0]
 subprocess.run([sys.executable, '-c', sys.argv[1], path])
 """
+REFUSE_UNSHARING = "isolated_threads._CLOSE_RANGE, isolated_threads._CLONE_FILES = 9999, -1"
 WITHOUT_LOCK_QUERY = """import fcntl, subprocess, sys
 from recell.formats.file_content import hash_file
 del fcntl.F_OFD_GETLK
@@ -116,6 +117,9 @@ subprocess.run([sys.executable, '-c', sys.argv[1], 'locked'])
         pytest.param(
             LOCK_BEFORE_CLOSE % "isolated_threads._CLOSE_RANGE = 9999; hash_file(path)", id="no close_range"
         ),
+        pytest.param(
+            LOCK_BEFORE_CLOSE % f"{REFUSE_UNSHARING}; hash_file(path)", id="no close_range and no unshare"
+        ),
         pytest.param(WITHOUT_LOCK_QUERY, id="one thread and no F_OFD_GETLK"),
         pytest.param(WITHOUT_LOCK_QUERY.replace("del fcntl.F_OFD_GETLK", ""), id="one thread"),
     ],
@@ -124,6 +128,19 @@ def test_hashing_keeps_a_lock_that_is_taken_before_the_close(tmp_path, script):
     (tmp_path / "locked").write_text("content")
     command = [sys.executable, "-c", script, TRY_LOCK]
     assert "BlockingIOError" in subprocess.run(command, cwd=tmp_path, capture_output=True, text=True).stderr
+
+
+def test_cell_is_restored_where_the_system_refuses_to_unshare_descriptors(cluster, tmp_path):
+    project = Project(tmp_path)
+    project.write_file("input.txt", "content")
+    cells = [
+        f"from recell.formats import isolated_threads\n{REFUSE_UNSHARING}",
+        "open('output.txt', 'w').write(open('input.txt').read())",
+    ]
+    assert project.run(cells).executed == [1, 2]
+    (project.directory / "output.txt").unlink()
+    assert project.run(cells).executed == []
+    assert (project.directory / "output.txt").read_text() == "content"
 
 
 @pytest.mark.parametrize("generation", [0, 2])

@@ -7,6 +7,7 @@ which write to the wakeup descriptor, nor the garbage collector's finalizers, wh
 
 import _thread
 import contextlib
+import ctypes
 import functools
 import gc
 import operator
@@ -25,6 +26,9 @@ THREAD_NAME = b"recell-isolated"
 # In seconds. Starting a thread costs as much as ten calls, so a series of files shares one.
 IDLE_TIMEOUT = 0.02
 _CLOSE_RANGE, _CLOSE_RANGE_UNSHARE, _CLONE_FILES, _PR_SET_NAME = 436, 2, 0x400, 15
+# CLONE_VM, CLONE_FS, CLONE_SIGHAND, CLONE_VFORK, CLONE_THREAD and CLONE_SYSVSEM, but not CLONE_FILES
+_CLONE_FLAGS = 0x100 | 0x200 | 0x800 | 0x4000 | 0x10000 | 0x40000
+_THREAD_ATTRIBUTES_SIZE = 256  # At least that of pthread_attr_t
 _FIRST_DESCRIPTOR, _LAST_DESCRIPTOR = 3, 2**32 - 1
 _ALL_SIGNALS = frozenset(map(int, signal.valid_signals()))
 
@@ -130,7 +134,13 @@ def acquire_isolated_thread() -> IsolatedThread | None:
         return None
     with contextlib.ExitStack() as stack, contextlib.suppress(OSError, RuntimeError):
         stack.callback((new_thread := IsolatedThread()).close)
-        new_thread.call_function(_unshare_descriptors)
+        try:
+            new_thread.call_function(_unshare_descriptors)
+        except OSError:  # A container refuses `unshare`, and its kernel may lack `close_range`.
+            new_thread = new_thread.call_function(_start_thread_with_copied_table)
+            stack.close()
+            stack.callback(new_thread.close)
+            new_thread.call_function(_close_copied_descriptors)
         stack.pop_all()
         _thread_data.last_thread = new_thread
         return new_thread
@@ -169,4 +179,35 @@ def _unshare_descriptors() -> None:
         invoke_syscall(_CLOSE_RANGE, _FIRST_DESCRIPTOR, _LAST_DESCRIPTOR, _CLOSE_RANGE_UNSHARE)
     except OSError:  # Linux before 5.9
         check_result(libc.unshare(_CLONE_FILES))
-        os.closerange(_FIRST_DESCRIPTOR, max(map(int, os.listdir("/proc/thread-self/fd"))) + 1)
+        _close_copied_descriptors()
+
+
+def _close_copied_descriptors() -> None:
+    os.closerange(_FIRST_DESCRIPTOR, max(map(int, os.listdir("/proc/thread-self/fd"))) + 1)
+
+
+def _start_thread_with_copied_table() -> IsolatedThread:
+    """A thread shares the table of its creator, so its creator is a short-lived clone that has a copy.
+
+    As after `vfork`, the clone has this thread's thread-local storage while this thread is suspended. It runs
+    on the unused half of this thread's stack, because Python 3.14 compares the stack pointer with its bounds.
+    """
+    threads: list[IsolatedThread] = []
+
+    @ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p)  # type: ignore[untyped-decorator]
+    def start_thread(argument: object) -> int:
+        with contextlib.suppress(RuntimeError):
+            threads.append(IsolatedThread())
+        return 0
+
+    attributes = ctypes.create_string_buffer(_THREAD_ATTRIBUTES_SIZE)
+    address, size = ctypes.c_size_t(), ctypes.c_size_t()
+    if error_number := libc.pthread_getattr_np(ctypes.c_ulong(_thread.get_ident()), attributes):
+        raise OSError(error_number, os.strerror(error_number))
+    libc.pthread_attr_getstack(attributes, ctypes.byref(address), ctypes.byref(size))
+    libc.pthread_attr_destroy(attributes)
+    stack_pointer = ctypes.c_void_p((address.value + size.value // 2) & ~15)
+    check_result(libc.clone(start_thread, stack_pointer, _CLONE_FLAGS, None))
+    if not threads:
+        raise RuntimeError("can't start new thread")
+    return threads[0]

@@ -601,6 +601,48 @@ for name in ('named', 'computed', 'array'):
     assert project.run_python("-c", PRINT_TOTALS + reader).stdout.split() == ["True"] * 7
 
 
+def test_computed_path_that_native_code_or_another_process_opens_is_checked(project):
+    project.write_file("count1.txt", "1")
+    cell = """
+import ctypes, dask, dask.array as da, numpy as np, subprocess
+def read_natively(index):
+    libc = ctypes.CDLL(None)
+    buffer = ctypes.create_string_buffer(8)
+    libc.read(libc.open(f'count{index}.txt'.encode(), 0), buffer, 7)
+    return int(buffer.value)
+native = dask.delayed(read_natively)(1)
+program = dask.delayed(lambda index: int(subprocess.check_output(['cat', f'count{index}.txt'])))(1)
+array = da.ones(1, int).map_blocks(lambda block: block * read_natively(1), meta=np.ones(0, int)).sum()
+"""
+    project.run([cell])
+    reader = f"""
+import distributed, os
+from recell.formats.errors import InvalidInputError
+state = recell.load_checkpoint({project.name!r})
+values = [state[name] for name in ('native', 'program', 'array')]
+def print_results():
+    for value, scheduler in zip(values * 2, [None] * 3 + ['processes'] * 3):
+        try:
+            print(value.compute(scheduler=scheduler))
+        except InputChangedError as error:
+            print('count1.txt' in str(error))
+print_results()
+with open('count1.txt', 'w') as file:
+    file.write('7')
+print_results()
+options = dict(processes=False, dashboard_address=None, host='127.0.0.1', protocol='tcp')
+with distributed.Client(n_workers=0, **options) as client:
+    for value in values:
+        try:
+            client.compute(value)
+        except InvalidInputError as error:
+            print('load_checkpoint' in str(error))
+"""
+    process = project.run_python("-c", PRINT_TOTALS + reader)
+    assert process.stdout.split() == ["1"] * 6 + ["True"] * 9
+    assert "instead of scheduler='processes'" in process.stderr
+
+
 def test_loaded_user_function_can_be_combined_with_newer_files(project):
     project.write_file("count1.txt", "1")
     project.run(

@@ -4,18 +4,20 @@ Every computation, under any scheduler, starts with `Expr.simplify`. Until then,
 the loaded dataframe's expression, or the loaded output layer of another collection, as the same object.
 An optimized, converted or pickled copy inherits the checks of its original.
 A file that is written while `compute` or `persist` runs fails that call at its end, or the next gather of a
-`distributed.Client`.
+`distributed.Client`. A loaded user function that may open a file runs on recell's workers, which trace it.
 """
 
 import contextvars
 import functools
 import inspect
 import sys
+import warnings
 import weakref
 from collections.abc import Callable, Collection, Iterable, Iterator
 from copy import copy as copy_object
 from typing import Any
 
+import dask.config
 from dask._expr import HLGExpr
 from dask.base import DaskMethodsMixin, collections_to_expr, compute, optimize, persist, unpack_collections
 from dask.core import flatten
@@ -24,12 +26,15 @@ from dask.highlevelgraph import HighLevelGraph
 
 from recell.client.dask.client_watches import gather_checked, get_checked_result, watch_futures
 from recell.client.dask.function_reads import TaskReads
+from recell.client.dask.graph_data import is_user_function, list_graph_data
 from recell.client.dask.internals import optimize_collection
 from recell.client.dask.layers.segments import DeferredLayer
+from recell.client.dask.scheduler import dask_get
 from recell.client.dask.unbound_reads import (
     FileWatch,
     check_graph,
     find_readable_path,
+    find_reading_function,
     find_unread_files,
     list_segment_objects,
     list_unbound_collections,
@@ -39,7 +44,7 @@ from recell.client.dask.waiting import wait_for_futures
 from recell.client.pickled_inputs import PickledInputs
 from recell.client.recorded_inputs import LoadedInputs
 from recell.formats.context_variables import use_value
-from recell.formats.errors import InputChangedError
+from recell.formats.errors import InputChangedError, InvalidInputError
 from recell.libraries.patching import patch_function
 
 _Inputs = LoadedInputs | PickledInputs
@@ -97,6 +102,7 @@ def _install_hook() -> None:
         patch_function("dask.bag.core", name, _bind_converted, is_optional=True)
     patch_function("dask.array.core", "Array.to_delayed", _bind_converted, is_optional=True)
     patch_function("dask.base", "unpack_collections", _wrap_repacking, is_optional=True)
+    patch_function("dask.base", "get_scheduler", _select_traced_scheduler)
     patch_function("dask.delayed", "unpack_collections", _bind_arguments, is_optional=True)
     patch_function("distributed.client", "Client.compute", _watch_client_compute, is_optional=True)
     patch_function("distributed.client", "Client.persist", _watch_client_call, is_optional=True)
@@ -201,10 +207,46 @@ def _watch_inputs(sources: list[Any]) -> tuple[Callable[[], bool], Callable[[], 
     return has_inputs, check_inputs
 
 
+def _describe_untraced_function(sources: list[Any]) -> str:
+    """Return why `sources` need a tracer: a loaded user function may open a path that it computes. Or ""."""
+    expression = collections_to_expr(sources)
+    graphs = (
+        build for inputs, build in _find_checks(expression).values() if inputs.function_texts is not None
+    )
+    segments = {layer.segment for layer in _list_deferred_layers(expression)}
+    with use_value(_is_checking, True):
+        name = next(filter(None, map(find_reading_function, graphs)), "")
+    objects = (list_segment_objects(item) for item in segments if isinstance(item.binding, LoadedInputs))
+    if not name and any(map(is_user_function, list_graph_data(objects))):
+        # Saved blocks replace the layers that made them, which only the materialized graph shows.
+        optimized, keys = _optimize_expression(expression)
+        name = find_reading_function(lambda: (dict(optimized.__dask_graph__()), keys))
+    return name and f"recell must trace the files that {name}, a function from load_checkpoint, opens"
+
+
+def _select_traced_scheduler(original: Any, /, *args: Any, **kwargs: Any) -> Any:
+    """Wrap `get_scheduler`. Dask's own schedulers hide the reads of native code and of other processes."""
+    scheduler, sources = original(*args, **kwargs), kwargs.get("collections")
+    is_traced = (getattr(scheduler, "__module__", None) or "").startswith("recell.")
+    is_executing = sys._getframe(2).f_code in (
+        inspect.unwrap(compute).__code__,
+        inspect.unwrap(persist).__code__,
+    )
+    if is_traced or not (is_executing and sources and (reason := _describe_untraced_function(sources))):
+        return scheduler
+    if selection := kwargs.get("scheduler") or dask.config.get("scheduler", None):
+        warnings.warn(f"Using recell.dask_get instead of scheduler={selection!r}: {reason}", stacklevel=4)
+    return dask_get
+
+
 def _watch_client_call(original: Any, client: Any, /, collections: Any, *args: Any, **kwargs: Any) -> Any:
     """Wrap `compute` or `persist` of a `distributed.Client`, which return before their tasks have run."""
     if not (sources := unpack_collections(collections)[0]):
         return original(client, collections, *args, **kwargs)
+    if reason := _describe_untraced_function(sources):
+        raise InvalidInputError(
+            f"Cannot compute on a distributed.Client: {reason}. Call the value's compute()"
+        )
     has_inputs, check_inputs = _watch_inputs(sources)
     results = original(client, collections, *args, **kwargs)
     if has_inputs():

@@ -86,6 +86,15 @@ def check_graph(build_graph: Callable[[], tuple[Any, list[Any]]], paths: list[st
         raise InputChangedError(path)
 
 
+def find_reading_function(build_graph: Callable[[], tuple[Any, list[Any]]]) -> str:
+    """Return the name of a user function that may open files in the graph from `build_graph`, or ""."""
+    constants = list_graph_constants(*build_graph())
+    if all(map(is_numeric_constant, constants)):
+        return ""
+    functions = filter(is_user_function, list_graph_data(constants))
+    return next((item.__qualname__ for item in functions if _may_read_files(item)), "")
+
+
 def _has_saved_layers(collection: Any) -> bool:
     layers = getattr(collection.dask, "layers", {}) if type(collection).__name__ == "Array" else {}
     return any(type(layer) is SavedLayer for layer in layers.values())

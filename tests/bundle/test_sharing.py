@@ -1,6 +1,7 @@
 """A partner imports a bundle on another cluster and carries on."""
 
 import asyncio
+import contextlib
 import json
 import os
 import shutil
@@ -9,7 +10,11 @@ import pytest
 
 from recell.bundle.packs import list_records, read_records
 from recell.bundle.reader import BundleReader
+from recell.client.session import Session
+from recell.cluster.config import load_config
 from recell.formats.blob import decode_blob
+from recell.formats.checkpoint import Checkpoint
+from recell.formats.records import load_record
 from tests.support.bundles import FILE_COUNT, build_cells, create_author, create_partner, list_names, run_json
 from tests.support.http_server import run_http_server
 from tests.support.s3_server import BUCKET, run_s3_server
@@ -274,3 +279,22 @@ def test_bundle_travels_through_s3(tmp_path, create_cluster):
         assert partner.run().executed == []
         assert "attached" not in list_names(partner)
     check_threshold_edit(author, partner)
+
+
+def test_restored_cells_have_proofs_until_the_import_is_repeated(author, partner, bundle_path):
+    def count_proven_cells():
+        config = load_config(partner.environment["RECELL_CLUSTER"])
+        with contextlib.closing(Session(config, str(partner.directory))) as session:
+            run = session.store.run(session.catalog.get_head(partner.name))
+            cells = [
+                cell for cell in load_record(session.store, run.checkpoint, Checkpoint).cells if cell.tasks
+            ]
+            return len(session.store.run(session.confirmer.apply_proofs(cells, run.namespace)))
+
+    author.run(build_cells())
+    author.run_command("export", author.name, bundle_path)
+    partner.run_command("import", bundle_path, "--name", partner.name, "-o", partner.directory)
+    check_threshold_edit(author, partner)
+    assert count_proven_cells() == 2
+    partner.run_command("import", bundle_path, "--name", partner.name)
+    assert count_proven_cells() == 0

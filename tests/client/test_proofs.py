@@ -1,11 +1,13 @@
 """A proof replaces the confirmation of a cell's tasks and blobs, until an event may have affected them."""
 
+import asyncio
 import contextlib
 import os
 
 import pytest
 from msgspec.structs import replace
 
+from recell.client import lost_results
 from recell.client.lost_results import discard_tasks, flag_tasks
 from recell.client.session import Session
 from recell.cluster.catalog_messages import CLOSE_SESSION
@@ -20,6 +22,8 @@ from recell.formats.entry import Entry, EntryKind, make_key
 from recell.formats.task_tree import TaskTable, encode_task_tree
 from tests.client.test_lost_results import MARKER, corrupt_every_copy
 from tests.support.cluster import run_cluster, wait_until
+
+NAMESPACE = "bundle-name.nonce"
 
 
 @pytest.fixture(scope="module")
@@ -128,13 +132,56 @@ def test_proof_keeps_the_tasks_of_a_deleted_notebook_for_its_reader(private_clus
         assert session.store.find_missing([cell.result]) == []
 
 
+def create_imported_cell(cluster):
+    """Return a proven cell and its tasks. The first is in NAMESPACE, and the second is shared."""
+    with open_session(cluster) as session:
+        store, fingerprints = session.store, [os.urandom(32), os.urandom(32)]
+        keys = [make_key(EntryKind.TASK, *item) for item in zip(fingerprints, [NAMESPACE, ""], strict=True)]
+        store.publish([(key, Entry(b"", INLINE_TAG)) for key in keys])
+        (tree,) = store.put(
+            [encode_task_tree([TaskTable("task", fingerprints, [b""] * 2, [INLINE_TAG] * 2)])]
+        )
+        cell = Entry(b"", INLINE_TAG, tasks=tree)
+        store.run(session.confirmer.apply_proofs([cell], NAMESPACE))
+        assert store.run(session.confirmer.confirm_cell(cell, NAMESPACE))
+        store.run(session.confirmer.publish_proofs([cell], NAMESPACE))
+    return cell, keys
+
+
+@pytest.fixture
+def indexed_namespace(monkeypatch):
+    monkeypatch.setattr(lost_results, "wait_for_task_entries", lambda *_: asyncio.sleep(0))
+
+
+@pytest.mark.parametrize("key_index", [0, 1])
+def test_proof_under_an_import_covers_both_namespaces(private_cluster, indexed_namespace, key_index):
+    cell, keys = create_imported_cell(private_cluster)
+    with open_session(private_cluster) as session:
+        assert not session.store.run(session.confirmer.apply_proofs([cell], ""))
+        assert session.store.run(session.confirmer.apply_proofs([cell], NAMESPACE))
+        session.store.run(session.store.client.discard([(keys[key_index], Entry(b"", INLINE_TAG))]))
+        assert not session.store.run(session.confirmer.apply_proofs([cell], NAMESPACE))
+
+
+def test_proof_under_an_import_keeps_its_tasks_for_its_reader(create_cluster, indexed_namespace):
+    cluster = create_cluster()
+    with open_session(cluster) as author_session:  # It protects the cell during the first collection.
+        author_session.store.run(author_session.catalog.open_session())
+        cell, keys = create_imported_cell(cluster)
+        collect_garbage(author_session)
+    with open_session(cluster) as session:
+        assert session.store.run(session.confirmer.apply_proofs([cell], NAMESPACE))
+        collect_garbage(session)
+        assert all(session.store.lookup(keys))
+
+
 def test_expired_session_publishes_no_proof(private_cluster):
     with open_session(private_cluster) as session:
         store, (cell, _) = session.store, save_cell(session)
         assert session.confirm_cell(cell)
         store.run(store.client.call_any(CLOSE_SESSION, session.catalog.session.session_id))
         collect_garbage(session)
-        store.run(session.confirmer.publish_proofs([cell]))
+        store.run(session.confirmer.publish_proofs([cell], ""))
     assert not restore_cell(private_cluster, cell)[0]
 
 

@@ -27,8 +27,9 @@ from recell.cluster.catalog_client import CatalogClient
 from recell.cluster.catalog_messages import ImportRecord, strip_nonce
 from recell.cluster.embedded import get_home_directory
 from recell.cluster.store_client import StoreClient
-from recell.formats.content import get_digest
+from recell.formats.content import INLINE_TAG, get_digest
 from recell.formats.digest import hash_parts
+from recell.formats.entry import Entry, make_reimport_key
 from recell.formats.errors import ClusterUnavailableError, InvalidInputError, RecellError, SessionExpiredError
 from recell.formats.trace import View
 from recell.notebook.checkpoint_records import CheckpointRecords
@@ -79,6 +80,7 @@ class Importer:
         self._is_name_chosen = bool(name)
         self._on_progress = on_progress
         self._added_size = 0
+        self._is_repeated = False
         # Lists the packs that an interrupted attempt verified. Losing it only costs time.
         attempt_id = hash_parts(
             *map(os.fsencode, (store.config.cluster_id, reader.location.url, reader.digest))
@@ -130,8 +132,14 @@ class Importer:
         """Return that of this bundle under this name. The entries of a removed import outlive its record."""
         for record in await self._catalog.list_imports():
             if (record.digest, record.name) == (self._reader.digest, self._name):
+                self._is_repeated = True
                 return record.namespace
         return f"{self._reader.digest}-{hash_parts(self._name.encode()).hex()[:16]}.{os.urandom(8).hex()}"
+
+    async def _outdate_proofs(self) -> None:
+        """A restored task entry takes precedence over the shared one that a cell may have used instead."""
+        if self._is_repeated:
+            await self._store.discard([(make_reimport_key(self._namespace), Entry(b"", INLINE_TAG))])
 
     async def _check_name(self) -> None:
         """A bundle's own name must not attach its results to a notebook that was written here."""
@@ -169,8 +177,10 @@ class Importer:
                 await reader.verify_table()
                 await verify_packs(reader, await reader.list_input_packs())
                 await confirm_contents(self._store, reader)
+            await self._outdate_proofs()
             if is_indexed:
                 await ingest_entries(self._store, reader, self._namespace)
+                await self._outdate_proofs()
             await publish_entries(self._store, self._namespace, records.checkpoint.index_entries)
             record = ImportRecord(
                 self._namespace,

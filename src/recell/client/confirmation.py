@@ -16,7 +16,7 @@ from recell.cluster.reachability import find_incomplete_blobs, load_unlinked_con
 from recell.formats.checkpoint import Checkpoint
 from recell.formats.content import NO_CONTENT, Content, get_roots, get_size, make_stored_content
 from recell.formats.digest import Digest, split_digests
-from recell.formats.entry import Entry
+from recell.formats.entry import Entry, Key, make_proof_key
 from recell.formats.merkle import ContentTree
 
 # In bytes. Confirming a larger task tree is worth a round trip, so that its proof has the newest position.
@@ -28,8 +28,8 @@ class _Confirmations:
     """The complete `blobs` and the saved task `trees` that `session` protects.
 
     `attached_blobs` are those that only an attached bundle held. `position` is the last one of the change
-    logs, and `blobs` were confirmed after its losses. Each tree has a position from before its confirmation,
-    or None if a proof cannot rest on that. `proofs` are those that the index has had during `session`.
+    logs, and `blobs` were confirmed after its losses. `trees` has the namespace of each confirmation, and a
+    position from before it. `proofs` are those that the index has had during `session`.
     A session that `has_met_loss` uses no proof, because the logs may not have that loss.
     `prepared_cells` were proven ahead of `confirm_cell`.
     """
@@ -37,8 +37,10 @@ class _Confirmations:
     session: SessionToken | None
     blobs: set[Digest] = field(default_factory=set)
     attached_blobs: set[Digest] = field(default_factory=set)
-    trees: dict[Content, LogPosition | None] = field(default_factory=lambda: {NO_CONTENT: None})
-    proofs: dict[Entry, LogPosition] = field(default_factory=dict)
+    trees: dict[Content, tuple[str, LogPosition | None]] = field(
+        default_factory=lambda: {NO_CONTENT: ("", None)}
+    )
+    proofs: dict[Key, LogPosition] = field(default_factory=dict)
     prepared_cells: set[Entry] = field(default_factory=set)
     position: LogPosition | None = None
     has_fetched_position: bool = False
@@ -86,11 +88,11 @@ class ReferenceConfirmer:
             return True
         if cell in cache.prepared_cells or await self.apply_proofs([cell], namespace):
             return True
-        position = None if namespace else cache.position
+        position = cache.position
         is_incomplete = bool(await self.find_incomplete_blobs([cell]))
         if not await confirm_task_tree(self._store, cell.tasks, namespace, checks_blobs=is_incomplete):
             return False
-        cache.trees[cell.tasks] = position
+        cache.trees[cell.tasks] = (namespace, position)
         return not is_incomplete
 
     async def confirm_tasks(self, cells: Sequence[Entry], namespace: str) -> bool:
@@ -99,9 +101,9 @@ class ReferenceConfirmer:
         trees = {cell.tasks for cell in cells if attached.get(cell, True)}.difference(cache.trees)
         if sum(map(get_size, trees)) > LARGE_TREE_SIZE:
             await self._fetch_position(cache)
-        position = None if namespace else cache.position
+        position = cache.position
         outdated = await find_outdated_trees(self._store, list(trees), namespace)
-        cache.trees |= dict.fromkeys(trees - outdated, position)
+        cache.trees |= dict.fromkeys(trees - outdated, (namespace, position))
         return not outdated
 
     async def confirm_new_tasks(self, cells: Sequence[Entry], namespace: str) -> None:
@@ -110,25 +112,24 @@ class ReferenceConfirmer:
         await self.confirm_tasks([cell for cell in cells if cell not in unconfirmed], namespace)
 
     async def apply_proofs(self, cells: Sequence[Entry], namespace: str) -> set[Entry]:
-        """Count the `cells` that have a current proof as confirmed, and return them.
-
-        Under an import there are none, because GC follows a proof only to the shared task entries.
-        """
+        """Count the `cells` that have a current proof as confirmed, and return them."""
         cache, proven = self._get_cache(), set[Entry]()
-        if namespace or cache.has_met_loss or not (cells := list(filter(_needs_proof, cells))):
+        if cache.has_met_loss or not (cells := list(filter(_needs_proof, cells))):
             return proven
-        unknown_cells = [cell for cell in cells if cell not in cache.proofs]
-        proofs = asyncio.ensure_future(lookup_proofs(self._store.client, unknown_cells))
+        keys = {cell: make_proof_key(cell, namespace) for cell in cells}
+        unknown_keys = [key for key in keys.values() if key not in cache.proofs]
+        proofs = asyncio.ensure_future(lookup_proofs(self._store.client, unknown_keys))
         try:
             position = await self._fetch_position(cache)
             blobs = cache.blobs
             cache.proofs |= await proofs
         finally:
             proofs.cancel()
-        for cell in filter(cache.proofs.get, cells):
-            if position and await is_proof_current(self._store, cell, cache.proofs[cell], position):
+        for cell, key in keys.items():
+            proof = cache.proofs.get(key)
+            if proof and position and await is_proof_current(self._store, cell, namespace, proof, position):
                 blobs.update(cell.get_roots())
-                cache.trees[cell.tasks] = position
+                cache.trees[cell.tasks] = (namespace, position)
                 proven.add(cell)
         return proven
 
@@ -171,23 +172,26 @@ class ReferenceConfirmer:
         blobs = self._get_cache().blobs
         return [cell for cell in cells if not blobs.issuperset(cell.get_roots())]
 
-    async def publish_proofs(self, cells: Iterable[Entry]) -> None:
+    async def publish_proofs(self, cells: Iterable[Entry], namespace: str) -> None:
         """Save what this session has confirmed about `cells`, unless their proofs already say so."""
         cache, proofs = self._get_cache(), {}
         if cache.session is None or cache.position is None or cache.attached_blobs:
             return
         for cell in filter(_needs_proof, cells):
-            position = cache.trees.get(cell.tasks) if cell.tasks else cache.position
-            if not (position and position.is_settled and position.losses == cache.position.losses):
+            tree_namespace, position = (
+                cache.trees.get(cell.tasks, ("", None)) if cell.tasks else (namespace, cache.position)
+            )
+            is_current = position and position.is_settled and position.losses == cache.position.losses
+            if not (position and is_current and tree_namespace == namespace):
                 continue
-            previous = cache.proofs.get(cell)
+            previous = cache.proofs.get(make_proof_key(cell, namespace))
             is_saved = previous and (
                 previous == position if cell.tasks else previous.losses == position.losses
             )
             if not is_saved and cache.blobs.issuperset(cell.get_roots()):
                 proofs[cell] = position
-        await publish_proofs(self._store.client, proofs, cache.session.epoch)
-        cache.proofs |= proofs
+        await publish_proofs(self._store.client, proofs, namespace, cache.session.epoch)
+        cache.proofs |= {make_proof_key(cell, namespace): position for cell, position in proofs.items()}
 
     async def protect_checkpoint(self, content: Content, namespace: str) -> None:
         """Keep GC from deleting what remains of a checkpoint. Reading a missing part fails later."""

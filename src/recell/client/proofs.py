@@ -15,20 +15,31 @@ from recell.cluster.change_logs import SUFFIX_SIZE, ChangeLog, LogPosition, make
 from recell.cluster.reachability import load_task_tables
 from recell.cluster.store_client import StoreClient
 from recell.cluster.store_messages import PUBLISH, PublishRequest
-from recell.formats.entry import Entry, Key, make_proof_key
+from recell.formats.entry import (
+    Entry,
+    EntryKind,
+    Key,
+    make_key,
+    make_proof_key,
+    make_proof_variant,
+    make_reimport_key,
+    split_proof_variant,
+)
 from recell.formats.errors import ContentMissingError, SessionExpiredError, StorageFullError
 
 
-async def lookup_proofs(client: StoreClient, cells: Sequence[Entry]) -> dict[Entry, LogPosition]:
-    entry_lists = await client.lookup(list(map(make_proof_key, cells)), is_provisional=True) if cells else []
+async def lookup_proofs(client: StoreClient, keys: Sequence[Key]) -> dict[Key, LogPosition]:
+    entry_lists = await client.lookup(keys, is_provisional=True) if keys else []
     return {
-        cell: msgspec.msgpack.decode(entries[0].variant, type=LogPosition)
-        for cell, entries in zip(cells, entry_lists, strict=True)
+        key: msgspec.msgpack.decode(split_proof_variant(entries[0].variant)[0], type=LogPosition)
+        for key, entries in zip(keys, entry_lists, strict=True)
         if entries
     }
 
 
-async def publish_proofs(client: StoreClient, proofs: Mapping[Entry, LogPosition], gc_epoch: int) -> None:
+async def publish_proofs(
+    client: StoreClient, proofs: Mapping[Entry, LogPosition], namespace: str, gc_epoch: int
+) -> None:
     """`gc_epoch` is that of the session that confirmed the cells. No later session may repeat the request."""
 
     async def send_batch(address: str, batch: list[tuple[Key, Entry]]) -> list[None]:
@@ -36,15 +47,15 @@ async def publish_proofs(client: StoreClient, proofs: Mapping[Entry, LogPosition
             await client.connections.call(address, PUBLISH, PublishRequest(gc_epoch, batch))
         return [None] * len(batch)
 
-    items = [
-        (make_proof_key(cell), replace(cell, variant=msgspec.msgpack.encode(position)))
-        for cell, position in proofs.items()
-    ]
+    items = []
+    for cell, position in proofs.items():
+        variant = make_proof_variant(msgspec.msgpack.encode(position), namespace if cell.tasks else "")
+        items.append((make_proof_key(cell, namespace), replace(cell, variant=variant)))
     await client.route_items([key for key, _ in items], items, send_batch)
 
 
 async def is_proof_current(
-    store: BlockingStore, cell: Entry, proof: LogPosition, present: LogPosition
+    store: BlockingStore, cell: Entry, namespace: str, proof: LogPosition, present: LogPosition
 ) -> bool:
     """Return whether no event between the positions `proof` and `present` can have affected `cell`."""
     if proof.losses != present.losses:
@@ -65,4 +76,7 @@ async def is_proof_current(
         tables = await load_task_tables(store.contents, [cell.tasks])
     except ContentMissingError:
         return False
-    return all(changed.isdisjoint([item[-SUFFIX_SIZE:] for item in table.fingerprints]) for table in tables)
+    keys = [item for table in tables for item in table.fingerprints]  # A shared key ends with these.
+    if namespace:
+        keys += [make_reimport_key(namespace), *(make_key(EntryKind.TASK, item, namespace) for item in keys)]
+    return changed.isdisjoint([item[-SUFFIX_SIZE:] for item in keys])

@@ -79,8 +79,9 @@ class Registration:
                     commit = self._catalog.commit(
                         name, checkpoint, run_id, namespace, record, cell_outcomes, required, remarks
                     )
-                    proven_cells = [] if namespace or uses_attached else cells
-                    await run_concurrently([commit, self.confirmer.publish_proofs(proven_cells)])
+                    is_attached = any(item.is_attached and item.namespace == namespace for item in imports)
+                    proven_cells = [] if is_attached or uses_attached else cells
+                    await run_concurrently([commit, self.confirmer.publish_proofs(proven_cells, namespace)])
                 except SessionExpiredError:
                     await self._register_again()
                 else:

@@ -18,6 +18,7 @@ Key: TypeAlias = bytes
 KEY_SIZE = 1 + DIGEST_SIZE
 SHARED_NAMESPACE = ""
 _ALTERNATE_SUFFIX_SIZE = 16
+_PROOF_PREFIX = b"proof in namespace "
 
 # `Entry.flags`: the result is known only by digest (lost, thin or cheap to recompute). The entry does
 # not count as saved, and GC and fsck tolerate the absence of its result's blobs.
@@ -73,8 +74,28 @@ def make_key(kind: EntryKind, fingerprint: Digest, namespace: str = SHARED_NAMES
     return bytes([kind]) + (hash_parts(namespace.encode(), fingerprint) if namespace else fingerprint)
 
 
-def make_proof_key(cell: Entry) -> Key:
-    return make_key(EntryKind.PROOF, hash_parts(msgspec.msgpack.encode(cell.get_contents())))
+def make_proof_key(cell: Entry, namespace: str = SHARED_NAMESPACE) -> Key:
+    """A cell without tasks has one proof for all namespaces."""
+    digest = hash_parts(msgspec.msgpack.encode(cell.get_contents()))
+    return make_key(EntryKind.PROOF, digest, namespace if cell.tasks else SHARED_NAMESPACE)
+
+
+def make_proof_variant(position: bytes, namespace: str) -> bytes:
+    """The variant names `namespace` for GC, because a key does not show it."""
+    return b"%s%s\0%s" % (_PROOF_PREFIX, namespace.encode(), position) if namespace else position
+
+
+def split_proof_variant(variant: bytes) -> tuple[bytes, str]:
+    """Invert `make_proof_variant`. The variant of any other entry gives SHARED_NAMESPACE."""
+    if not variant.startswith(_PROOF_PREFIX):
+        return variant, SHARED_NAMESPACE
+    namespace, _, position = variant.removeprefix(_PROOF_PREFIX).partition(b"\0")
+    return position, namespace.decode(errors="replace")
+
+
+def make_reimport_key(namespace: str) -> Key:
+    """Return the key that a repeated import logs as changed. Its entries may hide shared ones again."""
+    return make_key(EntryKind.TASK, hash_parts(b"repeated import"), namespace)
 
 
 def make_alternate_variant(variant: bytes, task_tree: Content) -> bytes:

@@ -11,7 +11,7 @@ import msgspec
 
 from recell.formats.content import Content, get_digest, get_roots
 from recell.formats.digest import DIGEST_SIZE
-from recell.formats.entry import DIGEST_ONLY, KEY_SIZE, SHARED_NAMESPACE, Entry, Key
+from recell.formats.entry import DIGEST_ONLY, KEY_SIZE, SHARED_NAMESPACE, Entry, Key, split_proof_variant
 
 Mark: TypeAlias = bytes
 
@@ -67,7 +67,8 @@ def make_reference_marks(entry: Entry, blob_tag: bytes, namespace: str = SHARED_
     marks += make_blob_marks(
         blob_tag, (content for content in entry.get_contents() if content != entry.result)
     )
-    return [*marks, make_content_mark(TASK_TREE, entry.tasks, namespace)] if entry.tasks else marks
+    namespaces = {namespace, split_proof_variant(entry.variant)[1] or namespace} if entry.tasks else ()
+    return [*marks, *(make_content_mark(TASK_TREE, entry.tasks, item) for item in namespaces)]
 
 
 class MarkSet:

@@ -249,7 +249,7 @@ class Traversal:
         checkpoint = decode_record(frames, Checkpoint)
         for cell in checkpoint.cells:
             yield marks.make_content_mark(marks.CELL_RECORD, cell.result)
-            yield marks.ENTRY + make_proof_key(cell)
+            yield marks.ENTRY + make_proof_key(cell, namespace)
         tag = self._blob_tag if mark[:1] == marks.CHECKPOINT else marks.OPTIONAL_BLOB
         yield from make_blob_marks(tag, [content])
         # A run under an import uses shared entries too.

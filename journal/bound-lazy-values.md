@@ -58,9 +58,9 @@ directory therefore counts as replaced only if its ctime is new and differs from
 The second check cannot tell the tasks of the loaded graph from those that the caller added, because they are fused. It exempts the paths that
 only the caller's part names, so a comparison of a checkpoint with newer files still works.
 
-One case remains: a computed path that native code opens under Dask's own schedulers, or that is opened in their worker processes. No tracer runs
+One case remained: a computed path that native code opens under Dask's own schedulers, or that is opened in their worker processes. No tracer runs
 there, so the read leaves no trace, and the run recorded nothing about the file. The only sound rule would refuse every user function under those
-schedulers. The manual states the limit, and `recell.dask_get` does not have it.
+schedulers. Such graphs now [run on recell's workers](bugs/untraced-read-of-loaded-function.md) instead.
 
 **Another process's change after an update in place or a new link.** No record has the content that such an update leaves, so the next read
 was taken to show it. Refusing every file with two contents would also refuse the ordinary "fix the file, then open it". A value that was saved at

@@ -52,7 +52,20 @@ Lost disks, removed holders and restores can also lose the log, so the placement
 - A discard of tasks takes two replicated commits instead of one. A commit publishes one more entry for each new cell, beside its transaction.
 - A position asks every store node. The logs are permanent: at most 8 KiB for each partition.
 - A blob in a pack that has shown corruption used to be verified by its confirmation. Under a proof it is verified by the next read, scrub or `fsck`.
-- Runs under an import still confirm every task. GC follows an entry's task tree only in the shared namespace, so a proof would not protect theirs.
+- While an import is attached, its runs confirm every task, because the store may lack the blobs that a proof would vouch for.
+
+## Under an import
+
+GC followed an entry's task tree only in the shared namespace, so at first a partner had no proofs. A proof now has a key in the import's namespace, and names that
+namespace in its variant, because GC's deletion barrier sees entries without their keys. GC marks the tasks in both namespaces, and a reader compares both keys of each task with the log.
+
+One event was not logged: a repeated import restores a lost entry, which then hides the shared one that a cell used instead.
+
+| Option | Defect |
+| --- | --- |
+| Prove only cells whose tasks are all in the namespace | The partner's own tasks are saved in the shared one, so their cells would never have proofs. |
+| Log every import | Each first import would make every user of the cluster download their task lists once. |
+| Log one marker key, only when an import is repeated | Chosen |
 
 ## Independent test
 

@@ -6,7 +6,7 @@ import math
 import sys
 import time
 import uuid
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 
 from recell.formats.blob import Blob
 from recell.formats.digest import DIGEST_SIZE, Buffer, Digest
@@ -78,6 +78,8 @@ class StorageEngine:
         self.write_position = 0
         self.durable_position = 0
         self.on_write: Callable[[], None] = lambda: None
+        # They receive the keys, or the digests, that are about to be put or deleted.
+        self.write_observers: list[Callable[[Collection[bytes]], None]] = []
         self.table, absent_locations = recover_table(files, index)
         # Blobs that failed verification and were dropped. Another node may have them intact.
         self.corrupt_digests = set(self.scan_corrupt_digests(limit=sys.maxsize))
@@ -102,10 +104,14 @@ class StorageEngine:
     def put_records(self, records: Iterable[tuple[Key, bytes]]) -> None:
         """Insert or overwrite `records`, and set their last-use time."""
         use_time = self._encode_time()
-        self._apply_changes({key: value + use_time for key, value in records})
+        changes: Changes = {key: value + use_time for key, value in records}
+        self._notify_observers(changes)
+        self._apply_changes(changes)
 
     def delete_records(self, keys: Iterable[Key]) -> None:
-        self._apply_changes(dict.fromkeys(keys))
+        changes: Changes = dict.fromkeys(keys)
+        self._notify_observers(changes)
+        self._apply_changes(changes)
 
     def scan_records(
         self,
@@ -115,10 +121,16 @@ class StorageEngine:
         kinds: Iterable[EntryKind] = EntryKind,
     ) -> list[tuple[Key, bytes]]:
         """Return, in key order, the first `limit` records whose keys follow `after`."""
-        rows: list[tuple[bytes, bytes]] = []
-        for kind in sorted(kinds):
-            rows += self._scan_rows(bytes([kind]), prefixes, after, limit - len(rows))
-        return [(key, value[:-USE_TIME_SIZE]) for key, value in rows]
+        return [(key, row[:-USE_TIME_SIZE]) for key, row in self._scan_kinds(prefixes, after, limit, kinds)]
+
+    def scan_timed_records(
+        self, prefixes: range, after: Key, limit: int, kinds: Iterable[EntryKind]
+    ) -> list[tuple[Key, bytes, int]]:
+        """Like `scan_records`, with each record's last-use time."""
+        return [
+            (key, row[:-USE_TIME_SIZE], int.from_bytes(row[-USE_TIME_SIZE:], "little"))
+            for key, row in self._scan_kinds(prefixes, after, limit, kinds)
+        ]
 
     def get_use_times(self, names: Sequence[Key | Digest]) -> dict[bytes, int]:
         """Return when each stored record or blob was last put or touched, truncated to seconds."""
@@ -158,7 +170,9 @@ class StorageEngine:
     def put_blobs(self, blobs: Iterable[Blob]) -> None:
         """Store the absent `blobs`. The caller has verified them, and leaves their buffers unchanged."""
         blobs_by_digest = {blob.digest: blob for blob in blobs}
-        self._append_blobs(map(blobs_by_digest.__getitem__, self.find_missing(list(blobs_by_digest))), {})
+        missing = self.find_missing(list(blobs_by_digest))
+        self._notify_observers(missing)
+        self._append_blobs(map(blobs_by_digest.__getitem__, missing), {})
 
     def move_blobs(self, blobs: Sequence[Blob]) -> None:
         """Copy `blobs` to the end of the log, except those that have been deleted."""
@@ -237,6 +251,7 @@ class StorageEngine:
 
     def delete_blobs(self, digests: Iterable[Digest]) -> None:
         digests = list(digests)
+        self._notify_observers(digests)
         self.clear_corrupt_digests(digests)
         self._apply_changes({BLOB_PREFIX + digest: None for digest in digests})
 
@@ -320,6 +335,18 @@ class StorageEngine:
             self.table.apply(changes)
             self.write_position += 1
             self.on_write()
+
+    def _notify_observers(self, names: Collection[bytes]) -> None:
+        for observer in self.write_observers:
+            observer(names)
+
+    def _scan_kinds(
+        self, prefixes: range, after: Key, limit: int, kinds: Iterable[EntryKind]
+    ) -> list[tuple[Key, bytes]]:
+        rows: list[tuple[bytes, bytes]] = []
+        for kind in sorted(kinds):
+            rows += self._scan_rows(bytes([kind]), prefixes, after, limit - len(rows))
+        return rows
 
     def _encode_time(self) -> bytes:
         return int(self.get_time()).to_bytes(USE_TIME_SIZE, "little")

@@ -35,7 +35,7 @@ class DataLost(AssertionError):
 def create_gc_cluster(seed: int = 0, **options) -> SimulatedCluster:
     def create_services(node: SimulatedNode) -> list[object]:
         node.storage.engine.get_time = read_wall_clock
-        catalog = CatalogService(node.coordinator, read_wall_clock)
+        catalog = CatalogService(node.coordinator, node.store.client, read_wall_clock)
         return [catalog, *create_maintenance_services(node.store, node.coordinator)]
 
     def read_wall_clock() -> float:

@@ -82,6 +82,8 @@ class Batch(ResultColumn):
         self.force_id = b""
         # Is called with the arguments of `set_results`, before any thread can read those results.
         self.on_results: Callable[[Sequence[int], Sequence[Content]], None] | None = None
+        # Is called on the I/O thread with the name and the `first_missed_fingerprint`.
+        self.on_first_miss: Callable[[str, Digest], None] | None = None
         self.executed_count = 0
         self.first_missed_fingerprint = b""
         self.observations: set[Observation] = set()

@@ -1,18 +1,25 @@
 """Confirming what cells reference under the current GC session, before they are reused or committed."""
 
 import asyncio
-from collections.abc import Iterable, Sequence
+import functools
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from recell.client.lost_results import confirm_task_tree, find_outdated_trees
-from recell.client.proofs import is_proof_current, lookup_proofs, publish_proofs
+from recell.client.proofs import decode_proofs, is_proof_current, lookup_proofs, publish_proofs
 from recell.cluster.blocking_store import BlockingStore
 from recell.cluster.catalog_client import CatalogClient
 from recell.cluster.catalog_messages import ImportRecord, SessionToken
 from recell.cluster.change_logs import LogPosition
 from recell.cluster.concurrency import run_concurrently
+from recell.cluster.exchanges import MAX_CARRIED_SIZE, Exchange, Findings, Outcome, Search, send_exchange
 from recell.cluster.imports import IS_BUNDLE_READABLE
 from recell.cluster.reachability import find_incomplete_blobs, load_unlinked_contents
+from recell.cluster.store_client import MAX_BATCH_SIZE
+from recell.formats.batches import split_by_length
+from recell.formats.blob import Node, encode_blob
 from recell.formats.checkpoint import Checkpoint
 from recell.formats.content import NO_CONTENT, Content, get_roots, get_size, make_stored_content
 from recell.formats.digest import Digest, split_digests
@@ -21,6 +28,8 @@ from recell.formats.merkle import ContentTree
 
 # In bytes. Confirming a larger task tree is worth a round trip, so that its proof has the newest position.
 LARGE_TREE_SIZE = 64 * 1024
+# The check of a proof may load its cell's task tree.
+CONCURRENT_PROOF_COUNT = 16
 
 
 @dataclass
@@ -47,6 +56,11 @@ class _Confirmations:
     has_met_loss: bool = False
     are_imports_durable: bool = False
 
+    def adopt_position(self, position: LogPosition | None) -> None:
+        if (position and position.losses) != (self.position and self.position.losses):
+            self.blobs = set()
+        self.position, self.has_fetched_position = position, True
+
 
 class ReferenceConfirmer:
     """The cells of an undamaged attached import count as complete: its record protects them meanwhile."""
@@ -67,10 +81,18 @@ class ReferenceConfirmer:
         """Return whether a confirmation since `clear_cache` relied on an attached bundle."""
         return bool(self._get_cache().attached_blobs)
 
-    async def find_incomplete_blobs(self, entries: Iterable[Entry]) -> set[Digest]:
-        """Return the blobs that `entries` reach and that are, or reach, a missing blob."""
+    async def find_incomplete_blobs(
+        self, entries: Iterable[Entry], nodes: Sequence[Node] = ()
+    ) -> set[Digest]:
+        """Return the blobs that `entries` reach and that are, or reach, a missing blob.
+
+        `nodes` count as stored, and as reached.
+        """
         attached = await self._load_attached_cells()
         contents = [content for entry in entries if entry not in attached for content in entry.get_contents()]
+        if own_digests := {node.digest for node in nodes}:
+            contents = [item for item in contents if own_digests.isdisjoint(get_roots([item]))]
+            contents += [make_stored_content(digest, 0) for digest in list_links(nodes)]
         cache = self._get_cache()
         if not cache.has_fetched_position:
             await self._fetch_position(cache)
@@ -106,64 +128,65 @@ class ReferenceConfirmer:
         cache.trees |= dict.fromkeys(trees - outdated, (namespace, position))
         return not outdated
 
-    async def confirm_new_tasks(self, cells: Sequence[Entry], namespace: str) -> None:
-        """Do a commit's `confirm_tasks` early, for the `cells` that it would not check by their proofs."""
-        unconfirmed = set(self.select_unconfirmed_cells(cells))
-        await self.confirm_tasks([cell for cell in cells if cell not in unconfirmed], namespace)
-
     async def apply_proofs(self, cells: Sequence[Entry], namespace: str) -> set[Entry]:
         """Count the `cells` that have a current proof as confirmed, and return them."""
-        cache, proven = self._get_cache(), set[Entry]()
+        cache = self._get_cache()
         if cache.has_met_loss or not (cells := list(filter(_needs_proof, cells))):
-            return proven
-        keys = {cell: make_proof_key(cell, namespace) for cell in cells}
-        unknown_keys = [key for key in keys.values() if key not in cache.proofs]
-        proofs = asyncio.ensure_future(lookup_proofs(self._store.client, unknown_keys))
+            return set()
+        keys = [key for cell in cells if (key := make_proof_key(cell, namespace)) not in cache.proofs]
+        proofs = asyncio.ensure_future(lookup_proofs(self._store.client, keys))
         try:
             position = await self._fetch_position(cache)
             blobs = cache.blobs
             cache.proofs |= await proofs
         finally:
             proofs.cancel()
-        for cell, key in keys.items():
-            proof = cache.proofs.get(key)
-            if proof and position and await is_proof_current(self._store, cell, namespace, proof, position):
-                blobs.update(cell.get_roots())
-                cache.trees[cell.tasks] = (namespace, position)
-                proven.add(cell)
-        return proven
+        return await self._check_proofs(cache, blobs, cells, namespace, position)
 
-    async def prepare_cells(self, cells: Sequence[Entry], namespace: str) -> None:
-        """Check the proofs of `cells` in one batch. Each result stands until `discard_prepared_cells`."""
-        cache = self._get_cache()
-        cache.prepared_cells |= await self.apply_proofs(cells, namespace)
+    async def find_cells(self, search: Search) -> Findings:
+        """The proof of each cell that `search` finds stands until `discard_prepared_cells`."""
+        findings = (await self._send_exchange(self._get_cache(), Exchange(search=search))).findings
+        assert findings is not None
+        return findings
 
     def discard_prepared_cells(self) -> None:
         self._cache.prepared_cells = set()
 
-    async def save_trees(self, trees: Sequence[ContentTree], cell: Entry | None = None) -> None:
-        """Store `trees`, and count their nodes as confirmed if their links are.
+    async def save_cell(
+        self, cell: Entry, trees: Sequence[ContentTree], exchange: Exchange, namespace: str
+    ) -> Outcome:
+        """Store `trees` and confirm the other contents of `cell`, in the first step of `exchange`.
 
-        What the executed `cell` references outside `trees` is confirmed meanwhile.
+        No step holds if a blob is missing.
         """
-        cache, client = self._get_cache(), self._store.client
-        nodes = {node.digest: split_digests(node.children) for tree in trees for node in tree.nodes}
-        roots = cell.get_roots() if cell else []
-        if (nodes or roots) and not cache.has_fetched_position:
+        cache, contents = self._get_cache(), self._store.contents
+        if not cache.has_fetched_position:
+            await self._fetch_position(cache)
+        contents.keep_trees(tree for tree in trees if tree.content in (cell.tasks, cell.observations))
+        # The commit would otherwise take a round trip for this.
+        cells = [cell] if cell.tasks and get_size(cell.tasks) <= LARGE_TREE_SIZE else []
+        confirmation = asyncio.ensure_future(self.confirm_tasks(cells, namespace)) if cells else None
+        try:
+            outcome = await self._save_contents(cache, cell, trees, exchange)
+            if confirmation:
+                await confirmation
+            return outcome
+        finally:
+            if confirmation:
+                confirmation.cancel()
+
+    async def save_trees(self, trees: Sequence[ContentTree]) -> None:
+        """Store `trees`, and count their nodes as confirmed if their links are."""
+        cache = self._get_cache()
+        if any(tree.nodes for tree in trees) and not cache.has_fetched_position:
             await self._fetch_position(cache)
         blobs = cache.blobs
-        links = set(roots).union(*nodes.values()).difference(nodes) if cell else set()
-        contents = [make_stored_content(digest, 0) for digest in links]
-        await run_concurrently(
-            [
-                self._store.contents.put_trees(trees),
-                find_incomplete_blobs(client, contents, blobs, cache.attached_blobs),
-                self._store.contents.prefetch([cell.tasks] if cell else []),  # The commit reads it.
-            ]
-        )
-        for digest, children in nodes.items():
-            if blobs.issuperset(children):
-                blobs.add(digest)
+        await self._store.contents.put_trees(trees)
+        _add_complete_nodes(blobs, list_nodes(trees))
+
+    def expect_nodes(self, nodes: Sequence[Node]) -> Callable[[], None]:
+        """Return a function to call once `nodes`, which this session is about to send, are stored."""
+        return functools.partial(_add_complete_nodes, self._get_cache().blobs, nodes)
 
     def is_confirmed(self, content: Content) -> bool:
         return self._get_cache().blobs.issuperset(get_roots([content]))
@@ -205,11 +228,70 @@ class ReferenceConfirmer:
         unlinked = await load_unlinked_contents(contents, checkpoint.cells)
         await self.find_incomplete_blobs(Entry(b"", item) for item in unlinked)
 
+    async def _save_contents(
+        self, cache: _Confirmations, cell: Entry, trees: Sequence[ContentTree], exchange: Exchange
+    ) -> Outcome:
+        blobs, nodes = cache.blobs, list_nodes(trees)
+        links = list_links(nodes).union(cell.get_roots()).difference(blobs, (node.digest for node in nodes))
+        if can_carry(nodes, len(links)):
+            first, *later = exchange.steps
+            first = replace(first, blobs=list(map(encode_blob, nodes)), links=list(links))
+            outcome = await self._send_exchange(cache, replace(exchange, steps=[first, *later]))
+            blobs.update(outcome.leaves)
+            if links.issubset(outcome.leaves):
+                _add_complete_nodes(blobs, nodes)
+                return outcome
+            trees = []
+        contents = [make_stored_content(digest, 0) for digest in links]
+        await run_concurrently(
+            [
+                self._store.contents.put_trees(trees),
+                find_incomplete_blobs(self._store.client, contents, blobs, cache.attached_blobs),
+            ]
+        )
+        _add_complete_nodes(blobs, nodes)
+        is_complete = cache is self._get_cache() and cache.blobs.issuperset(cell.get_roots())
+        return await self._send_exchange(cache, exchange) if is_complete else Outcome()
+
+    async def _send_exchange(self, cache: _Confirmations, exchange: Exchange) -> Outcome:
+        if search := exchange.search:
+            search.needs_position = not cache.has_fetched_position
+        outcome = await send_exchange(self._store.client, exchange)
+        if search and (findings := outcome.findings):
+            self._store.contents.keep_blobs(findings.blobs)
+            if findings.has_position:
+                cache.adopt_position(findings.position)
+            cache.proofs |= decode_proofs(findings.proofs)
+            cells = [] if cache.has_met_loss else findings.cells
+            cache.prepared_cells |= await self._check_proofs(
+                cache, cache.blobs, cells, search.namespace, findings.position
+            )
+        return outcome
+
+    async def _check_proofs(
+        self,
+        cache: _Confirmations,
+        blobs: set[Digest],
+        cells: Sequence[Entry],
+        namespace: str,
+        position: LogPosition | None,
+    ) -> set[Entry]:
+        """As `apply_proofs`, with the proofs in `cache`. `blobs` are its confirmed ones at `position`."""
+        proven = set[Entry]()
+
+        async def check_proof(cell: Entry) -> None:
+            proof = cache.proofs.get(make_proof_key(cell, namespace))
+            if proof and position and await is_proof_current(self._store, cell, namespace, proof, position):
+                blobs.update(cell.get_roots())
+                cache.trees[cell.tasks] = (namespace, position)
+                proven.add(cell)
+
+        for batch in split_by_length(cells, CONCURRENT_PROOF_COUNT):
+            await run_concurrently(map(check_proof, batch))
+        return proven
+
     async def _fetch_position(self, cache: _Confirmations) -> LogPosition | None:
-        position = await self._store.client.fetch_log_position()
-        if (position and position.losses) != (cache.position and cache.position.losses):
-            cache.blobs = set()
-        cache.position, cache.has_fetched_position = position, True
+        cache.adopt_position(position := await self._store.client.fetch_log_position())
         return position
 
     def _get_cache(self) -> _Confirmations:
@@ -237,6 +319,29 @@ class ReferenceConfirmer:
         )
         pairs = zip(records, checkpoints, strict=True)
         return {cell: record.is_indexed for record, checkpoint in pairs for cell in checkpoint.cells}
+
+
+def list_nodes(trees: Iterable[ContentTree]) -> list[Node]:
+    """Return each node once, children before parents."""
+    return list({node.digest: node for tree in trees for node in tree.nodes}.values())
+
+
+def list_links(nodes: Sequence[Node]) -> set[Digest]:
+    """Return the children of `nodes` that are not among them."""
+    children = split_digests(b"".join(node.children for node in nodes))
+    return set(children).difference(node.digest for node in nodes)
+
+
+def can_carry(nodes: Sequence[Node], link_count: int = 0) -> bool:
+    """Return whether one exchange or commit may take `nodes` and the digests of `link_count` other blobs."""
+    size = sum(len(node.body) + len(node.children) for node in nodes)
+    return size <= MAX_CARRIED_SIZE and len(nodes) + link_count <= MAX_BATCH_SIZE
+
+
+def _add_complete_nodes(blobs: set[Digest], nodes: Iterable[Node]) -> None:
+    for node in nodes:
+        if blobs.issuperset(split_digests(node.children)):
+            blobs.add(node.digest)
 
 
 def _needs_proof(cell: Entry) -> bool:

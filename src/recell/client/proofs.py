@@ -30,9 +30,13 @@ from recell.formats.errors import ContentMissingError, SessionExpiredError, Stor
 
 async def lookup_proofs(client: StoreClient, keys: Sequence[Key]) -> dict[Key, LogPosition]:
     entry_lists = await client.lookup(keys, is_provisional=True) if keys else []
+    return decode_proofs(dict(zip(keys, entry_lists, strict=True)))
+
+
+def decode_proofs(entry_lists: Mapping[Key, list[Entry]]) -> dict[Key, LogPosition]:
     return {
         key: msgspec.msgpack.decode(split_proof_variant(entries[0].variant)[0], type=LogPosition)
-        for key, entries in zip(keys, entry_lists, strict=True)
+        for key, entries in entry_lists.items()
         if entries
     }
 

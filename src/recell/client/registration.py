@@ -1,10 +1,11 @@
 """A client's registration with the garbage collector, and the commits that depend on it."""
 
 import asyncio
+from collections.abc import Sequence
 
 import msgspec
 
-from recell.client.confirmation import ReferenceConfirmer, list_checkpoint_entries
+from recell.client.confirmation import ReferenceConfirmer, can_carry, list_checkpoint_entries, list_nodes
 from recell.client.session_watchdog import SessionWatchdog
 from recell.cluster import catalog_messages
 from recell.cluster.blocking_store import BlockingStore
@@ -12,10 +13,13 @@ from recell.cluster.catalog_client import CatalogClient
 from recell.cluster.catalog_messages import ImportRecord
 from recell.cluster.concurrency import run_concurrently
 from recell.execution.task_context import get_task_context
+from recell.formats.blob import Node, encode_blob
 from recell.formats.checkpoint import Checkpoint
-from recell.formats.content import NO_CONTENT, Content, get_roots
+from recell.formats.content import NO_CONTENT, Content, get_digest, get_roots
 from recell.formats.entry import Entry
 from recell.formats.errors import ContentMissingError, SessionExpiredError
+from recell.formats.merkle import ContentTree, read_root
+from recell.formats.records import decode_record
 
 
 class Registration:
@@ -53,13 +57,20 @@ class Registration:
         namespace: str,
         cell_outcomes: tuple[tuple[str, str], ...],
         remarks: tuple[str, ...],
+        trees: Sequence[ContentTree],
+        closes_session: bool,
     ) -> None:
+        """`trees` are stored first. Small ones travel with the commit."""
         while True:
             await self.register()
             token = self._catalog.session
             if self.confirmer.has_attached_blobs():  # Their import may have been cancelled since.
                 self.confirmer.clear_cache()
-            cells = await self._confirm_checkpoint(name, checkpoint, namespace)
+            unsaved_trees = [tree for tree in trees if not self.confirmer.is_confirmed(tree.content)]
+            if not can_carry(nodes := list_nodes(unsaved_trees)):
+                await self.confirmer.save_trees(unsaved_trees)
+                nodes = []
+            cells = await self._confirm_checkpoint(name, checkpoint, namespace, nodes)
             imports = (
                 await self._catalog.list_imports()
                 if self._store.client.uses_import or self.confirmer.has_attached_blobs()
@@ -76,8 +87,18 @@ class Registration:
             record = None if namespace in required else await self._find_removed_import(namespace)
             if self._catalog.session is token:
                 try:
+                    confirm_nodes = self.confirmer.expect_nodes(nodes)
                     commit = self._catalog.commit(
-                        name, checkpoint, run_id, namespace, record, cell_outcomes, required, remarks
+                        name,
+                        checkpoint,
+                        run_id,
+                        namespace,
+                        record,
+                        cell_outcomes,
+                        required,
+                        remarks,
+                        list(map(encode_blob, nodes)),
+                        closes_session,
                     )
                     is_attached = any(item.is_attached and item.namespace == namespace for item in imports)
                     proven_cells = [] if is_attached or uses_attached else cells
@@ -85,6 +106,7 @@ class Registration:
                 except SessionExpiredError:
                     await self._register_again()
                 else:
+                    confirm_nodes()
                     self._committed_cells = set(cells)
                     return
 
@@ -116,19 +138,32 @@ class Registration:
         if self._watchdog:
             self._watchdog.send_token(msgspec.json.encode(token) if (token := self._catalog.session) else b"")
 
-    async def _confirm_checkpoint(self, name: str, content: Content, namespace: str) -> list[Entry]:
-        """Return the cells of the checkpoint, or raise ContentMissingError.
+    async def _confirm_checkpoint(
+        self, name: str, content: Content, namespace: str, nodes: Sequence[Node]
+    ) -> list[Entry]:
+        """Return the cells of the checkpoint, or raise ContentMissingError. The commit will store `nodes`.
 
         A task without an entry prevents the commit only if an expiry can explain that. `invalidate` also
         removes entries, and leaves the values of checkpoints intact.
         """
-        if self.confirmer.is_confirmed(content) or not await self._store.client.confirm_blobs(
-            get_roots([content])
+        confirmer, own_nodes = self.confirmer, {node.digest: node for node in nodes}
+        root = own_nodes.pop(get_digest(content), None)
+        if (
+            root
+            or confirmer.is_confirmed(content)
+            or not await self._store.client.confirm_blobs(get_roots([content]))
         ):
-            (checkpoint,) = await self._store.contents.load_records([content], Checkpoint)
-            unconfirmed_cells = self.confirmer.select_unconfirmed_cells(checkpoint.cells)
-            await self.confirmer.apply_proofs(unconfirmed_cells, namespace)
-            if not await self.confirmer.find_incomplete_blobs(list_checkpoint_entries(checkpoint)):
+            (frames,) = [read_root(root)] if root else await self._store.contents.get([content])
+            assert isinstance(frames, list)
+            checkpoint = decode_record(frames, Checkpoint)
+            unconfirmed_cells = confirmer.select_unconfirmed_cells(checkpoint.cells)
+            await confirmer.apply_proofs(
+                [cell for cell in unconfirmed_cells if own_nodes.keys().isdisjoint(cell.get_roots())],
+                namespace,
+            )
+            if not await confirmer.find_incomplete_blobs(
+                list_checkpoint_entries(checkpoint), list(own_nodes.values())
+            ):
                 committed_cells = self._committed_cells | self.confirmer.checkpoint_cells
                 new_cells = [cell for cell in checkpoint.cells if cell not in committed_cells]
                 if (

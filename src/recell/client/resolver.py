@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import time
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
@@ -29,6 +30,7 @@ from recell.execution.queue_client import QueueClient
 from recell.execution.submission import Submission
 from recell.execution.task_context import list_ancestors
 from recell.formats.cached_property import cached_property
+from recell.formats.content import get_size
 from recell.formats.digest import hash_parts
 from recell.formats.entry import DIGEST_ONLY, NONDETERMINISTIC, SELECTOR, Entry, EntryKind, Key, make_key
 from recell.formats.errors import ContentMissingError
@@ -43,6 +45,8 @@ MAX_RETRY_COUNT = 3
 # Each loss of a worker can take a transient input with it.
 MAX_TRANSIENT_RETRY_COUNT = 16
 MAX_EXPLAINED_CHANGES = 5
+MAX_EARLY_UPLOAD_SIZE = 64 * 1024
+MAX_EARLY_TREE_COUNT = 16
 
 _TASK_PREFIX = make_key(EntryKind.TASK, b"")
 
@@ -124,6 +128,7 @@ class Resolver:
                     ]
             elif batch.discard_results:  # The tasks' nested calls need the marker that this publishes.
                 await batch.discard_results([], batch.definition.group.view)
+        self._start_upload([batch for batch, _ in parts if _is_worth_early_upload(batch)])
         found = await self._store.client.lookup(keys + imported_keys, is_provisional=not imported_keys)
         for index, key in enumerate(keys) if checked_entries else ():
             if key in checked_entries:  # `discard_results` may have missed an entry that is newer.
@@ -178,10 +183,7 @@ class Resolver:
         for batch in [batch for batch in misses if batch.has_legacy_fingerprints]:
             indices = await self._offer_legacy_results(batch, list(misses[batch]))
             misses[batch] = {index: misses[batch][index] for index in indices}
-        if new_batches := [batch for batch in misses if batch.upload is None]:
-            upload = asyncio.create_task(self._upload_arguments(new_batches))
-            for batch in new_batches:
-                batch.upload = upload
+        self._start_upload(misses)
         await asyncio.gather(*{batch.upload for batch in misses if batch.upload})
         for batch, rejected_variants in misses.items():
             if indices := [index for index in rejected_variants if batch.results[index] is None]:
@@ -194,11 +196,19 @@ class Resolver:
                 for call in calls if (ancestors := list_ancestors()) else ():
                     call.ancestors = ancestors
                 self._sick_workers.apply_avoidance(batch, indices, calls)
-                batch.first_missed_fingerprint = (
-                    batch.first_missed_fingerprint or batch.fingerprints[indices[0]]
-                )
+                if not batch.first_missed_fingerprint:
+                    batch.first_missed_fingerprint = batch.fingerprints[indices[0]]
+                    if batch.on_first_miss:
+                        batch.on_first_miss(batch.name, batch.first_missed_fingerprint)
                 for part in self._abandoned.split_calls(batch, indices, calls):
                     self._submit_calls(batch, *part)
+
+    def _start_upload(self, batches: Iterable[Batch]) -> None:
+        if new_batches := [batch for batch in batches if batch.upload is None]:
+            upload = asyncio.create_task(self._upload_arguments(new_batches))
+            upload.add_done_callback(lambda _: upload.cancelled() or upload.exception())  # All may be hits.
+            for batch in new_batches:
+                batch.upload = upload
 
     async def _upload_arguments(self, batches: list[Batch]) -> None:
         uploaded = self._uploaded_functions
@@ -485,6 +495,13 @@ def _record_written_files(candidates: list[Candidate]) -> None:
     for candidate in candidates:
         if candidate.effects and (files := candidate.batch.written_files):
             files.add_task_writes(candidate.effects.files, candidate.batch.definition.group.view)
+
+
+def _is_worth_early_upload(batch: Batch) -> bool:
+    """An executing cell usually has new tasks, and a small upload then shares their lookup's round trip."""
+    if batch.upload or not batch.is_logged or len(batch.trees) > MAX_EARLY_TREE_COUNT:
+        return False
+    return sum(get_size(tree.content) for tree in batch.trees) <= MAX_EARLY_UPLOAD_SIZE
 
 
 def _count_retry(batch: Batch, index: int) -> bool:

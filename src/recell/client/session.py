@@ -3,7 +3,8 @@
 import os
 import sys
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from concurrent.futures import Future
 
 from recell.client.exit_callback import register_exit_callback
 from recell.client.file_view import FileView
@@ -21,6 +22,7 @@ from recell.formats.assumptions import FileLayout
 from recell.formats.content import Content
 from recell.formats.entry import Entry
 from recell.formats.errors import ContentMissingError, InvalidInputError
+from recell.formats.merkle import ContentTree
 from recell.formats.trace import Observation
 from recell.tracing.observations.assumptions import Assumptions
 from recell.tracing.scope import mark_volatile, suspend_tracing
@@ -30,21 +32,36 @@ class Session:
     """Owns the connection and its registration, which protects content from GC.
 
     `file_view` says what files are, relative to `directory`. `submitter` runs and records tasks.
+    If it `is_deferred`, the caller may `store.start` requests, and then has to call `wait_until_open`.
     """
 
-    def __init__(self, config: ClusterConfig, directory: str) -> None:
+    def __init__(self, config: ClusterConfig, directory: str, *, is_deferred: bool = False) -> None:
         self.config = config
         self.user = config.credential.user
         self.directory = os.path.realpath(directory)
         self.on_notice: Callable[[str], None] = lambda text: print(f"recell: {text}", file=sys.stderr)
-        self.store = BlockingStore(config)
+        self.store = BlockingStore(config, is_deferred=True)
         self.catalog = CatalogClient(self.store.client)
         self._registration = Registration(self.store, self.catalog)
+        self._opening: Future[None] | None = self.store.start(self._registration.register())
         self.confirmer = self._registration.confirmer
         self.file_view = FileView(self.store, self.directory, self.notify)
         self.submitter = Submitter(self.file_view, self.catalog, self.resume)
         set_process_binding(None)
-        self.resume()
+        if not is_deferred:
+            self.wait_until_open()
+
+    def wait_until_open(self) -> None:
+        """Wait for the connection and the registration."""
+        if opening := self._opening:
+            try:
+                self.store.wait_until_connected()
+            except BaseException:
+                _set_session(None if _session is self else _session)
+                raise
+            self._opening = None
+            opening.result()
+            self._join_task()
 
     @property
     def namespace(self) -> str:
@@ -93,19 +110,25 @@ class Session:
         run_id: str,
         cell_outcomes: tuple[tuple[str, str], ...] = (),
         remarks: tuple[str, ...] = (),
+        trees: Sequence[ContentTree] = (),
+        releases: bool = False,
     ) -> None:
+        """Store `trees` and commit. If that `releases`, it includes `release`."""
         await self._registration.commit_checkpoint(
-            name, checkpoint, run_id, self.namespace, cell_outcomes, remarks
+            name, checkpoint, run_id, self.namespace, cell_outcomes, remarks, trees, releases
         )
 
     def resume(self) -> None:
         """Protect what this client writes or looks up from GC, until `release`."""
         if self.catalog.session is None:
             self.store.run(self._registration.register())
-            if context := get_task_context():
-                context.cleanups.append(self.release)
-                if context.view.namespace != self.namespace:
-                    self.use_namespace(context.view.namespace)
+            self._join_task()
+
+    def _join_task(self) -> None:
+        if context := get_task_context():
+            context.cleanups.append(self.release)
+            if context.view.namespace != self.namespace:
+                self.use_namespace(context.view.namespace)
 
     def release(self) -> None:
         """Stop holding back GC. The caller has pinned the checkpoint that it will build on."""
@@ -143,11 +166,13 @@ def get_session() -> Session:
             raise
 
 
-def start_session(directory: str | None = None, config: ClusterConfig | None = None) -> Session:
+def start_session(
+    directory: str | None = None, config: ClusterConfig | None = None, *, is_deferred: bool = False
+) -> Session:
     """Replace this process's session. `directory` defaults to the working directory."""
     with _session_lock, suspend_tracing():
         close_session()
-        session = Session(config or resolve_cluster(), directory or os.getcwd())
+        session = Session(config or resolve_cluster(), directory or os.getcwd(), is_deferred=is_deferred)
         _set_session(session)
         return session
 

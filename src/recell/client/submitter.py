@@ -93,6 +93,7 @@ class Submitter:
             self._log.batches.append(batch)
             batch.is_logged, batch.written_files = True, self._log.written_files
             batch.discard_results, batch.force_id = self._log.discard_results, self._log.force_id
+            batch.on_first_miss = self._log.start_discard_check
         elif force_id := get_shared_force_id():
             from recell.client.forced_tasks import ForcedTasks
 
@@ -109,6 +110,9 @@ class Submitter:
         from recell.client.pickled_refs import publish_as_results
 
         self.add_batch(publish_as_results(self._file_view, name, contents), may_execute=False)
+
+    def has_pending_tasks(self) -> bool:
+        return "evaluator" in vars(self) and bool(self.evaluator.pending_batches)
 
     def is_recording(self) -> bool:
         return self._log is not None
@@ -161,6 +165,10 @@ class Submitter:
     def _prepare_submission(self) -> None:
         if self._log is None:
             self.wait_for_abandoned_writers()
+
+    def request_abandoned_writers(self) -> None:
+        """Let the next `wait_for_abandoned_writers` share the round trip that follows."""
+        self._abandoned_writers.start_request()
 
     def wait_for_abandoned_writers(self) -> None:
         """Call this before capturing a view, which has the files of those that are not waited for."""

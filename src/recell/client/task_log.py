@@ -1,7 +1,7 @@
 """The tasks that one cell, or one task with nested submits, used."""
 
 from collections.abc import Callable, Iterator
-from concurrent.futures import CancelledError
+from concurrent.futures import CancelledError, Future
 from typing import TYPE_CHECKING, cast
 
 import msgspec
@@ -15,6 +15,7 @@ from recell.client.written_files import WrittenFiles
 from recell.formats.content import NO_CONTENT, Content
 from recell.formats.digest import Digest, hash_parts
 from recell.formats.errors import RecellError
+from recell.formats.merkle import ContentTree, build_tree
 from recell.formats.task_tree import TaskTable, encode_task_tree
 from recell.formats.trace import FileEffect, Observation, UpdatedFile, observe_versions
 from recell.formats.volatility import VolatileKind, VolatileReason, sort_reasons
@@ -63,6 +64,7 @@ class TaskLog:
         self.force_id = b""
         self.unfinished_polls: dict[object, set[int]] = {}
         self.awaited_segments: set[tuple[object, range]] = set()  # Only those after an unfinished poll.
+        self._discard_checks: dict[str, tuple[Digest, Future[bool]]] = {}
         self._file_view, self._get_evaluator = file_view, get_evaluator
 
     def get_counts(self) -> TaskCounts:
@@ -106,8 +108,8 @@ class TaskLog:
         if self.batches:
             self._get_evaluator().cancel_segments(self._get_segments())
 
-    def summarize(self) -> TaskSummary:
-        """Wait for the tasks, store their tree and merge what they read and wrote."""
+    def summarize(self, unsaved_trees: list[ContentTree] | None = None) -> TaskSummary:
+        """Wait for the tasks, merge what they read and wrote, and call `store_tree`."""
         from recell.client.awaited_inputs import has_unawaited_poll
 
         self.wait()
@@ -127,7 +129,7 @@ class TaskLog:
         reasons += self.list_task_reasons()
         observations.update(observe_versions(versions))
         return TaskSummary(
-            self.store_tree(),
+            self.store_tree(unsaved_trees),
             list(observations),
             effects,
             list(dict.fromkeys(reasons)),
@@ -150,18 +152,32 @@ class TaskLog:
             reasons += [reason.attribute_to_task(batch.name) for reason in sort_reasons(task_reasons)]
         return reasons
 
-    def store_tree(self) -> Content:
-        """Store and return the tree of the tasks that have finished."""
+    def store_tree(self, unsaved_trees: list[ContentTree] | None = None) -> Content:
+        """Return the tree of the tasks that have finished. Store it, or else add it to `unsaved_trees`."""
         batches_by_name: dict[str, list[Batch]] = {}
         for batch in self.batches:
             batches_by_name.setdefault(batch.name, []).append(batch)
         tables = [_build_table(name, batches) for name, batches in batches_by_name.items()] + self.tables
-        return self._file_view.store.put([encode_task_tree(tables)])[0] if tables else NO_CONTENT
+        if not tables:
+            return NO_CONTENT
+        tree = build_tree(encode_task_tree(tables))
+        (self._file_view.store.put_trees if unsaved_trees is None else unsaved_trees.extend)([tree])
+        return tree.content
 
-    def _was_discarded(self, fingerprint: Digest) -> bool:
-        """Return whether an earlier result of the task `fingerprint` was invalidated."""
+    def start_discard_check(self, name: str, fingerprint: Digest) -> None:
+        """Ask, while the tasks run, what the summary of the function `name` will need to explain them."""
+        if name not in self._discard_checks:
+            self._discard_checks[name] = fingerprint, self._request_discard_check(fingerprint)
+
+    def _request_discard_check(self, fingerprint: Digest) -> Future[bool]:
         store = self._file_view.store
-        return store.run(was_result_discarded(store.client, fingerprint, self._file_view.namespace))
+        return store.start(was_result_discarded(store.client, fingerprint, self._file_view.namespace))
+
+    def _was_discarded(self, name: str, fingerprint: Digest) -> bool:
+        """Return whether an earlier result of the task `fingerprint` was invalidated."""
+        check = self._discard_checks.get(name)
+        is_answered = check and check[0] == fingerprint and not check[1].exception()
+        return (check[1] if check and is_answered else self._request_discard_check(fingerprint)).result()
 
     def _get_segments(self) -> list[Segment]:
         return [(batch, range(len(batch.results))) for batch in self.batches if batch.pending_count]
@@ -187,7 +203,7 @@ class TaskLog:
                 components[f"argument {keyword}"] = hash_parts(msgspec.msgpack.encode(argument))
         changes = next((batch.changed_observations for batch in batches if batch.changed_observations), [])
         missed = next(filter(None, (batch.first_missed_fingerprint for batch in batches)), None)
-        was_discarded = missed is not None and not changes and self._was_discarded(missed)
+        was_discarded = missed is not None and not changes and self._was_discarded(name, missed)
         return GroupSummary(
             name, components, self._count_tasks(batches), list(dict.fromkeys(changes)), was_discarded
         )

@@ -47,10 +47,14 @@ class EventLoopStore:
         with self.run_meanwhile(coroutine) as future:
             return future.result()
 
+    def start(self, coroutine: Coroutine[Any, Any, T]) -> Future[T]:
+        """Run `coroutine` on the I/O thread, and return at once."""
+        return asyncio.run_coroutine_threadsafe(coroutine, self.loop)
+
     @contextlib.contextmanager
     def run_meanwhile(self, coroutine: Coroutine[Any, Any, T]) -> Iterator[Future[T]]:
         """Run `coroutine` on the I/O thread during the block, and wait for it at the end."""
-        future = asyncio.run_coroutine_threadsafe(coroutine, self.loop)
+        future = self.start(coroutine)
         try:
             yield future
             future.result()
@@ -92,9 +96,12 @@ class EventLoopStore:
 
 
 class BlockingStore(EventLoopStore):
-    """Connects to the cluster on an I/O thread of its own."""
+    """Connects to the cluster on an I/O thread of its own.
 
-    def __init__(self, config: ClusterConfig) -> None:
+    If it `is_deferred`, the caller may `start` requests, and then has to call `wait_until_connected`.
+    """
+
+    def __init__(self, config: ClusterConfig, *, is_deferred: bool = False) -> None:
         retain_freed_buffers()
         self._has_started_connections = False
         with suspend_tracing():
@@ -102,19 +109,26 @@ class BlockingStore(EventLoopStore):
         self.loop.set_default_executor(ThreadPoolExecutor(THREAD_COUNT, "recell-io", suspend_thread))
         self._thread = threading.Thread(target=self._run_loop, name="recell-loop", daemon=True)
         self._thread.start()
+        super().__init__(StoreClient(config), self.loop)
+        self._discovery = self.start(self.client.discover_routes())
+        if not is_deferred:
+            self.wait_until_connected()
+
+    def wait_until_connected(self) -> None:
+        """Raises as `StoreClient.connect` does, after closing the store."""
         try:
-            super().__init__(self.run(StoreClient.connect(config)), self.loop)
+            self._discovery.result()
         except BaseException:
-            self._stop_loop()
+            self.close()
             raise
 
     def start_connections(self) -> None:
         """Connect to every store node in the background, once. Failures are left to later requests."""
-        if self._has_started_connections:
-            return
-        self._has_started_connections = True
-        for address in list(self.client.routes.addresses.values()):
-            asyncio.run_coroutine_threadsafe(self.client.connections.get_connection(address), self.loop)
+        routed_addresses = list(self.client.routes.addresses.values())
+        if not self._has_started_connections:
+            self._has_started_connections = bool(routed_addresses)
+            for address in routed_addresses or self.client.config.store_addresses:
+                self.start(self.client.connections.get_connection(address))
 
     def close(self) -> None:
         self.loop.call_soon_threadsafe(self.client.close)

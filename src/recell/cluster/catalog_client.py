@@ -7,6 +7,8 @@ import os
 from collections.abc import AsyncIterator, Sequence
 from typing import Protocol
 
+import msgspec
+
 from recell.cluster import catalog_messages as messages
 from recell.cluster.catalog_messages import (
     AuditEvent,
@@ -19,9 +21,11 @@ from recell.cluster.catalog_messages import (
     SessionToken,
 )
 from recell.cluster.gc.guard import NO_SESSION_EPOCH
+from recell.formats.blob import Blob
 from recell.formats.content import NO_CONTENT, Content
 from recell.formats.entry import SHARED_NAMESPACE
 from recell.formats.errors import ClusterError, ClusterUnavailableError, SessionExpiredError
+from recell.rpc.connection import DEFAULT_TIMEOUT
 from recell.rpc.method import Method, Request, Response
 
 CLOSE_TIMEOUT = 2.0
@@ -34,6 +38,12 @@ class CatalogTransport(Protocol):
     uses_import: bool
 
     async def call_any(self, method: Method[Request, Response], request: Request) -> Response: ...
+
+    async def call_once(
+        self, method: Method[Request, Response], request: Request, timeout: float | None
+    ) -> Response: ...
+
+    async def put_blobs(self, blobs: Sequence[Blob]) -> None: ...
 
 
 class CatalogClient:
@@ -70,12 +80,14 @@ class CatalogClient:
         cell_outcomes: tuple[tuple[str, str], ...] = (),
         required_imports: Sequence[str] = (),
         remarks: tuple[str, ...] = (),
+        blobs: Sequence[Blob] = (),
+        closes_session: bool = False,
     ) -> None:
         """Make `checkpoint` the head of `name`, in place of any earlier checkpoint of `run_id`.
 
         The open session must have written or confirmed all that `checkpoint` references; if it is no longer
         registered, this raises SessionExpiredError. `import_record` is saved in the same transaction.
-        The same error is raised if GC has removed one of `required_imports`.
+        The same error is raised if GC has removed one of `required_imports`. `blobs` are stored first.
         """
         if (session := self.session) is None:
             raise SessionExpiredError(f"Committing {name!r} needs an open session")
@@ -92,9 +104,11 @@ class CatalogClient:
                 required_imports=tuple(required_imports),
                 remarks=remarks,
             )
-            await self.transport.call_any(
-                messages.COMMIT, messages.CommitRequest(session, run, import_record)
-            )
+            request = messages.CommitRequest(session, run, import_record, closes_session=closes_session)
+            if not (blobs and await self._commit_with_blobs(request, blobs)):
+                await self.transport.call_any(messages.COMMIT, request)
+            if closes_session and self.session is session:
+                self._replace_session(None)
 
     async def check_writable(self, name: str) -> None:
         """Raise the error that a commit would raise if `name` is invalid or belongs to another user."""
@@ -105,6 +119,13 @@ class CatalogClient:
         if run and run.namespace:
             self.transport.uses_import = True
         return run
+
+    async def get_head_and_manifest(self, name: str) -> tuple[Run | None, list[Blob]]:
+        """As `get_head`, with the blob of its checkpoint if the node has fetched that."""
+        run, blobs = await self.transport.call_any(messages.GET_HEAD_AND_MANIFEST, name)
+        if run and run.namespace:
+            self.transport.uses_import = True
+        return run, blobs
 
     async def get_log(self, name: str) -> list[Run]:
         """Return the runs of `name`, newest first. The list is empty if there is no such notebook."""
@@ -157,6 +178,15 @@ class CatalogClient:
     async def list_audit_events(self) -> list[AuditEvent]:
         """Return the recorded deletions, exports, imports and GC cycles, oldest first."""
         return await self.transport.call_any(messages.LIST_AUDIT_EVENTS, None)
+
+    async def _commit_with_blobs(self, request: messages.CommitRequest, blobs: Sequence[Blob]) -> bool:
+        """Return False, with `blobs` stored, if `request` has to be sent again."""
+        with contextlib.suppress(ClusterUnavailableError):
+            carrier = msgspec.structs.replace(request, blobs=list(blobs))
+            await self.transport.call_once(messages.COMMIT, carrier, DEFAULT_TIMEOUT)
+            return True
+        await self.transport.put_blobs(blobs)
+        return False
 
     async def _register_session(self, *, protects_content: bool) -> SessionToken:
         request = messages.OpenSessionRequest(os.urandom(16).hex(), protects_content)

@@ -6,6 +6,7 @@ from collections.abc import Iterable
 
 import msgspec
 
+from recell.formats.blob import Blob
 from recell.formats.content import NO_CONTENT, Content
 from recell.formats.entry import SHARED_NAMESPACE
 from recell.formats.errors import InvalidInputError
@@ -165,9 +166,13 @@ class OpenSessionRequest(msgspec.Struct):
 
 
 class CommitRequest(msgspec.Struct):
+    """The node stores `blobs` before the commit. If that `closes_session`, it does so in its transaction."""
+
     session: SessionToken
     run: Run
     import_record: ImportRecord | None = None
+    blobs: list[Blob] = []
+    closes_session: bool = False
 
 
 class PinRequest(msgspec.Struct):
@@ -197,6 +202,8 @@ RENEW_SESSION = Method("catalog.renew_session", SessionToken, None)
 CLOSE_SESSION = Method("catalog.close_session", str, None)
 COMMIT = Method("catalog.commit", CommitRequest, None)
 GET_HEAD: Method[str, Run | None] = Method("catalog.get_head", str, Run | None)
+# Also returns the head's manifest, if that is small and available at once.
+GET_HEAD_AND_MANIFEST = Method("catalog.get_head_and_manifest", str, tuple[Run | None, list[Blob]])
 GET_LOG = Method("catalog.get_log", str, list[Run])
 LIST_NOTEBOOKS = Method("catalog.list_notebooks", None, list[NotebookRef])
 CHECK_WRITABLE = Method("catalog.check_writable", str, None)

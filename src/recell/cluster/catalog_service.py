@@ -4,6 +4,7 @@ Each change reads a snapshot and writes conditionally on it, and repeats if the 
 same transaction records the request in its session, so a repeated or delayed copy has no second effect.
 """
 
+import contextlib
 import itertools
 import os
 import time
@@ -35,9 +36,17 @@ from recell.cluster.catalog_tables import (
     make_audit_write,
 )
 from recell.cluster.coordinator import MAX_OPERATIONS, Coordinator, Snapshot
+from recell.cluster.exchanges import fetch_small_blobs, limit_duration
 from recell.cluster.gc.guard import GC_STATE_KEY, NO_SESSION_EPOCH, decode_gc_state
+from recell.cluster.store_client import StoreClient
+from recell.formats.blob import Blob
 from recell.formats.content import NO_CONTENT
-from recell.formats.errors import InvalidInputError, PermissionDeniedError, SessionExpiredError
+from recell.formats.errors import (
+    ClusterUnavailableError,
+    InvalidInputError,
+    PermissionDeniedError,
+    SessionExpiredError,
+)
 from recell.rpc.connection import Connection
 from recell.rpc.handlers import HandlerTable
 
@@ -55,11 +64,13 @@ class CatalogService:
     def __init__(
         self,
         coordinator: Coordinator,
+        store: StoreClient,
         get_time: Callable[[], float] = time.time,
         confirm_records: Callable[[Snapshot], Awaitable[None]] | None = None,
     ) -> None:
         """`confirm_records` is awaited before the answer to a commit that an earlier request has applied."""
         self._coordinator = coordinator
+        self._store = store
         self._confirm_records = confirm_records
         self._get_time = get_time
 
@@ -67,9 +78,10 @@ class CatalogService:
         server.register(messages.OPEN_SESSION, self._open_session)
         server.register(messages.RENEW_SESSION, self._renew_session)
         server.register(messages.CLOSE_SESSION, self._close_session)
-        server.register(messages.COMMIT, self._commit_checkpoint)
+        server.register(messages.COMMIT, self._commit_checkpoint, is_forwarded=True)
         server.register(messages.CHECK_WRITABLE, self._check_writable)
         server.register(messages.GET_HEAD, self._get_head)
+        server.register(messages.GET_HEAD_AND_MANIFEST, self._get_head_and_manifest)
         server.register(messages.GET_LOG, self._get_log)
         server.register(messages.PRUNE, self._prune_runs)
         server.register(messages.PIN, self._add_pin)
@@ -108,6 +120,11 @@ class CatalogService:
             action = "import attached" if record.is_attached else "import finished"
             writes |= self._make_audit_write(peer, action, run.name, record.location)
         import_keys = [IMPORTS.make_key(namespace) for namespace in run.required_imports]
+        if request.blobs:
+            async with limit_duration():
+                await self._store.put_blobs(request.blobs, request.session.epoch)
+        if request.closes_session:
+            writes[SESSIONS.make_key(request.session.session_id)] = None
         while True:
             snapshot = await self._read_with_session(request.session, ref_key, run_key, *import_keys)
             owner = _authorize_change(snapshot, run.name, peer)
@@ -141,6 +158,13 @@ class CatalogService:
         key = NOTEBOOKS.make_key(name)
         ref = NOTEBOOKS.get_record(await self._coordinator.read(key), key)
         return ref.head if ref else None
+
+    async def _get_head_and_manifest(self, name: str, peer: Connection) -> tuple[Run | None, list[Blob]]:
+        if head := await self._get_head(name, peer):
+            with contextlib.suppress(ClusterUnavailableError):
+                async with limit_duration():
+                    return head, await fetch_small_blobs(self._store, [head.checkpoint])
+        return head, []
 
     async def _get_log(self, name: str, peer: Connection) -> list[Run]:
         return list(reversed(RUNS.get_records(await self._coordinator.read(RUNS.make_key(name))).values()))
@@ -257,7 +281,7 @@ class CatalogService:
             record = msgspec.structs.replace(
                 record, request_number=finished_number, response=encode(response)
             )
-        return await self._write_if_unchanged(snapshot, [key, *keys], {**writes, key: encode(record)})
+        return await self._write_if_unchanged(snapshot, [key, *keys], {key: encode(record), **writes})
 
     async def _write_if_unchanged(
         self, snapshot: Snapshot, keys: list[str], writes: Mapping[str, bytes | None]

@@ -67,22 +67,34 @@ class ContentClient:
         self.fallbacks: list[BlobSource] = []
         self._store = store
         self._kept_blobs: dict[Digest, Blob] = {}
+        self._prefetches: dict[Digest, asyncio.Event] = {}
 
     async def prefetch(self, contents: Iterable[Content]) -> None:
-        """Keep the small records among `contents` in memory, so that reading them takes no round trip."""
+        """Keep the small records among `contents` in memory, so that reading them takes no round trip.
+
+        A read that begins meanwhile waits for this.
+        """
         roots = get_roots(item for item in contents if get_size(item) <= MAX_KEPT_BLOB_SIZE)
-        if digests := [digest for digest in dict.fromkeys(roots) if digest not in self._kept_blobs]:
-            self._keep_blobs(filter(None, await self._store.get_blobs(digests[:MAX_KEPT_BLOB_COUNT])))
+        digests = [item for item in roots if item not in self._kept_blobs and item not in self._prefetches]
+        if prefetches := dict.fromkeys(digests[:MAX_KEPT_BLOB_COUNT], is_finished := asyncio.Event()):
+            self._prefetches |= prefetches
+            try:
+                self.keep_blobs(filter(None, await self._store.get_blobs(list(prefetches))))
+            finally:
+                is_finished.set()
+                for digest in prefetches:
+                    del self._prefetches[digest]
 
     def keep_trees(self, trees: Iterable[ContentTree]) -> None:
         """As `prefetch`, for records that this process has built and stored."""
         roots = (node for tree in trees for node in tree.nodes[-1:])
-        self._keep_blobs(encode_blob(node) for node in roots if len(node.body) <= MAX_KEPT_BLOB_SIZE)
+        self.keep_blobs(encode_blob(node) for node in roots if len(node.body) <= MAX_KEPT_BLOB_SIZE)
 
     def discard_kept_blobs(self) -> None:
         self._kept_blobs = {}
 
-    def _keep_blobs(self, blobs: Iterable[Blob]) -> None:
+    def keep_blobs(self, blobs: Iterable[Blob]) -> None:
+        """As `prefetch`, for `blobs` that came with another response."""
         small_blobs = {blob.digest: blob for blob in blobs if len(blob.children) <= MAX_KEPT_BLOB_SIZE}
         self._kept_blobs = dict(list((self._kept_blobs | small_blobs).items())[-MAX_KEPT_BLOB_COUNT:])
 
@@ -250,6 +262,9 @@ class ContentClient:
 
     async def _get_blobs(self, digests: list[Digest]) -> list[Blob | None]:
         """Return the blobs that claim to have `digests`. They are not verified."""
+        for is_finished in set(map(self._prefetches.get, digests)) if self._prefetches else ():
+            if is_finished:
+                await is_finished.wait()
         if all(kept_blobs := list(map(self._kept_blobs.get, digests))):
             return kept_blobs
         blobs = await self._store.get_blobs(digests)

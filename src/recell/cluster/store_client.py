@@ -38,6 +38,7 @@ class StoreClient(StoreRouter):
 
     Index operations are linearizable per key, and return only entries that every replica has fsynced.
     ClusterUnavailableError never means absence, and a write that raises it may still take effect.
+    A `gc_epoch` argument replaces this client's own, for a request that it makes on behalf of another.
     """
 
     gc_epoch = 0
@@ -58,22 +59,26 @@ class StoreClient(StoreRouter):
             raise
         return client
 
-    async def lookup(self, keys: Sequence[Key], *, is_provisional: bool = False) -> list[list[Entry]]:
+    async def lookup(
+        self, keys: Sequence[Key], *, is_provisional: bool = False, gc_epoch: int | None = None
+    ) -> list[list[Entry]]:
         """Return the entries of each key, oldest first.
 
         Misses are checked for damage on every replica unless the lookup `is_provisional`, which suits tasks:
         the queue looks each one up again before it runs.
         """
         method = messages.PROVISIONAL_LOOKUP if is_provisional else messages.LOOKUP
-        return await self._call_primaries(method, messages.NamesRequest, keys, keys)
+        return await self._call_primaries(method, messages.NamesRequest, keys, keys, gc_epoch)
 
-    async def publish(self, items: Sequence[tuple[Key, Entry]]) -> list[list[Entry]]:
+    async def publish(
+        self, items: Sequence[tuple[Key, Entry]], gc_epoch: int | None = None
+    ) -> list[list[Entry]]:
         """Append each entry unless its key has one with that variant. Return the entries of each key.
 
         An entry without the DIGEST_ONLY flag replaces one of its variant that has the flag.
         """
         keys = [key for key, _ in items]
-        return await self._call_primaries(messages.PUBLISH, messages.PublishRequest, keys, items)
+        return await self._call_primaries(messages.PUBLISH, messages.PublishRequest, keys, items, gc_epoch)
 
     async def replace(
         self, swaps: Sequence[messages.Swap], *, are_markers: bool = False
@@ -92,13 +97,15 @@ class StoreClient(StoreRouter):
         """Remove each entry if its key still holds it. Return the remaining entries of each key."""
         return await self.replace([(key, entry, None) for key, entry in items], are_markers=are_markers)
 
-    async def fetch_log_position(self) -> LogPosition | None:
+    async def fetch_log_position(self, gc_epoch: int | None = None) -> LogPosition | None:
         """Return the end of the change logs, or None while a loss may be missing from them."""
         if not all(self.routes.primaries):
             return None
         partition_count = len(self.routes.primaries)
         keys = make_log_keys(range(partition_count), partition_count)
-        statuses = await self._call_primaries(messages.GET_LOG_STATUSES, messages.NamesRequest, keys, keys)
+        statuses = await self._call_primaries(
+            messages.GET_LOG_STATUSES, messages.NamesRequest, keys, keys, gc_epoch
+        )
         return LogPosition.from_statuses(list(filter(None, statuses))) if all(statuses) else None
 
     async def archive(self, archivals: Sequence[Archival]) -> None:
@@ -116,23 +123,21 @@ class StoreClient(StoreRouter):
         is_saved = await self._call_primaries(messages.CONFIRM_BLOBS, messages.NamesRequest, digests, digests)
         return [digest for digest, is_present in zip(digests, is_saved, strict=True) if not is_present]
 
-    async def get_children(self, digests: Sequence[Digest]) -> list[bytes | None]:
+    async def get_children(
+        self, digests: Sequence[Digest], gc_epoch: int | None = None
+    ) -> list[bytes | None]:
         """Confirm each blob like `confirm_blobs`. Return its packed children, or None if it is missing."""
-        return await self._call_primaries(messages.GET_CHILDREN, messages.NamesRequest, digests, digests)
+        return await self._call_primaries(
+            messages.GET_CHILDREN, messages.NamesRequest, digests, digests, gc_epoch
+        )
 
     async def put_blobs(self, blobs: Sequence[Blob], gc_epoch: int | None = None) -> None:
-        """Return when every replica has verified and fsynced `blobs`. May raise StorageFullError.
-
-        `gc_epoch` replaces this client's own, for blobs that it stores on behalf of another.
-        """
+        """Return when every replica has verified and fsynced `blobs`. May raise StorageFullError."""
         digests = [blob.digest for blob in blobs]
-
-        def create_request(own_epoch: int, batch: list[Blob]) -> messages.PutBlobsRequest:
-            return messages.PutBlobsRequest(own_epoch if gc_epoch is None else gc_epoch, batch)
 
         async def send_batch(address: str, batch: list[Blob]) -> list[None]:
             parts = list(split_by_size(batch, messages.measure_blob, messages.BLOB_BATCH_BYTES))
-            await self._call_pipelined(address, messages.PUT_BLOBS, create_request, parts)
+            await self._call_pipelined(address, messages.PUT_BLOBS, messages.PutBlobsRequest, parts, gc_epoch)
             return [None] * len(batch)
 
         await self.route_items(digests, blobs, send_batch)
@@ -211,14 +216,17 @@ class StoreClient(StoreRouter):
         create_request: Callable[[int, list[Item]], Request],
         names: Sequence[ObjectName],
         items: Sequence[Item],
+        gc_epoch: int | None = None,
     ) -> list[Result]:
         async def send_batch(address: str, batch: list[Item]) -> list[Result]:
             parts = split_by_length(batch, MAX_BATCH_SIZE)
-            responses = await self._call_pipelined(address, method, create_request, parts)
+            responses = await self._call_pipelined(address, method, create_request, parts, gc_epoch)
             for part, response in zip(parts, responses, strict=True):
                 while len(response) < len(part):
                     remainder = [part[len(response) :]]
-                    response.extend(*await self._call_pipelined(address, method, create_request, remainder))
+                    response.extend(
+                        *await self._call_pipelined(address, method, create_request, remainder, gc_epoch)
+                    )
             return [result for response in responses for result in response]
 
         return await self.route_items(names, items, send_batch)
@@ -229,11 +237,14 @@ class StoreClient(StoreRouter):
         method: Method[Request, Result],
         create_request: Callable[[int, list[Item]], Request],
         batches: list[list[Item]],
+        foreign_epoch: int | None = None,
     ) -> list[Result]:
         slots = asyncio.Semaphore(PIPELINE_DEPTH)
 
         async def send_request(batch: list[Item]) -> Result:
             async with slots:
+                if foreign_epoch is not None:
+                    return await self.connections.call(address, method, create_request(foreign_epoch, batch))
                 while True:
                     gc_epoch = self.gc_epoch
                     try:

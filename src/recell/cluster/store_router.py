@@ -59,6 +59,8 @@ class StoreRouter:
         self._pending_blob_counts: Counter[str] = Counter()
         self._random = rng or random.Random()
         self._preferred_address = ""
+        self._has_seed = asyncio.Event()  # Is clear while `discover_routes` has no connection.
+        self._has_seed.set()
         self._callbacks: list[Callable[[], object]] = []
         self._routes_changed = Notifier()
         self._watcher: asyncio.Task[None] | None = None
@@ -70,17 +72,24 @@ class StoreRouter:
         """Fetch the routing table from the first seed address that answers, then follow its changes.
 
         A restarting cluster looks like a stopped one, so this waits for `retry_timeout` and says so.
+        `call_any` and `call_once` need only a connection, so their requests share that round trip.
         """
+        self._has_seed.clear()
         loop = asyncio.get_running_loop()
         start_time, is_reported = loop.time(), False
         seeds = self._random.sample(self.config.store_addresses, len(self.config.store_addresses))
         errors: dict[str, ClusterUnavailableError] = {}
+        connected_seeds: list[str] = []
 
         async def poll_seeds(index: int) -> None:
             await asyncio.sleep(index * _DISCOVERY_STAGGER)
             addresses = seeds[index::_DISCOVERY_CONCURRENCY]
             for address in itertools.cycle(addresses):
                 try:
+                    await self.connections.get_connection(address)
+                    connected_seeds.append(address)
+                    self._preferred_address = self._preferred_address or address
+                    self._has_seed.set()
                     await self._fetch_routes(address)
                     if self.routes.version:
                         self._preferred_address = address
@@ -116,6 +125,9 @@ class StoreRouter:
         finally:
             for task in tasks:
                 task.cancel()
+            self._has_seed.set()
+        for address in sorted(set(connected_seeds).difference(self.routes.addresses.values())):
+            self.connections.disconnect(address)  # The node may be down, and have requests to answer.
         self.start_watching()
 
     def start_watching(self) -> None:
@@ -174,14 +186,24 @@ class StoreRouter:
         """Call the idempotent `method` on any store node. `timeout` applies to each attempt."""
         failure_time = None
         while True:
-            address, live_addresses = self._preferred_address, list(self.routes.addresses.values())
-            if address not in live_addresses:
-                address = self._random.choice(live_addresses or self.config.store_addresses)
             try:
-                return await self.connections.call(address, method, request, timeout)
+                return await self.call_once(method, request, timeout)
             except ClusterUnavailableError as error:
-                self._replace_preferred_address(address)
                 failure_time = await self._wait_for_retry(error, failure_time)
+
+    async def call_once(
+        self, method: Method[Request, Response], request: Request, timeout: float | None
+    ) -> Response:
+        """Make one attempt of `call_any`."""
+        await self._has_seed.wait()
+        address, live_addresses = self._preferred_address, list(self.routes.addresses.values())
+        if address not in (live_addresses or self.config.store_addresses):
+            address = self._random.choice(live_addresses or self.config.store_addresses)
+        try:
+            return await self.connections.call(address, method, request, timeout)
+        except ClusterUnavailableError:
+            self._replace_preferred_address(address)
+            raise
 
     async def route_items(
         self,

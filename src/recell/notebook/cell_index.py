@@ -8,8 +8,10 @@ The cost of a lookup is therefore independent of how many values an upstream var
 import contextlib
 import functools
 import itertools
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from concurrent.futures import Future
 from dataclasses import dataclass, field
+from types import MappingProxyType
 from typing import NamedTuple
 
 import msgspec
@@ -23,8 +25,9 @@ from recell.client.history import (
     replace_changes,
 )
 from recell.client.session import Session
+from recell.cluster.exchanges import Exchange, Findings, Listing, Search, Step
 from recell.formats.checkpoint import IndexedEntry
-from recell.formats.content import NO_CONTENT, Content
+from recell.formats.content import NO_CONTENT, Content, get_roots
 from recell.formats.digest import Digest, hash_parts
 from recell.formats.entry import (
     DIGEST_ONLY,
@@ -40,7 +43,7 @@ from recell.formats.errors import ContentMissingError
 from recell.formats.merkle import ContentTree, build_tree
 from recell.formats.records import encode_record, load_available_records, load_record, load_records
 from recell.formats.trace import Effects, Observation, ObservationKind
-from recell.notebook.cell_prefetch import Listing, fetch_listings, prepare_cells
+from recell.notebook.cell_prefetch import fetch_hints, prefetch_outputs
 from recell.notebook.cell_source import CELL_VERSION
 from recell.notebook.dependencies import describe_changes, resolve_reads
 from recell.notebook.omitted_outputs import list_unwritten_paths, select_dependent_observations
@@ -48,6 +51,7 @@ from recell.notebook.race_verdicts import propose_verdict
 from recell.notebook.records import (
     CellRecord,
     Dependency,
+    Read,
     ReadKind,
     compute_cell_fingerprint,
     compute_rebase_fingerprint,
@@ -86,6 +90,7 @@ class Lookup(NamedTuple):
 
     `markers` are those that `invalidate` left for the source (saving/forced_execution.py).
     `may_inherit_markers` is False if the notebook had no invalidated position (saving/edited_cells.py).
+    `listing` has what the index returned.
     """
 
     state: State
@@ -93,6 +98,7 @@ class Lookup(NamedTuple):
     rejected_entries: set[Entry]
     markers: Sequence[Entry] = ()
     may_inherit_markers: bool = True
+    listing: Mapping[Key, list[Entry]] = MappingProxyType({})
 
 
 @dataclass
@@ -182,13 +188,26 @@ class CellIndex:
         self.on_wait: Callable[[], object] = lambda: None
         self._session = session
         self._position_name = (EntryKind.TASK, compute_position_fingerprint(notebook_name))
-        self._prefetched: dict[Digest, list[Example]] = {}
+        # The read sets that each source last had. Every lookup checks them.
+        self._examples: dict[Digest, list[Example]] = {}
+        self._reads_search: tuple[list[Key], Future[Findings]] | None = None
         self._listings: list[Listing] = []
+        self._are_listings_early = False  # They precede the cells above the one that is looked up.
+
+    def request_read_sets(self, codes: Sequence[Digest]) -> None:
+        """Start the request of `prefetch_read_sets`. The session need not be open."""
+        keys = self.make_keys([(EntryKind.CELL_READS, code) for code in codes])
+        if keys and not (self._reads_search and self._reads_search[0] == keys):
+            self._reads_search = keys, self._session.store.start(fetch_hints(self._session, keys))
 
     def prefetch_read_sets(self, codes: Sequence[Digest]) -> set[Digest]:
         """Do the first phase for several cells in one batch. Return those that have never executed."""
-        self._prefetched = dict(zip(codes, self._fetch_examples(codes), strict=True))
-        return {code for code, examples in self._prefetched.items() if not examples}
+        self.request_read_sets(codes)
+        search, self._reads_search = self._reads_search, None
+        listing = search[1].result().listings[0] if search else {}
+        entry_lists = self._lookup_entries([(EntryKind.CELL_READS, code) for code in codes], None, listing)
+        self._examples.update(zip(codes, self._load_examples(codes, entry_lists), strict=True))
+        return {code for code in codes if not self._examples[code]}
 
     def prefetch_cells(self, previous_entries: Iterable[IndexedEntry]) -> None:
         """After `prefetch_read_sets`, do the second phase for the executions that are likely to match.
@@ -197,7 +216,7 @@ class CellIndex:
         until a lookup misses or `discard_prefetched_cells` is called.
         """
         names = [self._position_name]
-        for code, examples in self._prefetched.items():
+        for code, examples in self._examples.items():
             names += [(EntryKind.CELL_READS, code), (EntryKind.CELL, compute_marker_fingerprint(code))]
             for _, dependencies in examples:
                 names += [
@@ -205,12 +224,42 @@ class CellIndex:
                     for compute in (compute_cell_fingerprint, compute_rebase_fingerprint)
                 ]
         names += [_get_name(item) for item in previous_entries if item.kind is EntryKind.CELL]
-        if any(self._prefetched.values()):
-            self._listings = fetch_listings(self._session, self._make_keys(list(dict.fromkeys(names))))
+        if examples := list(itertools.chain.from_iterable(self._examples.values())):
+            self._listings = self._fetch_listings(list(dict.fromkeys(names)), examples)
+            self._are_listings_early = True
 
     def discard_prefetched_cells(self) -> None:
-        self._listings = []
+        self._listings, self._are_listings_early = [], False
         self._session.confirmer.discard_prepared_cells()
+
+    def list_known_reads(self, code: Digest) -> list[Read]:
+        """Return what the executions of `code` have read, as far as this process knows."""
+        return [item.read for _, dependencies in self._examples.get(code, []) for item in dependencies]
+
+    def save_contents(
+        self, cell: SavedCell, steps: list[Step], next_cell: tuple[Digest, State] | None
+    ) -> int:
+        """Store the contents of `cell` in the first of `steps`, and return how many of those held.
+
+        If all have, the next `find_cell` needs no round trip if its arguments are `next_cell`.
+        """
+        session, exchange = self._session, Exchange(steps)
+        if next_cell:
+            code, examples = next_cell[0], self._examples.get(next_cell[0], [])
+            read_sets = [_resolve_example(*next_cell, example) for example in examples]
+            exchange.search = self._create_search(self._list_names(code, read_sets), examples)
+        outcome = session.store.run(
+            session.confirmer.save_cell(cell.entry, cell.unsaved_trees, exchange, session.namespace)
+        )
+        if outcome.findings:
+            self._listings, self._are_listings_early = outcome.findings.listings, False
+            prefetch_outputs(session, outcome.findings)
+        return outcome.held_count
+
+    def add_example(self, code: Digest, example: Example) -> None:
+        """Note a read set that this process has published."""
+        if all(entry.variant != example[0].variant for entry, _ in self._examples.get(code, [])):
+            self._examples[code] = [*self._examples.get(code, []), example]
 
     def find_cell(self, code: Digest, state: State) -> SavedCell | Miss:
         """Return the oldest saved execution of `code` whose dependencies and inputs still hold."""
@@ -218,48 +267,44 @@ class CellIndex:
         try:
             return (outcome := self._find_cell(code, state))
         finally:
-            if not (self._listings and isinstance(outcome, SavedCell)):
+            if not (self._are_listings_early and isinstance(outcome, SavedCell)):
                 self.discard_prefetched_cells()
 
     def _find_cell(self, code: Digest, state: State) -> SavedCell | Miss:
-        examples, listings = self._prefetched.pop(code, []), self._listings[::-1]
+        examples, listings, is_early = (
+            self._examples.get(code, []),
+            self._listings[::-1],
+            self._are_listings_early,
+        )
         find_changes = functools.cache(self._find_changes)
         observe = functools.partial(self._observe_present, find_changes)
         previous_candidates: list[Candidate] = []
         while True:
             read_sets = [_resolve_example(code, state, example) for example in examples]
             names = self._list_names(code, read_sets)
-            listing = listings.pop() if listings else {}
-            if not all(key in listing for key in self._make_keys(names)):
-                listing, listings = {}, []
-            likely_cells = [] if listing else [item.cell.entry for item in previous_candidates[-2:]]
-            with prepare_cells(self._session, likely_cells) if likely_cells else contextlib.nullcontext():
-                reads_entries, markers, positions, *entry_lists = self._lookup_entries(
-                    names, observe, listing
-                )
+            if not (listings and all(key in listings[-1] for key in self.make_keys(names))):
+                listings, is_early = self._fetch_listings(names, examples)[::-1], False
+            listing = listings.pop()
+            reads_entries, markers, positions, *entry_lists = self._lookup_entries(names, observe, listing)
             candidates = _create_candidates(code, read_sets, entry_lists)
-            # Only a hit is taken from the listings, and only if they have its entries outside the archive.
-            if listing and (
-                markers
-                or not candidates
-                or any(
-                    all(
-                        item.cell.entry not in listing[key] for key in self._make_keys([_get_name(item.cell)])
-                    )
-                    for item in candidates
-                )
-            ):
+            # An archived entry is read after both listings, so the second cannot show its rivals.
+            is_archived = any(
+                all(item.cell.entry not in listing[key] for key in self.make_keys([_get_name(item.cell)]))
+                for item in candidates
+            )
+            if is_early and (markers or is_archived or not candidates):  # Only a hit may be that old.
                 listings, previous_candidates = [], []
                 continue
+            listings = [] if is_archived else listings
             # Another kernel may have executed the cell since the prefetch.
             if reads_entries != [entry for entry, _ in examples]:
-                examples = self._load_examples([code], [reads_entries])[0]
+                examples = self._examples[code] = self._load_examples([code], [reads_entries])[0]
                 continue
             # One request is not atomic across keys, so it can miss a rival or the rival's read set.
             if candidates and candidates != previous_candidates:
                 previous_candidates = candidates
                 continue
-            lookup = self.lookups[code] = Lookup(state, read_sets, set(), markers, bool(positions))
+            lookup = self.lookups[code] = Lookup(state, read_sets, set(), markers, bool(positions), listing)
             miss = Miss([item for _, item in examples])
             if any(self.is_marker_current(marker, state) for marker in markers):
                 return self._discard_matches(lookup, candidates, miss, find_changes)
@@ -345,7 +390,7 @@ class CellIndex:
         tree = build_reads_tree(record)
         own_reads = IndexedEntry(reads.kind, reads.fingerprint, Entry(reads.entry.variant, tree.content))
         entries = list(dict.fromkeys([own_reads, cell, *list_rebase_entries(record, cell.entry)]))
-        return SavedCell(record, cell.entry, entries, [tree] if own_reads != reads else [])
+        return SavedCell(record, cell.entry, entries, [tree])
 
     def load_observations(self, entry: Entry) -> list[Observation]:
         return load_record(self._session.store, entry.observations, list[Observation])
@@ -446,6 +491,17 @@ class CellIndex:
             self._position_name,
             *((EntryKind.CELL, fingerprint) for _, fingerprint in _list_fingerprints(read_sets)),
         ]
+
+    def _create_search(self, names: list[KeyName], examples: list[Example]) -> Search:
+        known_blobs = get_roots(entry.result for entry, _ in examples)
+        return Search(self.make_keys(names), self._session.namespace, known_blobs)
+
+    def _fetch_listings(self, names: list[KeyName], examples: list[Example]) -> list[Listing]:
+        """Look `names` up, and once more in the same round trip if they have a cell."""
+        session = self._session
+        findings = session.store.run(session.confirmer.find_cells(self._create_search(names, examples)))
+        prefetch_outputs(session, findings)
+        return findings.listings
 
     def _fetch_candidates(self, code: Digest, read_sets: list[ReadSet], observe: Observer) -> list[Candidate]:
         names = [(EntryKind.CELL, fingerprint) for _, fingerprint in _list_fingerprints(read_sets)]
@@ -549,7 +605,7 @@ class CellIndex:
         self, names: list[KeyName], observe: Observer | None = None, listing: Listing | None = None
     ) -> list[list[Entry]]:
         """A `listing` that is not empty answers in place of the index."""
-        keys, count = self._make_keys(names), len(names)
+        keys, count = self.make_keys(names), len(names)
         lists = (
             [listing[key] for key in keys] if listing else self._session.store.lookup(keys) if keys else []
         )
@@ -564,7 +620,7 @@ class CellIndex:
             lists = expand_histories(self._session.store, keys, lists, observe, changes)
         return [[entry for entries in lists[index::count] for entry in entries] for index in range(count)]
 
-    def _make_keys(self, names: list[KeyName]) -> list[Key]:
+    def make_keys(self, names: list[KeyName]) -> list[Key]:
         return [make_key(*name, namespace) for namespace in self._list_namespaces() for name in names]
 
     def _list_namespaces(self) -> list[str]:

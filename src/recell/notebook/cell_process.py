@@ -72,7 +72,7 @@ def run_cell_process(request_reader: int, event_writer: int, libraries: Preloade
         record_interrupts()
         if request.cluster_file is not None:
             os.environ["RECELL_CLUSTER"] = request.cluster_file
-        session, name = start_notebook_session(request.path, request.name)
+        session, name = start_notebook_session(request.path, request.name, is_deferred=True)
         runner = NotebookRunner(
             session, name, request, spools, connection.send_event, connection.restart_process, libraries
         )

@@ -428,7 +428,7 @@ class CellRecorder:
             if cell.forced_execution:
                 cell.forced_execution.finish_execution(record.has_volatile_kind(VolatileKind.EXCEPTION))
         if cell is not None and cell.tasks.batches:
-            summary = cell.tasks.summarize()
+            summary = cell.tasks.summarize(trees)
             observations = merge_observations(capture.trace, summary.observations, summary.effects, cell.view)
             if recreated := cell.tasks.written_files.list_recreated_inputs():
                 earlier_trace = replace(capture.trace, observations=[], new_paths=set())

@@ -25,9 +25,11 @@ from recell.formats.volatility import VolatileReason, format_reasons
 from recell.notebook.acceptance import find_acceptance, select_acceptance
 from recell.notebook.cell_files import CellFiles
 from recell.notebook.cell_index import LOST_RESULTS, CellIndex, Lookup, Miss, SavedCell
+from recell.notebook.cell_prefetch import prefetch_variables
 from recell.notebook.cell_source import CELL_VERSION, CellSource
 from recell.notebook.checkpoints import (
     StoredCheckpoint,
+    fetch_head,
     find_previous_run,
     resolve_namespace,
     select_namespace,
@@ -85,10 +87,18 @@ class CellSequence:
 
     Construction makes the session's directory the working directory and a source of imports.
     `required_executions` has, by the digest of its source, why a cell that cannot be replayed must execute.
+    `later_sources` are the cells that follow the executing one without a pause. The lookup of the cells
+    `codes` begins together with the session.
     """
 
     def __init__(
-        self, session: Session, name: str, namespace: str, emit: EventSink, is_interactive: bool
+        self,
+        session: Session,
+        name: str,
+        namespace: str,
+        emit: EventSink,
+        is_interactive: bool,
+        codes: Sequence[bytes] = (),
     ) -> None:
         self.session, self.emit, self.is_interactive = session, emit, is_interactive
         self.name = name
@@ -104,8 +114,13 @@ class CellSequence:
         self.completed_work = CompletedWork()
         self._has_temporary_directories = self._has_legacy_cells = False
         self._steps_by_code: dict[bytes, list[Step]] = {}
+        self.later_sources: Sequence[CellSource] = ()
+        self.index.request_read_sets(codes)
+        self._imports = session.store.start(session.catalog.list_imports())
+        own_head = session.store.start(fetch_head(session, name))
+        session.wait_until_open()
         namespace = resolve_namespace(session, namespace)
-        head = find_previous_run(session, name, namespace)
+        head = find_previous_run(session, own_head.result(), namespace)
         self.previous_checkpoint = StoredCheckpoint(session.store, head) if head else None
         if namespace := select_namespace(session, head, name, namespace, self.emit_notice):
             session.use_namespace(namespace)
@@ -122,10 +137,20 @@ class CellSequence:
 
     def prefetch_cells(self) -> None:
         """Call `CellIndex.prefetch_cells` with the last checkpoint as a hint."""
-        entries = []
+        entries, store = [], self.session.store
         with contextlib.suppress(ContentMissingError):
-            entries = self.previous_checkpoint.manifest.index_entries if self.previous_checkpoint else []
+            if manifest := self.previous_checkpoint and self.previous_checkpoint.manifest:
+                entries = manifest.index_entries
+                store.start(store.contents.prefetch([manifest.source]))
         self.index.prefetch_cells(entries)
+
+    def prefetch_variables(self, sources: Iterable[CellSource]) -> None:
+        """Start the download of the small variables that `sources` will probably read."""
+        names: set[str] = set()
+        for source in sources:
+            reads = self.index.list_known_reads(source.digest)
+            names |= {item.name for item in reads if item.kind is ReadKind.VALUE} or source.predict_reads()
+        prefetch_variables(self.session, self.state, names)
 
     def identify_source(
         self, source: CellSource, is_same_cell: Callable[[Step], bool] = lambda step: False
@@ -299,7 +324,11 @@ class CellSequence:
 
     def store_cell(self, cell: SavedCell) -> SavedCell:
         """Save `cell`, which executed here. Return another kernel's record if that kernel was first."""
-        winner = self.prepare_save(cell).save_cell()
+        next_cell = None
+        if source := next((item for item in self.later_sources if not item.is_empty), None):
+            next_cell = source.digest, self.state.apply_record(cell.record, Origin(0, "", self.state))
+        self.session.submitter.request_abandoned_writers()
+        winner = self.prepare_save(cell).save_cell(next_cell=next_cell)
         saved = winner.record
         if saved is cell.record or saved.code not in self.required_executions:
             return winner
@@ -420,7 +449,7 @@ class CellSequence:
                 f"Work that uses these reruns, because they differ from the imported bundle's: "
                 f"{', '.join(changes)}. `recell inspect --lock BUNDLE` lists its author's packages"
             )
-        imports = [] if session.namespace else session.store.run(session.catalog.list_imports())
+        imports = [] if session.namespace else self._imports.result()
         keys = [make_key(EntryKind.CELL_READS, source.digest, record.namespace) for record in imports]
         for record, entries in zip(imports, session.store.lookup(keys), strict=True):
             if entries:

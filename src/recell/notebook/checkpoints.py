@@ -107,9 +107,9 @@ def get_default_name(session: Session, notebook_path: str) -> str:
     return f"{session.user}/{os.path.splitext(os.path.basename(notebook_path))[0]}"
 
 
-def start_notebook_session(path: str, name: str | None) -> tuple[Session, str]:
+def start_notebook_session(path: str, name: str | None, *, is_deferred: bool = False) -> tuple[Session, str]:
     """Start a session in the directory of the notebook at `path`, and return it with the resolved `name`."""
-    session = start_session(os.path.realpath(os.path.dirname(os.path.abspath(path))))
+    session = start_session(os.path.realpath(os.path.dirname(os.path.abspath(path))), is_deferred=is_deferred)
     return session, get_default_name(session, path) if name is None else name
 
 
@@ -131,9 +131,15 @@ def resolve_namespace(session: Session, namespace: str) -> str:
     return min((item.namespace for item in matches), default=namespace)
 
 
-def find_previous_run(session: Session, name: str, namespace: str) -> Run | None:
-    """Return the last run of `name`, or else that of the import whose namespace the notebook carries."""
-    head = session.store.run(session.catalog.get_head(name))
+async def fetch_head(session: Session, name: str) -> Run | None:
+    """Return the last run of `name`, whose manifest then takes no round trip."""
+    head, blobs = await session.catalog.get_head_and_manifest(name)
+    session.store.contents.keep_blobs(blobs)
+    return head
+
+
+def find_previous_run(session: Session, head: Run | None, namespace: str) -> Run | None:
+    """Return `head`, or else the last run of the import whose namespace the notebook carries."""
     imports = session.store.run(session.catalog.list_imports()) if namespace and not head else []
     import_name = next((record.name for record in imports if record.namespace == namespace), None)
     return session.store.run(session.catalog.get_head(import_name)) if import_name else head

@@ -1,7 +1,7 @@
 """The stages that a cell passes through in `recell run`, `plan`, `verify` and the Jupyter kernel."""
 
 import contextlib
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import TYPE_CHECKING
 
 from recell.client.session import Session
@@ -30,6 +30,7 @@ class CellPipeline:
     `recorder.capture_cell`, and passes the capture to `save_cell`. `emit` receives every notice and replay.
     `start_shell` is called when `recorder` is first used, so that restoring imports neither IPython nor the
     serializer. An `is_interactive` pipeline cannot continue in a new process, and shows live widgets.
+    `codes` are the digests of the sources that are known in advance.
     """
 
     def __init__(
@@ -40,8 +41,9 @@ class CellPipeline:
         emit: EventSink,
         start_shell: ShellFactory | None = None,
         is_interactive: bool = False,
+        codes: Sequence[bytes] = (),
     ) -> None:
-        self.sequence = CellSequence(session, name, namespace, emit, is_interactive)
+        self.sequence = CellSequence(session, name, namespace, emit, is_interactive, codes)
         self._start_shell = start_shell
         self._guarded_files = GuardedFiles(self.sequence)
 

@@ -57,6 +57,7 @@ if TYPE_CHECKING:
 
 # How often the run may roll back to one cell because a value is lost or cannot be replayed.
 MAX_RESTARTS = 3
+MAX_PREFETCHED_CELL_COUNT = 32
 
 
 class NotebookRunner:
@@ -93,8 +94,12 @@ class NotebookRunner:
         self._last_index = len(self._sources)
         self._lost_indexes: set[int] = set()
         self._new_codes: set[bytes] = set()
+        self._codes = [item.digest for item in self._sources if not item.is_empty]
         with session.store.run_meanwhile(session.catalog.check_writable(name)):
-            self._pipeline = CellPipeline(session, name, document.namespace, emit, self._start_shell)
+            self._pipeline = CellPipeline(
+                session, name, document.namespace, emit, self._start_shell, codes=self._codes
+            )
+        session.store.start_connections()
         self._sequence = self._pipeline.sequence
         follow_notebook(lambda: [[source.text for source in self._sources]])
         self._sequence.required_executions = self.progress.required_executions
@@ -118,8 +123,7 @@ class NotebookRunner:
         """
         sequence = self._sequence
         self._emit(events.RunStarted(self._name))
-        codes = [item.digest for item in self._sources if not item.is_empty]
-        self._new_codes = sequence.index.prefetch_read_sets(codes)
+        self._new_codes = sequence.index.prefetch_read_sets(self._codes)
         if self._new_codes:
             sequence.index.on_wait = lambda: self._shell
             if "IPython" in sys.modules:  # No import would overlap the start of the supervisor.
@@ -206,6 +210,8 @@ class NotebookRunner:
             self._emit(events.CellFinished(CellReport(index, "restored"), is_empty=True))
             return True
         else:
+            if source.digest in self._new_codes:
+                self._prepare_execution()
             step = self._pipeline.resolve_cell(index, source, use_idle_work(self._import_for_new_cells))
         if not isinstance(step, Miss):
             self._rewritten_inputs.add_restored_step(step)
@@ -245,7 +251,15 @@ class NotebookRunner:
             with self._shell.capture_streams():
                 recorder.import_libraries(sources, state, is_finished)
 
+    def _prepare_execution(self) -> None:
+        """Start the requests that the next cell will wait for. The first to execute adds later cells' too."""
+        sequence = self._sequence
+        sequence.session.submitter.request_abandoned_writers()
+        if not (sequence.steps and sequence.steps[-1].reason):
+            sequence.prefetch_variables(self._sources[len(sequence.steps) :][:MAX_PREFETCHED_CELL_COUNT])
+
     def _execute_cell(self, source: CellSource, report: CellReport) -> None:
+        self._prepare_execution()
         recorder = self._recorder
         self._sequence.index.discard_prefetched_cells()
         self._sequence.completed_work.prepare_execution(report.index)
@@ -282,11 +296,14 @@ class NotebookRunner:
             if cell is None or capture is None or (error is not None and not is_expected):
                 self._handle_failure(cell, error, report)
                 return
+            self._sequence.later_sources = self._sources[report.index : self._last_index]
             try:
                 step = self._pipeline.save_cell(cell.index, cell.source.text, capture, cell)
             except ContentMissingError as missing_error:
                 self._handle_failure(cell, missing_error, report)
                 return
+            finally:
+                self._sequence.later_sources = ()
         if step.messages != messages:  # Another run saved the cell first.
             self._emit(events.OutputsRecorded(report.index, step.messages))
         report.status = "executed"
@@ -414,9 +431,11 @@ class NotebookRunner:
         )
 
     def _commit_checkpoint(self) -> str:
-        return get_digest(self._commit_steps().result()).hex()
+        """The commit also ends the GC session, unless this process may still use results that it lacks."""
+        is_last = self.can_skip_finalizers() and not self._sequence.session.submitter.has_pending_tasks()
+        return get_digest(self._commit_steps(releases=is_last).result()).hex()
 
-    def _commit_steps(self) -> "Future[Content]":
+    def _commit_steps(self, releases: bool = False) -> "Future[Content]":
         self._commit_time = time.monotonic()
         steps = self._sequence.steps
         outcomes = [("skipped", "")] * (len(self._sources) - len(steps))
@@ -424,7 +443,9 @@ class NotebookRunner:
             outcomes[0] = ("failed", self._error_name) if self._error_name else ("unfinished", "")
         if self.progress.assumed_checkpoint and self._has_assumed_inputs():
             self._writer.assumed_checkpoint = self.progress.assumed_checkpoint
-        return self._writer.commit_steps(steps, self._file_name, self._notebook, later_outcomes=outcomes)
+        return self._writer.commit_steps(
+            steps, self._file_name, self._notebook, later_outcomes=outcomes, releases=releases
+        )
 
     @cached_property
     def _shell(self) -> "HeadlessShell":

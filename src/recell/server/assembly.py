@@ -11,6 +11,7 @@ from recell.bundle.service import BundleService
 from recell.cluster.catalog_service import CatalogService
 from recell.cluster.config import ClusterConfig, NodeConfig
 from recell.cluster.coordinator_factory import open_coordinator
+from recell.cluster.exchange_service import ExchangeService
 from recell.cluster.gc.services import create_maintenance_services
 from recell.cluster.replication.holdings import claim_disk
 from recell.cluster.running_cells import RunningCellService
@@ -77,7 +78,8 @@ async def add_store_services(
         QueueService(store, authorities=authorities, get_revoked_serials=revocations.get_revoked_serials)
     )
     services.add(ChangeLogService(store, coordinator, backups))
-    services.add(CatalogService(coordinator, confirm_records=coordinator.confirm_records))
+    services.add(CatalogService(coordinator, store.client, confirm_records=coordinator.confirm_records))
+    services.add(ExchangeService(store.client))
     for service in create_maintenance_services(store, coordinator):
         services.add(service)
     services.add(BundleService(config, node, coordinator, storage.read_blobs))

@@ -8,7 +8,9 @@ so at least one sees the other, and race_verdicts.py decides between them.
 from contextlib import AbstractContextManager
 
 from recell.client.session import Session
+from recell.cluster.exchanges import Step
 from recell.formats.checkpoint import IndexedEntry
+from recell.formats.digest import Digest
 from recell.formats.entry import Entry
 from recell.formats.errors import ContentMissingError
 from recell.notebook.cell_index import (
@@ -22,6 +24,7 @@ from recell.notebook.cell_index import (
 )
 from recell.notebook.process.settings import ProcessSettings
 from recell.notebook.race_verdicts import propose_verdict
+from recell.notebook.saving.uncontested_save import plan_uncontested_save
 from recell.notebook.state import State
 
 
@@ -42,26 +45,35 @@ class CellPublication:
     ) -> None:
         self._session, self._index, self._settings = session, index, settings
         self._record, self._entry = record, entry = cell.record, cell.entry
-        self._unsaved_trees = cell.unsaved_trees
+        self._cell = cell
         self._lookup = lookup or index.lookups.get(record.code, Lookup(State(), [], set()))
         self._own = build_candidate(record, entry)
         self._is_published = False
 
-    def save_cell(self, is_background: bool = False) -> SavedCell:
+    def save_cell(
+        self, is_background: bool = False, next_cell: tuple[Digest, State] | None = None
+    ) -> SavedCell:
         """Store the cell's contents, index it unless it is volatile, and return the winner.
 
         If `is_background`, this may raise UndecidedRaceError. The main thread then calls it again.
+        `next_cell` has the source and the state of the lookup that follows at once if this cell wins.
         """
-        record, own = self._record, SavedCell(self._record, self._entry)
-        upload = self._session.confirmer.save_trees(self._unsaved_trees, self._entry)
-        with self._session.store.run_meanwhile(upload):
-            is_listed = record.volatile_reasons or self._is_published
-            variants = [] if is_listed else self._index.fetch_reads_variants(record.code)
-        self._unsaved_trees.clear()
+        record, own, steps = self._record, SavedCell(self._record, self._entry), []
+        if not (record.volatile_reasons or self._is_published):
+            steps = plan_uncontested_save(self._session, self._index, self._lookup, self._list_entries())
+        held_count = self._index.save_contents(
+            self._cell, steps or [Step()], next_cell if steps or record.volatile_reasons else None
+        )
+        self._cell.unsaved_trees.clear()
+        self._is_published |= bool(steps and held_count)
         self._session.require_contents(self._entry)
-        if not record.volatile_reasons:
-            self._session.file_view.start_record_preload(self._entry.observations)
-        winner = own if record.volatile_reasons else self._publish_cell(variants, is_background)
+        if record.volatile_reasons:
+            return own
+        self._session.file_view.start_record_preload(self._entry.observations)
+        if steps and held_count == len(steps):
+            self._index.add_example(record.code, (self._own.reads.entry, record.dependencies))
+            return SavedCell(record, self._entry, self._list_entries())
+        winner = self._publish_cell(is_background)
         # Another kernel's widgets and temporary directories are of no use in this one.
         return (
             own
@@ -70,11 +82,11 @@ class CellPublication:
             else winner
         )
 
-    def _publish_cell(self, reads_variants: list[bytes], is_background: bool) -> SavedCell:
+    def _publish_cell(self, is_background: bool) -> SavedCell:
         code, reads_entry = self._record.code, self._own.reads.entry
         if not self._is_published:
             # Publishing under an earlier read set would hide a rival that is already in use.
-            other_variants = set(reads_variants) - {reads_entry.variant}
+            other_variants = set(self._index.fetch_reads_variants(code)) - {reads_entry.variant}
             candidates = self._list_candidates(other_variants, is_background)
             if self._find_winner(candidates, is_background) and (
                 winner := self._decide_race([], is_background)

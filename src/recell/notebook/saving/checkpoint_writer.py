@@ -66,11 +66,12 @@ class CheckpointWriter:
         location: bytes = b"",
         is_repeated: bool = False,
         later_outcomes: Sequence[tuple[str, str]] = (),
+        releases: bool = False,
     ) -> Future[Content]:
         """Start committing `steps`, with the `notebook` file and the local modules that they imported.
 
         If `is_repeated`, they have the values of the last call, and do not replace a later run of the name.
-        `later_outcomes` are those of the notebook's cells after `steps`.
+        `later_outcomes` are those of the notebook's cells after `steps`. `Session.commit` takes `releases`.
         """
         cells = [step.cell for step in steps]
         modules = _collect_local_modules(cells, self._session.directory)
@@ -93,7 +94,9 @@ class CheckpointWriter:
             self._executor.submit(self._is_urgent.wait, COMMIT_DELAY)
         if not is_repeated:
             self._change = _Change()
-        self._latest = self._executor.submit(self._commit_checkpoint, cells, source, outcomes, self._change)
+        self._latest = self._executor.submit(
+            self._commit_checkpoint, cells, source, outcomes, self._change, releases
+        )
         return self._latest
 
     def stop_delaying(self) -> None:
@@ -110,24 +113,27 @@ class CheckpointWriter:
         source: NotebookSource,
         outcomes: tuple[tuple[str, str], ...],
         change: _Change,
+        releases: bool,
     ) -> Content:
         is_repeated, change.is_attempted = change.is_attempted, True
         source_tree = build_tree(encode_record(source))
         index_entries = list(dict.fromkeys(item for cell in cells for item in cell.index_entries))
         checkpoint = Checkpoint([cell.entry for cell in cells], index_entries, source_tree.content)
         tree = build_tree(encode_checkpoint(checkpoint))
-        store, trees = self._session.store, [item for cell in cells for item in cell.unsaved_trees]
-        confirmer = self._session.confirmer
-        with store.run_meanwhile(confirmer.confirm_new_tasks(checkpoint.cells, self._session.namespace)):
-            store.run(confirmer.save_trees([*trees, source_tree, tree]))
-        store.contents.keep_trees([tree])
-        if not (is_repeated and self._is_superseded(change)):
-            if not self._run_cells.issubset(checkpoint.cells):
-                self._run_ids.append(os.urandom(16).hex())
-            self._run_cells, run_id = set(checkpoint.cells), self._run_ids[-1]
-            commit = self._session.commit(self.name, tree.content, run_id, outcomes, source.list_remarks())
-            self._session.store.run(commit)
-            change.is_committed = True
+        session, trees = (
+            self._session,
+            [*(item for cell in cells for item in cell.unsaved_trees), source_tree, tree],
+        )
+        session.store.contents.keep_trees([tree])
+        if is_repeated and self._is_superseded(change):
+            session.store.run(session.confirmer.save_trees(trees))
+            return tree.content
+        if not self._run_cells.issubset(checkpoint.cells):
+            self._run_ids.append(os.urandom(16).hex())
+        self._run_cells, run_id = set(checkpoint.cells), self._run_ids[-1]
+        remarks = source.list_remarks()
+        session.store.run(session.commit(self.name, tree.content, run_id, outcomes, remarks, trees, releases))
+        change.is_committed = True
         return tree.content
 
     def _is_superseded(self, change: _Change) -> bool:

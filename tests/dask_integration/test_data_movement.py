@@ -1,5 +1,7 @@
 """How much a graph reads and stores."""
 
+import os
+
 import dask.array as da
 import dask.dataframe as dd
 import numpy as np
@@ -175,3 +177,12 @@ def test_tasks_that_slice_a_saved_mean_are_not_merged_for_its_inputs():
         result = (months - months.mean() > 1).resample(time="YS").sum()
     graph = translate_graph(*optimize_collection(result.data))
     assert set(map(len, group_saved_nodes(graph, plan_graph(graph)))) == {1}
+
+
+def test_calls_of_a_user_function_share_a_process(session):
+    def get_process_id(block):
+        return np.array([os.getpid()])
+
+    blocks = da.from_array(np.random.default_rng().random(40), chunks=1)
+    process_ids = blocks.map_blocks(get_process_id, meta=np.empty(0, int)).compute()
+    assert len(set(process_ids)) < 20

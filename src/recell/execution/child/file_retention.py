@@ -27,7 +27,7 @@ NON_CACHING_PACKAGES = NON_CACHING_LIBRARIES | frozenset(
     pathlib pickle posix posixpath random re shutil statistics string struct subprocess tarfile tempfile
     textwrap time tomllib types typing uuid warnings zipfile zlib importlib mmap
     configparser gc logging pprint
-    _yaml dateutil esmpy fsspec lz4 metpy msgpack pint sparse tqdm xclim xesmf yaml zstandard
+    _yaml dateutil esmpy fsspec lz4 metpy msgpack packaging pint sparse tqdm xclim xesmf yaml zstandard
     """.split()  # noqa: SIM905
 )
 # pandas, Zarr and Dask open paths through fsspec, which caches its archive and reference file systems.

@@ -46,6 +46,19 @@ def watch_loaded_libraries() -> None:
     _preloaded_packages.update(library_watch.list_packages())
 
 
+@contextlib.contextmanager
+def exclude_changes() -> Iterator[None]:
+    """Take what the body changes in libraries, such as recell's own hooks, for their initial state."""
+    with suspend_tracing():
+        changed_nodes = {change.node for change in library_watch.find_changes()}
+    try:
+        yield
+    finally:
+        with suspend_tracing():
+            changes = [item for item in library_watch.find_changes() if item.node not in changed_nodes]
+            library_watch.commit_changes(changes, INITIAL_EPOCH)
+
+
 def _watch_new_modules() -> None:
     packages = library_watch.list_unwatched_packages() - sys.stdlib_module_names - ENGINE_PACKAGES
     library_watch.add_packages(itertools.filterfalse(is_user_module, packages))
@@ -156,13 +169,13 @@ def _observe_import(spec: ModuleSpec) -> Iterator[None]:
         return
     _is_importing = True
     try:
-        with suspend_tracing():
-            changed_nodes = {change.node for change in library_watch.find_changes()}
-        yield
+        with (
+            exclude_changes()
+            if get_package(spec.name) in SELF_CONTAINED_PACKAGES
+            else contextlib.nullcontext()
+        ):
+            yield
     finally:
         with suspend_tracing():
-            if get_package(spec.name) in SELF_CONTAINED_PACKAGES:
-                changes = [item for item in library_watch.find_changes() if item.node not in changed_nodes]
-                library_watch.commit_changes(changes, INITIAL_EPOCH)
             _watch_new_modules()
         _is_importing = False

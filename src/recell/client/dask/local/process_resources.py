@@ -33,11 +33,15 @@ def observe_resources(listener: Callable[[], None]) -> Iterator[None]:
 
 @functools.cache
 def _install_hooks() -> None:
+    """A change of a library would end the task's process, so that each call would need a new one."""
+    from recell.execution.child.library_changes import exclude_changes
+
     sys.addaudithook(_audit_file_lock)
-    patch_function("fsspec.spec", "_Cached.__call__", _create_file_system)
-    for module in ("dask.utils", "xarray.backends.locks"):
-        for method in ("acquire", "__enter__"):
-            patch_function(module, f"SerializableLock.{method}", _acquire_lock)
+    with exclude_changes():
+        patch_function("fsspec.spec", "_Cached.__call__", _create_file_system)
+        for module in ("dask.utils", "xarray.backends.locks"):
+            for method in ("acquire", "__enter__"):
+                patch_function(module, f"SerializableLock.{method}", _acquire_lock)
 
 
 def _report_use() -> None:

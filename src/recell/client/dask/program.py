@@ -9,7 +9,7 @@ import types
 import warnings
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
-from typing import Any, TypeAlias
+from typing import TYPE_CHECKING, Any, TypeAlias, cast
 
 import msgspec
 
@@ -24,10 +24,16 @@ from recell.client.dask.planning.read_windows import ReadWindow, read_window
 from recell.client.dask.reducers import register_dask_reducers
 from recell.client.dask.transient_blocks import BlockDigest, TransientInputs, keep_blocks
 from recell.client.failures import InputMismatchError
+from recell.client.refs import Ref, RefList
 from recell.client.task_logging import forward_log_records
 from recell.client.task_records import forward_warnings
-from recell.fingerprint.values import hash_value
+from recell.cluster.process_store import get_process_store
+from recell.fingerprint.values import hash_value, serialize_many
+from recell.formats.content import Payload
 from recell.tracing.scope import ignore_reads
+
+if TYPE_CHECKING:
+    from recell.execution.child.worker_store import WorkerStore
 
 # An encoded Program and its inputs.
 Recipe: TypeAlias = tuple[bytes, list[Any]]
@@ -118,13 +124,11 @@ class ProgramRunner:
             outputs = _run_program(program, self.functions, inputs)
         transients.release_blocks()
         if program.mode is ResultMode.PARTS:
-            from recell.client.task import put_many
-
             if positions := program.transient_positions:
                 blocks = [_drain_iterator(outputs[position]) for position in positions]
                 for position, block_digest in zip(positions, keep_blocks(blocks, use_counts), strict=True):
                     outputs[position] = block_digest
-            return put_many(outputs)
+            return _put_parts(outputs)
         if program.mode is ResultMode.DIGEST:
             duration, digest = time.monotonic() - start_time, hash_value(outputs[0])
             if not transients.uses:  # Those are kept until the call has loaded them too.
@@ -161,6 +165,14 @@ def _run_program(program: Program, functions: Sequence[Any], inputs: Sequence[An
             if last_uses[operand] == index:
                 values[operand] = None
     return [values[index] for index in program.outputs]
+
+
+def _put_parts(values: list[Any]) -> list[Ref]:
+    """Return a Ref for each of `values`. The worker caches and uploads them while its next task runs."""
+    items = serialize_many(values)
+    store = cast("WorkerStore", get_process_store())
+    stored = iter(store.put_result_parts([item for item in items if isinstance(item, Payload)]))
+    return list(RefList.from_contents([item if isinstance(item, bytes) else next(stored) for item in items]))
 
 
 def _recompute_block(recipe: Recipe, expected: BlockDigest, transients: TransientInputs) -> Any:

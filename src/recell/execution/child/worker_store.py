@@ -49,6 +49,16 @@ class WorkerStore:
         self.upload_nodes([node for tree in trees for node in tree.nodes], wait_until_durable=True)
         return [tree.content for tree in trees]
 
+    def put_result_parts(self, payloads: Sequence[Payload]) -> list[Content]:
+        """As `put`, for contents that only the task's result names. They are durable before its entry."""
+        trees = [build_tree(payload) for payload in payloads]
+        for tree in trees:
+            if len(tree.nodes) > 1:
+                self.upload_result(tree)
+        nodes = [tree.nodes[0] for tree in trees if len(tree.nodes) == 1]
+        self.upload_nodes(nodes, wait_until_durable=False)
+        return [tree.content for tree in trees]
+
     def get(self, contents: Sequence[Content]) -> list[list[Buffer]]:
         with self._lock:  # The worker keeps the files of a response until the next request.
             local_contents = self._send_request(

@@ -13,6 +13,10 @@ from recell.client.dask.graph.nodes import collect_unsaved_nodes
 from recell.client.dask.graph.translation import translate_graph
 from recell.client.dask.planning.grouping import group_saved_nodes
 from recell.client.dask.planning.saved_nodes import plan_graph
+from recell.client.dask.program import BlockDigest
+from recell.execution.worker.transient_values import list_transient_digests
+from recell.fingerprint.values import serialize_many
+from recell.formats.arguments import Composite
 from tests.support.cluster import wait_until
 from tests.support.dask_workloads import IMPORTS
 
@@ -159,3 +163,9 @@ def test_future_recovers_values_after_its_graph_is_released(project, start_clust
         )
         result = project.run(cells)
     assert (result.texts[2], result.counts) == ("True\n", {})
+
+
+def test_worker_recognizes_the_transient_inputs_of_a_call():
+    digest = bytes(range(32))
+    reference, other = serialize_many([BlockDigest(digest), digest])
+    assert list_transient_digests([other, Composite(other, [other, reference])]) == [digest]

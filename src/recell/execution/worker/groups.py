@@ -14,12 +14,16 @@ _GROUP_DECODER = msgspec.msgpack.Decoder(TaskGroup)
 
 
 class KnownGroup(msgspec.Struct):
-    """`task_cost` is the mean time for which a task occupies a slot."""
+    """`task_cost` is the mean time for which a task occupies a slot.
+
+    A group `reads_transients` once one of its tasks has asked this worker for a transient value.
+    """
 
     id: GroupId
     data: bytes
     definition: TaskGroup
     task_cost: float | None = None
+    reads_transients: bool = False
 
 
 class GroupCache:

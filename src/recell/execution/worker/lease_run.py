@@ -31,6 +31,7 @@ from recell.execution.worker.reporter import Report, Reporter, convert_error
 from recell.execution.worker.slots import Slots
 from recell.execution.worker.store_access import LeaseFiles, StoreAccess
 from recell.execution.worker.task_process import TaskProcess
+from recell.execution.worker.transient_values import list_transient_digests
 from recell.execution.worker.writers import Writers
 from recell.formats.arguments import list_stored_contents
 from recell.formats.blob import decode_blob
@@ -52,6 +53,8 @@ MIN_TASK_COST = 1e-6
 MAX_COST_RATIO = 4
 # A queue sizes leases by the mean of their inputs, which a lease may far exceed.
 MAX_LEASE_DOWNLOAD_SIZE = 2 * MAX_LEASE_INPUT_SIZE
+# The sizes of transient inputs are unknown until they are fetched.
+MAX_PREFETCHED_CALL_COUNT = 4
 # Results stay in memory until their lease ends. Leases become shorter when one exceeds this size.
 MAX_LEASE_RESULT_SIZE = 4 * 1024 * 1024
 
@@ -122,6 +125,7 @@ class LeaseRun:
                 return
             start_time = self._loop.time()
             inputs = await self._fetch_inputs()
+            transient_size = await self._prefetch_transients() if group.reads_transients else 0
             contents = {content: self._files.describe_input(item) for content, item in inputs.items()}
             resources.shared_inputs = [inputs[content] for content in self._list_shared_contents()]
             expected_duration = group.task_cost and group.task_cost * len(lease.calls)
@@ -130,7 +134,7 @@ class LeaseRun:
                 expected_duration = 0.0
             max_duration = min(MAX_COST_RATIO * lease.task_cost * len(lease.calls), MAX_LEASE_DURATION)
             self._expected_duration = min(expected_duration or 0.0, max_duration)
-            input_size = sum(map(get_size, contents.keys() - self._list_shared_contents()))
+            input_size = sum(map(get_size, contents.keys() - self._list_shared_contents())) + transient_size
             fetch_duration = self._loop.time() - start_time if input_size else 0.0
             if await resources.slots.acquire_slot(self, expected_duration, input_size, fetch_duration):
                 self._devices = resources.slots.assign_devices(self)
@@ -236,6 +240,7 @@ class LeaseRun:
         self._resources.slots.add_parent(self, self._lease.depth)
 
     async def serve_request(self, request: channel.StoreRequest) -> channel.StoreResponse:
+        self._group.reads_transients |= isinstance(request, channel.GetTransients)
         if not isinstance(request, channel.AcquireLock):
             return await self._resources.store.serve_request(request, self._files)
         task_id = self._find_running_task()
@@ -289,6 +294,12 @@ class LeaseRun:
                 remaining = [*self._list_shared_contents(), *contents.difference(attached)]
                 return attached | await inputs.get_contents(remaining)
             self._release_last(len(calls) // 2)
+
+    async def _prefetch_transients(self) -> int:
+        """Fetch the first tasks' transient inputs while another lease has the slot. Return their size."""
+        calls = self._lease.calls[:MAX_PREFETCHED_CALL_COUNT]
+        digests = {digest: None for call in calls for digest in list_transient_digests(call.arguments)}
+        return await self._resources.store.prefetch_transients(list(digests), self._files)
 
     async def _run_batches(self, contents: dict[Content, channel.LocalContent]) -> None:
         """Use as many processes as necessary: one that is not reusable stops before the end of its batch."""

@@ -1,6 +1,7 @@
 """The worker's store, as its task processes and its threads use it."""
 
 import asyncio
+import contextlib
 import weakref
 from collections import Counter, deque
 from collections.abc import Callable
@@ -20,6 +21,7 @@ from recell.execution.worker.peer_blobs import PeerBlobs
 from recell.execution.worker.transient_values import TransientValues
 from recell.execution.worker.uploads import Uploader
 from recell.formats.content import Content, get_size
+from recell.formats.digest import Digest
 from recell.formats.errors import ContentMissingError, RecellError
 from recell.rpc.background import BackgroundTasks
 from recell.tracing.files.digests import FileDigests
@@ -32,7 +34,7 @@ class LeaseFiles(msgspec.Struct):
     """Keeps the files that the task process of a lease is about to open.
 
     `uploads` must finish before the entries of its tasks are published. `mapped` has the files that its
-    tasks may have mapped.
+    tasks may have mapped. `prefetched` has the transient values that were fetched before a task asked.
     """
 
     uploads: list[asyncio.Task[None]]
@@ -41,6 +43,8 @@ class LeaseFiles(msgspec.Struct):
     result: CacheFile | None = None
     block: CacheFile | None = None
     transients: list[CacheFile] = []
+    prefetched: dict[Digest, channel.TransientCopy] = {}
+    prefetched_files: list[CacheFile] = []
     mapped: weakref.WeakSet[CacheFile] = msgspec.field(default_factory=weakref.WeakSet)
 
     def describe_input(self, item: Input) -> channel.LocalContent:
@@ -96,6 +100,13 @@ class StoreAccess(EventLoopStore):
         except (OSError, RecellError) as error:
             return channel.StoreResponse(b"", str(error))
 
+    async def prefetch_transients(self, digests: list[Digest], files: LeaseFiles) -> int:
+        """Return the size of the values that were found. A task asks again for any other."""
+        with contextlib.suppress(OSError, RecellError):
+            copies, files.prefetched_files = await self._transients.get_values(digests)
+            files.prefetched = {digest: copy for digest, copy in zip(digests, copies, strict=True) if copy}
+        return sum(copy.size for copy in files.prefetched.values())
+
     async def _upload_result(self, request: channel.UploadResultFile, files: LeaseFiles) -> bool:
         file, files.result = files.result, None
         if file is None:
@@ -137,8 +148,9 @@ class StoreAccess(EventLoopStore):
                 return await self._transients.add_values(None if values[0].content else file, values)
             case channel.GetTransients(digests):
                 files.transients = []
-                copies, files.transients = await self._transients.get_values(digests)
-                return copies
+                absent = [digest for digest in digests if digest not in files.prefetched]
+                copies, files.transients = await self._transients.get_values(absent)
+                return list(map((files.prefetched | dict(zip(absent, copies, strict=True))).get, digests))
             case channel.ReleaseTransients(uses):
                 files.transients = []
                 await self._transients.release_uses(uses)

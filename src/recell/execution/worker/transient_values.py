@@ -9,6 +9,7 @@ See journal/dask-transient-values.md.
 import asyncio
 import contextlib
 import os
+import re
 import time
 from collections import Counter, defaultdict
 from collections.abc import Iterable
@@ -21,6 +22,7 @@ from recell.execution import protocol
 from recell.execution.child.channel import TransientCopy, TransientValue
 from recell.execution.protocol import TransientLocation, TransientRange
 from recell.execution.worker.disk_cache import CacheFile, DiskCache
+from recell.formats.arguments import Argument, Composite
 from recell.formats.batches import split_by_size
 from recell.formats.digest import Digest
 from recell.formats.errors import RecellError
@@ -38,6 +40,9 @@ PEER_TIMEOUT = 10.0
 # A worker that did not answer is not asked again for this many seconds.
 PEER_RETRY_DELAY = 30.0
 
+# The inline content of the BlockDigest that stands for a transient value (client/dask/transient_blocks.py).
+_REFERENCE = re.compile(rb"\0.{,64}BlockDigest.{,16}digestC (.{32})ub\.", re.DOTALL)
+
 
 @dataclass(slots=True)
 class _Entry:
@@ -46,6 +51,12 @@ class _Entry:
     size: int
     remaining_use_count: int
     last_use_time: float
+
+
+def list_transient_digests(arguments: Iterable[Argument]) -> list[Digest]:
+    """Return the values that a call with `arguments` is expected to ask for."""
+    contents = (item for argument in arguments if isinstance(argument, Composite) for item in argument.inputs)
+    return [match[1] for match in map(_REFERENCE.fullmatch, contents) if match]
 
 
 class TransientValues:

@@ -43,8 +43,9 @@ def build_cells(definition, threshold):
         "derived = tas.chunk(time=-1, lat=16)",
         "derived = tas.rolling(time=3).mean()",
         "derived = abs(tas.chunk(lat=32).diff('time')) ** 1.5",
+        "derived = (tas - tas.mean('time')) / tas.std('time')",
     ],
-    ids=["elementwise", "rechunk", "rolling", "uneven"],
+    ids=["elementwise", "rechunk", "rolling", "uneven", "z_score"],
 )
 def test_edit_starts_at_the_blocks_of_a_variable(project, definition):
     assert count_translated_reads(project, build_cells(definition, 0.5)) == {"read": 8}
@@ -126,3 +127,23 @@ def test_operand_of_a_threshold_is_saved_if_only_transient_values_precede_it(def
     operand = define(create_source())
     nodes = list_stored_nodes((operand > 0.5).sum() + operand.mean() + operand.std() + operand.max())
     assert sum(node.key[0] == operand.name for node in nodes) == operand.npartitions
+
+
+@pytest.mark.parametrize("scope", ["variable", "mask", "computing_cell"])
+def test_anomaly_is_saved_if_a_threshold_follows(scope):
+    source = create_source()
+    anomaly = source - source.mean(0)
+    mask = anomaly > 0.5
+    variables = {"variable": [anomaly], "mask": [mask], "computing_cell": []}[scope]
+    nodes = list_stored_nodes(mask.sum(), *variables)
+    assert sum(node.key[0] == anomaly.name for node in nodes) == anomaly.npartitions
+    assert sum(node.size for node in nodes) < 1.1 * anomaly.nbytes
+
+
+def test_anomaly_that_is_only_reduced_or_weighted_is_not_saved_again():
+    source = create_source()
+    anomaly = source - source.mean(0)
+    assert sum(node.size for node in list_stored_nodes(anomaly.max(), anomaly)) < anomaly.nbytes / 10
+    variable = da.sin(da.sin(source))
+    weighted = variable * da.from_array(np.arange(128, dtype="f4"))
+    assert sum(node.size for node in list_stored_nodes((weighted > 1).sum(), variable)) < 1.1 * source.nbytes

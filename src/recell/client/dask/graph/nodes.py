@@ -62,6 +62,7 @@ class Node(msgspec.Struct, eq=False):
     A saved value that `is_transient` has a task too, but stays on its worker. One that `is_large` is not much
     smaller than the data that it is computed from, and one that `is_shared` is transient for several uses.
     `source_size` estimates that data too. Unlike `loaded_size`, it counts operands of one shape only once.
+    `read_size` is the part of it that comes from files, also by way of transient values.
     `work_cost` is the part of `cost` that is neither reading nor fetching.
     A value `follows_transient` if no stored value or mask separates it from a transient one.
     It `follows_stored` if it or an ancestor is in the store, other than as the operand of a comparison.
@@ -93,6 +94,7 @@ class Node(msgspec.Struct, eq=False):
     is_large: bool = False
     is_shared: bool = False
     source_size: int = 0
+    read_size: int = 0
     is_variable: bool = False
     is_library_step: bool = False
     work_cost: int = 0

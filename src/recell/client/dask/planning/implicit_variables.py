@@ -34,6 +34,20 @@ class SampledVariables:
         )
 
 
+def find_compared_variables(nodes: list[Node]) -> set[Node]:
+    """Return the blocks of variables among `nodes` that only exact steps separate from a comparison."""
+    operands: set[Node] = set()
+    variables: set[Node] = set()
+    for node in reversed(nodes):
+        if node.operation.profile.is_comparison:
+            operands.update(node.operands)
+        elif node in operands and node.is_variable:
+            variables.add(node)
+        elif node in operands and node.kind in (Kind.SLICE, Kind.EXACT):
+            operands.update(node.operands)
+    return variables
+
+
 def find_defining_nodes(graph: Graph) -> set[Node]:
     """Return the ancestors of the variables of `graph`, which are steps of earlier cells."""
     nodes: set[Node] = set()

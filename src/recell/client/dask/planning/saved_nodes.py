@@ -15,10 +15,19 @@ from recell.client.dask.graph import costs
 from recell.client.dask.graph.costs import Kind
 from recell.client.dask.graph.nodes import Graph, Node, Operation
 from recell.client.dask.layers.writer import get_key_name
-from recell.client.dask.planning.implicit_variables import SampledVariables, find_defining_nodes
+from recell.client.dask.planning.implicit_variables import (
+    SampledVariables,
+    find_compared_variables,
+    find_defining_nodes,
+)
 from recell.client.dask.planning.read_windows import estimate_slice_sizes
 from recell.client.dask.planning.tiles import find_tile, is_reduced
-from recell.client.dask.planning.variables import find_task_tile, is_expanded, is_faster_to_load
+from recell.client.dask.planning.variables import (
+    combines_input,
+    find_task_tile,
+    is_expanded,
+    is_faster_to_load,
+)
 
 # On Python 3.11, reading a member from its enum class takes 70 ns.
 _SLICE, _READ, _INEXACT = Kind.SLICE, Kind.READ, Kind.INEXACT
@@ -75,6 +84,22 @@ def plan_graph(graph: Graph, combined_nodes: Iterable[Node] = ()) -> dict[Node, 
     use_counts, extents = Counter(whole_operands), dict[Operation, Any]()
     samples = SampledVariables(graph, slices)
     get_defining_nodes = functools.cache(functools.partial(find_defining_nodes, graph))
+    get_compared_variables = functools.cache(functools.partial(find_compared_variables, nodes))
+
+    def should_save_as_variable(node: Node) -> bool:
+        # One small unsaved block of a variable, as at an edge, could make an edit read a whole input block.
+        if get_key_name(node.key) in saved_names:
+            return True
+        if node.is_variable:
+            return is_faster_to_load(node) or (combines_input(node) and node in get_compared_variables())
+        if node.is_legacy or not node.is_block:
+            return False
+        if node.follows_stored:
+            return node.kind is Kind.EXACT and combines_input(node)
+        # An edit of a threshold in the computing cell could not start at a transient value.
+        is_implicit = node.follows_transient or _is_worth_sharing(node, use_counts[node])
+        return is_implicit and node not in get_defining_nodes() and is_faster_to_load(node)
+
     for node in nodes:
         if node.kind >= persisted_kind:
             mark_always_saved(node, graph)
@@ -90,21 +115,11 @@ def plan_graph(graph: Graph, combined_nodes: Iterable[Node] = ()) -> dict[Node, 
             _plan_slice(node, len(slices[source]))
         else:
             _plan_step(node, graph)
-        # An edit of a threshold in the computing cell could not start at a transient value.
-        is_implicit = (
-            node in compared
-            and not node.is_legacy
-            and not node.follows_stored
-            and (node.follows_transient or _is_worth_sharing(node, use_counts[node]))
-        )
         if node.is_variable and samples.is_sampled(node):
             node.is_variable = False
             for part in slices[node] if is_faster_to_load(node) else ():
                 part.is_variable = True
-        # One small unsaved block of a variable, as at an edge, could make an edit read a whole input block.
-        elif (node.is_variable or (is_implicit and node.is_block and node not in get_defining_nodes())) and (
-            get_key_name(node.key) in saved_names or is_faster_to_load(node)
-        ):
+        elif (node.is_variable or node in compared) and should_save_as_variable(node):
             saved_names.add(get_key_name(node.key))
             node.task_tile = find_task_tile(node, graph)
             mark_always_saved(node, graph)
@@ -172,6 +187,7 @@ def mark_saved(node: Node) -> None:
     node.is_saved = node.is_exact = True
     node.follows_transient, node.follows_stored = False, True
     node.loaded_size, node.source_size, node.work_cost = node.size, node.size, 0
+    node.read_size = 0
     node.cost = node.size * costs.FETCH_COST_PER_BYTE
     if not node.is_always_saved:
         node.tile = None
@@ -198,6 +214,7 @@ def _plan_slice(node: Node, sibling_count: int) -> None:
     if 3 * node.size < source.size:  # Obtaining a small part costs at least a transfer.
         node.work_cost += node.size * costs.FETCH_COST_PER_BYTE
     node.source_size = source.source_size * min(node.size, source.size) // max(source.size, 1)
+    node.read_size = source.read_size * min(node.size, source.size) // max(source.size, 1)
     node.is_exact = source.is_exact
     # Grouping makes such a block, or its slices, transient.
     is_split = sibling_count >= costs.MIN_TREE_WIDTH and not source.is_saved and can_be_transient(source)
@@ -275,6 +292,8 @@ def _plan_step(node: Node, graph: Graph) -> None:
     node.is_exact = is_exact
     node.loaded_size = loaded_size or max(input_size, node.size)
     node.source_size = _estimate_source_size(node, operands)
+    is_read = node.kind is _READ or profile.is_reader
+    node.read_size = node.size if is_read else sum([operand.read_size for operand in operands])
     if node.kind is _READ:
         node.cost = input_cost + costs.FILE_OPEN_COST + node.size
         return

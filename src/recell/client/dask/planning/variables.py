@@ -22,6 +22,16 @@ def is_faster_to_load(node: Node) -> bool:
     return node.work_cost > max(load_cost, node.loaded_size * costs.MIN_VARIABLE_PASS_COUNT)
 
 
+def combines_input(node: Node) -> bool:
+    """Return whether `node` combines files of about its size with a saved value, as an anomaly does.
+
+    Its steps are cheap, but a shared file system is slower than the workers' caches. Only a variable may
+    have a wider type than those files.
+    """
+    max_size = node.read_size * (costs.MAX_EXPANSION if node.is_variable else 1.5)
+    return node.follows_stored and node.size <= max_size and not is_reduced(node)
+
+
 def is_expanded(node: Node) -> bool:
     """Return whether `node` is much larger than its sources, as rolling windows and counts of a mask are."""
     return node.size > costs.MAX_EXPANSION * node.source_size > 0

@@ -244,7 +244,10 @@ OPEN_SOURCES = {
 COMMON_IMPORTS = "import json\nimport dask.array\nimport numpy as np\nimport xarray as xr"
 CREATE_CLIENT = "from distributed import Client\nclient = Client()"
 PRINT_ANSWER = f'print("{ANSWER_PREFIX}" + json.dumps(result.values.ravel().tolist()))'
-SAVE_INTERMEDIATE = """uniform_chunks = {name: max(sizes) for name, sizes in intermediate.chunksizes.items()}
+# `interp` declares float32 and computes float64, which a store of the declared type would round.
+SAVE_INTERMEDIATE = """first_block = intermediate.data.blocks[(0,) * intermediate.ndim].compute()
+intermediate = intermediate.astype(first_block.dtype)
+uniform_chunks = {name: max(sizes) for name, sizes in intermediate.chunksizes.items()}
 intermediate.drop_encoding().chunk(uniform_chunks).to_dataset(name="saved").to_zarr("saved.zarr", mode="w")"""
 OPEN_INTERMEDIATE = 'intermediate = xr.open_zarr("saved.zarr").saved'
 WARM_UP = """import time, flox, netCDF4, scipy.interpolate, zarr

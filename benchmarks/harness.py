@@ -31,12 +31,16 @@ def run_timed(
 def run_with_empty_cache(
     notebook_path: Path, python: str, environment: Mapping[str, object]
 ) -> tuple[float, dict]:
-    """Return the wall time and the report of `recell run`, with a new RECELL_HOME."""
+    """Return the wall time and the report of `recell run`, with a new RECELL_HOME.
+
+    The report gains `start`, the command's Unix start time.
+    """
     with tempfile.TemporaryDirectory() as home:
         report_path = Path(home, "report.json")
         command = [python, *RECELL_COMMAND[1:], "run", notebook_path, "--report", report_path]
+        start_time = time.time()
         seconds, _ = run_timed(command, {**environment, "RECELL_HOME": home}, notebook_path.parent)
-        return seconds, json.loads(report_path.read_text())
+        return seconds, json.loads(report_path.read_text()) | {"start": start_time}
 
 
 @contextlib.contextmanager

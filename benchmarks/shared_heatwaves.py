@@ -12,6 +12,7 @@ import random
 import sys
 import tempfile
 import time
+import uuid
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -71,7 +72,8 @@ def time_notebook(options: argparse.Namespace) -> None:
     sources = load_sources()
     sources[1] += f"\ndata_directory = {str(options.directory / 'data')!r}"
     sources[EDITED_CELL - 1] = f"threshold = {threshold}"
-    directory = Path(tempfile.mkdtemp(prefix="user-", dir=options.directory))
+    directory = options.directory / f"user-{options.user}"
+    directory.mkdir(exist_ok=True)
     notebook_path = directory / f"{directory.name}.ipynb"
     write_notebook(notebook_path, sources)
     seconds, report = run_with_empty_cache(notebook_path, options.python, {})
@@ -82,7 +84,13 @@ def time_notebook(options: argparse.Namespace) -> None:
         check_equal("statuses", {cell["status"] for cell in cells[: EDITED_CELL - 1]}, {"restored"})
         check_equal("executed tasks", executed_count, options.files // YEAR_COUNT)
     cell_seconds = [round(cell["wall_s"], 2) for cell in cells]
-    print_record(options.step, wall_s=round(seconds, 2), cell_s=cell_seconds, executed=executed_count)
+    print_record(
+        options.step,
+        start=report["start"],
+        wall_s=round(seconds, 2),
+        cell_s=cell_seconds,
+        executed=executed_count,
+    )
 
 
 STEPS = {
@@ -102,6 +110,7 @@ if __name__ == "__main__":
     parser.add_argument("--seed", type=int, default=0, help="the same for `generate` and `expect`")
     parser.add_argument("--shard", type=int, nargs=2, default=(0, 1), metavar=("INDEX", "COUNT"))
     parser.add_argument("--slots", type=int, default=3, help="processes of this machine")
+    parser.add_argument("--user", default=uuid.uuid4().hex, help="names the notebook; by default a new one")
     parser.add_argument("--python", default=sys.executable, help="runs recell, with RECELL_CLUSTER")
     parser.add_argument("--drop-caches", action="store_true", help="empty the inode cache first")
     arguments = parser.parse_args()

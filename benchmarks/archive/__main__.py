@@ -72,6 +72,7 @@ def print_run(scenario: str, workload: Workload, run: Run) -> None:
         scenario,
         system=workload.name,
         wall_s=round(run.seconds, 2),
+        **({"start": run.report["start"]} if run.report else {}),
         cell_s=[round(cell["wall_s"], 2) for cell in cells],
         executed=sum(cell["tasks"]["executed"] for cell in cells),
     )

@@ -10,8 +10,10 @@ from typing import Any, TypeVar
 
 import uvloop
 
+from recell.cluster import forwarding
 from recell.cluster.config import ClusterConfig
 from recell.cluster.content_client import BlobStore, ContentClient
+from recell.cluster.exchanges import EXCHANGE_TIMEOUT
 from recell.cluster.imports import get_attached_blobs
 from recell.cluster.reachability import find_missing_contents
 from recell.cluster.store_client import StoreClient
@@ -110,6 +112,7 @@ class BlockingStore(EventLoopStore):
         self._thread = threading.Thread(target=self._run_loop, name="recell-loop", daemon=True)
         self._thread.start()
         super().__init__(StoreClient(config), self.loop)
+        self.client.add_placement_callback(self._update_forwarder)
         self._discovery = self.start(self.client.discover_routes())
         if not is_deferred:
             self.wait_until_connected()
@@ -123,16 +126,27 @@ class BlockingStore(EventLoopStore):
             raise
 
     def start_connections(self) -> None:
-        """Connect to every store node in the background, once. Failures are left to later requests."""
+        """Connect to every node of a small cluster in the background. Failures are left to later requests."""
         routed_addresses = list(self.client.routes.addresses.values())
         if not self._has_started_connections:
             self._has_started_connections = bool(routed_addresses)
-            for address in routed_addresses or self.client.config.store_addresses:
+            addresses = routed_addresses or self.client.config.store_addresses
+            for address in addresses if len(addresses) <= forwarding.MAX_CONNECTED_NODE_COUNT else ():
                 self.start(self.client.connections.get_connection(address))
 
     def close(self) -> None:
         self.loop.call_soon_threadsafe(self.client.close)
         self._stop_loop()
+
+    def _update_forwarder(self) -> None:
+        client = self.client
+        if (
+            len(client.routes.addresses) > forwarding.MAX_CONNECTED_NODE_COUNT
+            and not client.connections.forwarder
+        ):
+            client.connections.forwarder = forwarding.Forwarder(
+                lambda request: client.call_once(forwarding.FORWARD_REQUEST, request, 2 * EXCHANGE_TIMEOUT)
+            )
 
     def _stop_loop(self) -> None:
         self.loop.call_soon_threadsafe(self.loop.stop)

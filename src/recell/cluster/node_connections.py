@@ -1,5 +1,6 @@
 """Calls to store nodes that fail as soon as the node is declared down."""
 
+from recell.cluster.forwarding import Forwarder
 from recell.rpc.connection import DEFAULT_TIMEOUT, Connection
 from recell.rpc.method import Method, Request, Response
 from recell.rpc.pool import ConnectionPool
@@ -9,9 +10,13 @@ CONNECT_TIMEOUT = 1.0
 
 
 class NodeConnections:
-    """A paused or partitioned node keeps its connections open, so calls to it would time out slowly."""
+    """A paused or partitioned node keeps its connections open, so calls to it would time out slowly.
+
+    A `forwarder` takes the small requests to nodes without a connection.
+    """
 
     def __init__(self, pool: ConnectionPool) -> None:
+        self.forwarder: Forwarder | None = None
         self._pool = pool
         self._connections: dict[str, Connection] = {}
 
@@ -26,6 +31,9 @@ class NodeConnections:
         request: Request,
         timeout: float | None = DEFAULT_TIMEOUT,
     ) -> Response:
+        forwarder = None if address in self._connections else self.forwarder
+        if response := forwarder and forwarder.forward_request(address, method, request):
+            return await response
         connection = await self.get_connection(address)
         return await connection.call(method, request, timeout)
 

@@ -1,7 +1,9 @@
 """Workers check a large record by its digest, with the outcome that the client's own check would have."""
 
 import contextlib
+import itertools
 import os
+import random
 import signal
 import tempfile
 import types
@@ -11,17 +13,28 @@ from pathlib import Path
 import msgspec
 import pytest
 
+from recell.cluster.blocking_store import BlockingStore
+from recell.formats.content import Payload
+from recell.formats.merkle import CHUNK_SIZE
 from recell.formats.records import encode_record
 from recell.formats.trace import Observation, ObservationKind
 from recell.tracing.files import record_serving
 from recell.tracing.files.digests import FileDigests
-from recell.tracing.files.record_shards import DecodedRecord, ShardRequest, hash_process_context
+from recell.tracing.files.record_shards import (
+    MIN_SHARDED_LISTING_COUNT,
+    ShardRequest,
+    decode_shard,
+    hash_process_context,
+    summarize_record,
+)
 from recell.tracing.files.snapshot import FileSnapshot
+from recell.tracing.locations.paths import PathMapper, strip_selector
 from recell.tracing.observations import validation
 from recell.tracing.view import capture_view
 from tests.shared_files.test_worker_checks import NAMES, act_as_user, change_files, connect_snapshot
 from tests.support.network_file_system import can_mount, mount_network_file_system
 from tests.support.notebooks import Project
+from tests.support.traced_process import TracedProcess
 
 CHANGED_SUBJECTS = sorted(f"./data/{NAMES[index]}" for index in (0, 300, 500, -1))
 
@@ -68,6 +81,34 @@ def test_client_learns_the_changes_without_the_record(cluster, site):
         assert check_record(site, files)[0] == CHANGED_SUBJECTS
 
 
+def test_workers_check_the_listings_of_a_record(cluster, site):
+    for index in range(MIN_SHARDED_LISTING_COUNT):
+        (site.source / f"tree/{index}").mkdir(parents=True)
+        (site.source / f"tree/{index}/tas.nc").touch()
+    with TracedProcess(site.root) as process:
+        trace = process.execute("import glob; glob.glob('data/tree/*/*.nc')").trace
+    observations = [item for item in trace.observations if item.kind is not ObservationKind.IDENTITY]
+    with connect_snapshot(cluster, 2) as files:
+        (record,) = files.digests.workers._store.put([encode_record(observations)])
+        unproven = files.find_unproven_observations(record, PathMapper(capture_view(site.root)), list)
+        assert not [item for item in unproven if "data/tree/" in item.subject and "*.nc" in item.subject]
+        (site.source / "tree/7/pr.nc").touch()
+        (site.source / "tree/8/notes.txt").touch()
+        (site.source / "tree/9/tas.nc").unlink()
+        subjects, _ = check_record(site, files, observations)
+    assert list(map(strip_selector, subjects)) == ["./data/tree/7", "./data/tree/9"]
+
+
+def test_range_of_a_record_equals_its_slice(cluster):
+    data = random.Random(0).randbytes(3 * CHUNK_SIZE + 5)
+    with contextlib.closing(BlockingStore(cluster.config)) as store:
+        for size in (100, CHUNK_SIZE, CHUNK_SIZE + 1, len(data)):
+            (content,) = store.put([Payload([data[:size]])])
+            for start, end in itertools.combinations([0, 7, size // 2, size - size % CHUNK_SIZE, size], 2):
+                if start <= end:
+                    assert store.run(store.contents.get_range(content, start, end)) == data[start:end]
+
+
 def test_replaced_link_to_the_files_is_noticed(cluster, site):
     with connect_snapshot(cluster, 2) as files:
         assert check_record(site, files) == ([], False)
@@ -106,12 +147,11 @@ def test_changes_are_noticed_after_record_processes_and_workers_are_killed(creat
 
 @pytest.mark.parametrize("site", ["local"], indirect=True)
 def test_record_process_that_hangs_is_replaced(site, monkeypatch):
-    payload = encode_record(site.observations)
-    server = record_serving.FileServer(types.SimpleNamespace(get=lambda _: [payload.frames]), 1)
+    (frame,) = encode_record(site.observations).frames
+    server = record_serving.FileServer(lambda record, start, end: frame[start:end], 1)
+    (shard,) = summarize_record(frame).split_record(b"record", 1)
     locations = {f"./data/{path.name}": str(path) for path in site.source.iterdir()}
-    request = msgspec.msgpack.encode(
-        ShardRequest(b"record", 0, 1, locations, None, [], hash_process_context())
-    )
+    request = msgspec.msgpack.encode(ShardRequest(shard, locations, None, [], hash_process_context()))
     response = server.serve_request(request)
     (slot,) = server._assignments.values()
     with slot._process as stopped_process, ThreadPoolExecutor() as pool, monkeypatch.context() as patch:
@@ -187,15 +227,17 @@ def test_shards_and_others_partition_a_record():
     observations = [
         Observation(ObservationKind.FILE, subject, b"digest", b"signature") for subject in subjects
     ]
-    record = DecodedRecord(encode_record(observations).frames)
-    groups = [group for index in range(7) for group in record.select_shard(index, 7)]
+    (frame,) = encode_record(observations).frames
+    record = summarize_record(frame)
+    shards = record.split_record(b"record", 7)
+    groups = [group for shard in shards for group in decode_shard(shard, frame[shard.start : shard.end])]
     assert sorted(record.others + [item for group in groups for item in group.observations]) == sorted(
         observations
     )
     for anchor, suffix, names, items in groups:
         assert [f"{anchor}{suffix}/{name}" for name in names] == [item.subject for item in items]
         assert ".." not in suffix
-    assert len(record.summarize().file_counts) < 10
+    assert len(record.file_counts) < 10
 
 
 def test_run_executes_a_cell_after_one_of_its_many_files_changes(cluster, tmp_path):

@@ -1,14 +1,11 @@
 """Workers check and hash a client's inputs. Their faults cost time, but never a right answer."""
 
-import asyncio
 import contextlib
 import os
 import shutil
 import subprocess
 import tempfile
 import time
-import types
-from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -16,8 +13,6 @@ import pytest
 
 from recell.cluster.blocking_store import BlockingStore
 from recell.execution.files.client import ClusterFileWorkers
-from recell.execution.files.messages import ROUTE_FILE_REQUEST, FileRequest
-from recell.execution.files.router import FileRequestRouter
 from recell.execution.protocol import GET_QUEUE_STATUS
 from recell.tracing.files import snapshot
 from recell.tracing.files.checks import is_signature
@@ -117,18 +112,6 @@ def test_workers_check_the_listings_of_a_deep_tree(cluster, create_mount, own_ch
     assert 0 < len(own_checks) < 10
 
 
-def test_late_shard_goes_to_a_second_worker():
-    async def route_items(names, requests, call_store):
-        indexes.append(requests[0].index)
-        await asyncio.sleep(600 if requests[0].index == 1 else 0)
-        return [requests[0].body]
-
-    indexes, bodies = [], [b"a", b"b", b"c"]
-    store = types.SimpleNamespace(run=asyncio.run, client=types.SimpleNamespace(route_items=route_items))
-    assert ClusterFileWorkers(store).send_checks(bodies, 0.0) == bodies
-    assert indexes == [0, 1, 2, 5]
-
-
 def test_client_checks_alone_without_workers(create_cluster, mount):
     with connect_snapshot(create_cluster(stores=2, workers=0), 0) as files:
         assert_stamps_are_fresh(files, mount)
@@ -176,69 +159,6 @@ def test_concurrent_clients_hash_a_large_file_once(create_cluster, create_mount)
         snapshots = [clients.enter_context(connect_snapshot(cluster, 2)) for _ in range(4)]
         assert list(pool.map(lambda files: files.get_versions(paths), snapshots)) == [expected] * 4
     assert mount.take_request_counts()["read"] == read_counts
-
-
-def create_fake_worker(node_id, call_worker):
-    return types.SimpleNamespace(
-        info=types.SimpleNamespace(node_id=node_id, owner=None),
-        condition=types.SimpleNamespace(is_quarantined=False),
-        peer=types.SimpleNamespace(call=call_worker),
-    )
-
-
-def create_fake_server(handlers):
-    def register_handler(method, handler, *, is_forwarded=False):
-        handlers[method] = handler
-
-    return types.SimpleNamespace(register=register_handler)
-
-
-def test_requests_share_only_a_check_that_began_after_their_run():
-    async def send_requests():
-        calls, handlers = asyncio.Queue(), {}
-
-        async def call_worker(method, body, timeout):
-            calls.put_nowait(response := asyncio.Future()) if body else (response := asyncio.sleep(0))
-            return await response
-
-        worker = create_fake_worker("worker", call_worker)
-        FileRequestRouter([worker], Counter()).register(create_fake_server(handlers))
-        client = types.SimpleNamespace(identity=types.SimpleNamespace(user="user"))
-
-        def start_request(max_age):
-            return asyncio.create_task(
-                handlers[ROUTE_FILE_REQUEST](FileRequest(b"paths", max_age, 600), client)
-            )
-
-        requests = [start_request(0)]
-        first_call = await calls.get()
-        requests += [start_request(600), start_request(0), start_request(0)]
-        await asyncio.sleep(0.01)
-        first_call.set_result(b"first")
-        (await calls.get()).set_result(b"second")
-        return await asyncio.gather(*requests), calls.qsize()
-
-    assert asyncio.run(send_requests()) == ([b"first", b"first", b"second", b"second"], 0)
-
-
-def test_worker_that_has_stalled_is_asked_last():
-    def create_worker(node_id):
-        async def call_worker(method, body, timeout):
-            asked_ids.extend([node_id] if body else [])
-            await asyncio.sleep(600 if node_id == asked_ids[0] else 0)
-            return b"stamps"
-
-        return create_fake_worker(node_id, call_worker)
-
-    async def send_requests():
-        client = types.SimpleNamespace(identity=types.SimpleNamespace(user="user"))
-        return [await handlers[ROUTE_FILE_REQUEST](FileRequest(b"paths", 0, 0.1), client) for _ in range(3)]
-
-    asked_ids, handlers = [], {}
-    router = FileRequestRouter(list(map(create_worker, "abc")), Counter())
-    router.register(create_fake_server(handlers))
-    assert asyncio.run(send_requests()) == [b"stamps"] * 3
-    assert list(Counter(asked_ids).values()) == [1, 3]
 
 
 RESTRICTIONS = {

@@ -211,6 +211,16 @@ class ContentClient:
                 async for bodies in batches:
                     await asyncio.to_thread(file.writelines, bodies)
 
+    async def get_range(self, content: Content, start: int, end: int) -> bytes:
+        """Return bytes `start` to `end` of a one-frame `content`, fetching only their chunks."""
+        if get_size(content) <= CHUNK_SIZE:
+            return bytes((await self.get([content]))[0][0][start:end])
+        root, layout = await self._get_chunked_root(content)
+        # The first chunk is the frame size table.
+        digests = (await self._list_chunks(root, layout))[1:][start // CHUNK_SIZE : -(-end // CHUNK_SIZE)]
+        bodies = [node.body async for nodes in self._iterate_nodes(root, digests) for node in nodes]
+        return b"".join(bodies)[start % CHUNK_SIZE :][: end - start]
+
     async def iterate_available_bytes(self, content: Content) -> AsyncGenerator[bytes]:
         """Yield the frames of the stored `content` in bounded parts, after any frame size table.
 

@@ -2,27 +2,32 @@
 
 import asyncio
 import contextlib
-import itertools
 import math
 import time
+from typing import TypeVar
 
 from recell.cluster.blocking_store import EventLoopStore
 from recell.cluster.concurrency import run_concurrently
-from recell.execution.files.messages import ROUTE_FILE_REQUEST, FileRequest
-from recell.formats.digest import hash_parts
-from recell.rpc.errors import ProtocolError
+from recell.execution.files.messages import HEDGE_FILE_REQUEST, ROUTE_FILE_REQUEST, FileRequest, FileResponse
+from recell.formats.digest import Digest, hash_parts
+from recell.formats.errors import RecellError
+from recell.rpc.method import Method
 
 EXPECTED_CHECK_DURATION = 10.0
 EXPECTED_HASH_DURATION = 120.0
 # A shard is late once this fraction has finished, and it has taken this much longer than they did.
 MAJORITY = 0.6
 MAX_RELATIVE_LAG = 0.5
-MIN_LAG = 0.2
+MIN_LAG = 0.05
+MAX_SILENT_TIME = 0.15
 MAX_PENDING_REQUESTS = 64
 # Workers that need the same file then divide its ranges between them.
 MAX_PENDING_OWN_REQUESTS = 4
 # A task has probably read only a part of more ranges than this, so its worker's page cache does not help.
 MAX_OWN_REQUEST_COUNT = 64
+
+T = TypeVar("T")
+R = TypeVar("R")
 
 
 class ClusterFileWorkers:
@@ -41,39 +46,37 @@ class ClusterFileWorkers:
 
     async def _send_checks(self, bodies: list[bytes], start_time: float, host: str) -> list[bytes | None]:
         """The slowest shard sets the wait, so one that is far behind the others goes to a second worker."""
-        group, send_time = hash_parts(bodies[0]), time.monotonic()
-
-        def start_check(index: int) -> asyncio.Task[bytes | None]:
-            body, max_age = bodies[index % len(bodies)], time.monotonic() - start_time
-            # The offset keeps a second request from the first one's worker if each worker has one shard.
-            request = FileRequest(
-                body, max_age, EXPECTED_CHECK_DURATION, "", group, index + index // len(bodies), host
+        group, max_age = hash_parts(bodies[0]), time.monotonic() - start_time
+        requests = [
+            FileRequest(
+                body, max_age, EXPECTED_CHECK_DURATION, "", group, index, host, len(bodies), MAX_SILENT_TIME
             )
-            return asyncio.create_task(self._send_request(request))
-
-        async def wait_for_majority() -> None:
-            for check in itertools.islice(asyncio.as_completed(checks), math.ceil(len(checks) * MAJORITY)):
-                await check
-            await asyncio.sleep(max((time.monotonic() - send_time) * MAX_RELATIVE_LAG, MIN_LAG))
-
-        async def finish_check(index: int) -> bytes | None:
-            attempts = [checks[index]]
-            await asyncio.wait([*attempts, deadline], return_when=asyncio.FIRST_COMPLETED)
-            if not checks[index].done():
-                attempts.append(start_check(index + len(bodies)))
-                checks.append(attempts[1])
-            for attempt in asyncio.as_completed(attempts):
-                if response := await attempt:
-                    return response
-            return None
-
-        checks = list(map(start_check, range(len(bodies))))
-        deadline = asyncio.create_task(wait_for_majority())
+            for index, body in enumerate(bodies)
+        ]
+        checks = {asyncio.create_task(self._send_request(request)): request for request in requests}
+        hedging = asyncio.create_task(self._hedge_late_checks(checks))
         try:
-            return await run_concurrently(map(finish_check, range(len(bodies))))
+            return [response.body if response else None for response in await asyncio.gather(*checks)]
         finally:
-            for task in (deadline, *checks):
+            for task in (hedging, *checks):
                 task.cancel()
+
+    async def _hedge_late_checks(self, checks: dict[asyncio.Task[FileResponse | None], FileRequest]) -> None:
+        """Tell the stores of the pending `checks` how long the others took. Only a client sees all shards."""
+        durations = []
+        with contextlib.suppress(RecellError):  # The requests themselves report it.
+            for check in asyncio.as_completed(checks):
+                if response := await check:
+                    durations.append(response.duration)
+                if len(durations) >= len(checks) * MAJORITY:
+                    break
+            lag = max(durations, default=math.inf) * MAX_RELATIVE_LAG + MIN_LAG
+            while True:  # The execution that answers a request may not have begun yet.
+                await asyncio.sleep(lag / 2)
+                keys = [request.compute_key() for check, request in checks.items() if not check.done()]
+                await run_concurrently(
+                    self._call_store(key, HEDGE_FILE_REQUEST, (key, max(durations) + lag)) for key in keys
+                )
 
     async def _send_hashes(self, bodies: list[bytes]) -> list[bytes | None]:
         node_id = self._node_id if len(bodies) <= MAX_OWN_REQUEST_COUNT else ""
@@ -83,20 +86,20 @@ class ClusterFileWorkers:
         async def send_pending() -> None:
             while pending:
                 request = FileRequest(pending.pop(), math.inf, EXPECTED_HASH_DURATION, node_id)
-                responses[request.body] = await self._send_request(request)
+                response = await self._send_request(request)
+                responses[request.body] = response.body if response else None
 
         sender_count = min(len(bodies), MAX_PENDING_OWN_REQUESTS if node_id else MAX_PENDING_REQUESTS)
         await run_concurrently(send_pending() for _ in range(sender_count))
         return [responses[body] for body in bodies]
 
-    async def _send_request(self, request: FileRequest) -> bytes | None:
+    async def _send_request(self, request: FileRequest) -> FileResponse | None:
+        return await self._call_store(request.compute_key(), ROUTE_FILE_REQUEST, request)
+
+    async def _call_store(self, key: Digest, method: Method[T, R], argument: T) -> R:
         client = self._store.client
 
-        async def call_store(address: str, items: list[FileRequest]) -> list[bytes | None]:
-            return [await client.connections.call(address, ROUTE_FILE_REQUEST, request, timeout=None)]
+        async def call_store(address: str, items: list[T]) -> list[R]:
+            return [await client.connections.call(address, method, argument, timeout=None)]
 
-        # A repeated shard has another index, and so avoids a store node that may be what delays the first.
-        key = request.compute_key()
-        with contextlib.suppress(ProtocolError):  # A store node of an earlier release lacks the method.
-            return (await client.route_items([key], [request], call_store))[0]
-        return None
+        return (await client.route_items([key], [argument], call_store))[0]

@@ -10,9 +10,10 @@ from recell.rpc.method import Method
 class FileRequest(msgspec.Struct, array_like=True):
     """Work on `body` that began less than `max_age` seconds before this request arrives may answer it.
 
-    After `expected_duration` seconds, another worker is asked too. The first to be asked is `node_id`.
-    Without one, `group` orders the workers, and the request goes to the one at `index`. Requests that differ
-    in `index` are not merged. If `host` is set, only the workers of that machine are asked.
+    Another worker is asked too after `expected_duration` seconds, or once a ping has been unanswered for
+    `max_silent_time`. Only `node_id` is asked, if it is registered. The request is shard `index` of the
+    `count` shards of `group`, which go to different workers.
+    If `host` is set, only the workers of that machine are asked.
     """
 
     body: bytes
@@ -22,10 +23,19 @@ class FileRequest(msgspec.Struct, array_like=True):
     group: bytes = b""
     index: int = 0
     host: str = ""
+    count: int = 1
+    max_silent_time: float = 1.0
 
     def compute_key(self) -> Digest:
         """Return the digest that requests share if they may be merged."""
         return hash_parts(self.body, b"%d" % self.index)
+
+
+class FileResponse(msgspec.Struct, array_like=True):
+    """`duration` is the seconds that the worker took, without any wait for an earlier request."""
+
+    body: bytes
+    duration: float
 
 
 class PathComparison(msgspec.Struct, array_like=True):
@@ -36,7 +46,11 @@ class PathComparison(msgspec.Struct, array_like=True):
     path_lists: list[list[str]]
 
 
-ROUTE_FILE_REQUEST: Method[FileRequest, bytes | None] = Method("files.route", FileRequest, bytes | None)
+ROUTE_FILE_REQUEST: Method[FileRequest, FileResponse | None] = Method(
+    "files.route", FileRequest, FileResponse | None
+)
+HEDGE_FILE_REQUEST = Method("files.hedge", tuple[Digest, float], None)
+"""Takes the key of a running request, and the seconds after which a second worker is asked too."""
 SERVE_FILE_REQUEST: Method[bytes, bytes | None] = Method("files.serve", bytes, bytes | None)
 PING_FILE_SERVER = Method("files.ping", None, None)
 COMPARE_WORKER_PATHS = Method("files.compare_worker_paths", PathComparison, tuple[list[str], list[str]])

@@ -1,38 +1,49 @@
-"""A store node's part: merging equal requests, choosing workers, and replacing those that do not answer."""
+"""A store node's part: merging equal requests, choosing workers, and replacing those that are late.
+
+journal/hedged-file-checks.md has the measurements.
+"""
 
 import asyncio
-import bisect
 import contextlib
-import functools
+import math
 import time
 from collections import Counter, OrderedDict
 from collections.abc import Iterable
-from typing import NamedTuple, cast
+from dataclasses import dataclass, field
+from typing import cast
 
 from recell.execution.files.messages import (
-    PING_FILE_SERVER,
+    HEDGE_FILE_REQUEST,
     ROUTE_FILE_REQUEST,
     SERVE_FILE_REQUEST,
     FileRequest,
+    FileResponse,
 )
+from recell.execution.files.placement import order_workers
+from recell.execution.files.responsiveness import PING_INTERVAL, Responsiveness
 from recell.execution.queue.records import WorkerRecord
-from recell.formats.digest import Digest, hash_parts
+from recell.formats.digest import Digest
 from recell.formats.errors import RecellError
 from recell.rpc.connection import Connection
 from recell.rpc.handlers import HandlerTable
 
 MAX_ATTEMPT_COUNT = 3
-PING_INTERVAL = 0.25
+# A worker that has not answered a ping for this many seconds is not asked, and nobody waits for it.
 PING_TIMEOUT = 1.0
-# An idle worker that is paused or cut off stays registered. It is passed over for this many seconds.
-STALL_MEMORY_DURATION = 60.0
+# A running request is examined after this many seconds, or this fraction of its age.
+MIN_POLL_INTERVAL = 0.025
+RELATIVE_POLL_INTERVAL = 0.05
 MAX_KEPT_RESPONSE_BYTES = 64 * 2**20
 _RESPONSE_OVERHEAD_BYTES = 1024
 
 
-class _Execution(NamedTuple):
+@dataclass
+class _Execution:
+    """A second worker is asked once the first has taken `hedge_delay` seconds."""
+
     start_time: float
-    response: asyncio.Task[bytes | None]
+    hedge_delay: float = math.inf
+    response: asyncio.Task[FileResponse | None] = field(init=False)
 
 
 class FileRequestRouter:
@@ -44,12 +55,13 @@ class FileRequestRouter:
         self._executions: dict[Digest, _Execution] = {}
         self._kept_sizes = OrderedDict[Digest, int]()
         self._kept_size = 0
-        self._stall_times: dict[str, float] = {}
+        self._responsiveness = Responsiveness()
 
     def register(self, server: HandlerTable) -> None:
         server.register(ROUTE_FILE_REQUEST, self._route_request, is_forwarded=True)
+        server.register(HEDGE_FILE_REQUEST, self._hedge_request, is_forwarded=True)
 
-    async def _route_request(self, request: FileRequest, peer: Connection) -> bytes | None:
+    async def _route_request(self, request: FileRequest, peer: Connection) -> FileResponse | None:
         """Requests that the running execution is too old for share the next one."""
         key = request.compute_key()
         min_start_time = time.monotonic() - request.max_age
@@ -62,16 +74,22 @@ class FileRequestRouter:
             await asyncio.wait([execution.response])
         self._counters["file_requests_total"] += 1
         self._kept_size -= self._kept_sizes.pop(key, 0)
-        response = asyncio.create_task(self._execute_request(key, request, peer.identity.user))
-        self._executions[key] = _Execution(time.monotonic(), response)
-        return await asyncio.shield(response)
+        execution = self._executions[key] = _Execution(time.monotonic())
+        execution.response = asyncio.create_task(self._execute_request(key, request, peer.identity.user))
+        return await asyncio.shield(execution.response)
 
-    async def _execute_request(self, key: Digest, request: FileRequest, user: str) -> bytes | None:
-        response = await self._ask_workers(self._choose_workers(key, request, user), request)
+    async def _hedge_request(self, request: tuple[Digest, float], peer: Connection) -> None:
+        key, hedge_delay = request
+        if execution := self._executions.get(key):
+            execution.hedge_delay = min(execution.hedge_delay, hedge_delay)
+
+    async def _execute_request(self, key: Digest, request: FileRequest, user: str) -> FileResponse | None:
+        workers = self._choose_workers(key, request, user)
+        response = await self._ask_workers(workers, request, self._executions[key])
         if response is None:
             del self._executions[key]
             return None
-        self._kept_sizes[key] = len(response) + _RESPONSE_OVERHEAD_BYTES
+        self._kept_sizes[key] = len(response.body) + _RESPONSE_OVERHEAD_BYTES
         self._kept_size += self._kept_sizes[key]
         while self._kept_size > MAX_KEPT_RESPONSE_BYTES:
             oldest_key, size = self._kept_sizes.popitem(last=False)
@@ -80,10 +98,6 @@ class FileRequestRouter:
         return response
 
     def _choose_workers(self, key: Digest, request: FileRequest, user: str) -> list[WorkerRecord]:
-        """Every store node computes the same order, so the shards of a set go to different workers.
-
-        Each goes to the same worker every time, which has the inodes and the ACLs of its files cached.
-        """
         workers = {
             item.info.node_id: item
             for item in self._workers
@@ -92,53 +106,62 @@ class FileRequestRouter:
         }
         if request.node_id in workers:
             return [workers[request.node_id]]
-        ring = sorted(workers, key=_hash_node_id)
-        start = bisect.bisect(ring, request.group or key, key=_hash_node_id) + request.index
-        attempt_count = min(MAX_ATTEMPT_COUNT, len(ring))
-        offsets = (attempt * len(ring) // attempt_count for attempt in range(attempt_count))
-        min_time = time.monotonic() - STALL_MEMORY_DURATION
-        self._stall_times = {node_id: item for node_id, item in self._stall_times.items() if item > min_time}
-        chosen = [workers[ring[(start + offset) % len(ring)]] for offset in offsets]
-        return sorted(
-            chosen, key=lambda item: item.condition.is_quarantined or item.info.node_id in self._stall_times
-        )
+        members = frozenset((node_id, item.info.host) for node_id, item in workers.items())
+        preferred: list[WorkerRecord] = []
+        doubtful: list[WorkerRecord] = []
+        for node_id in order_workers(members, request.group or key, request.index, request.count):
+            silent_time = self._responsiveness.get_silent_time(worker := workers[node_id])
+            if silent_time < PING_TIMEOUT:
+                is_late = silent_time > request.max_silent_time or self._responsiveness.is_late(worker)
+                (doubtful if is_late or worker.condition.is_quarantined else preferred).append(worker)
+            if len(preferred) == MAX_ATTEMPT_COUNT:
+                break
+        return (preferred + doubtful)[:MAX_ATTEMPT_COUNT]
 
-    async def _ask_workers(self, workers: list[WorkerRecord], request: FileRequest) -> bytes | None:
-        """Ask each next worker when the previous one has failed, stopped or taken too long."""
-        calls: set[asyncio.Task[bytes | None]] = set()
-        with contextlib.ExitStack() as cleanup:
-            for worker in workers:
-                call = asyncio.create_task(_call_worker(worker, request.body))
-                stall = asyncio.create_task(_wait_for_stall(worker, request.expected_duration))
-                cleanup.callback(call.cancel)
-                cleanup.callback(stall.cancel)
-                calls.add(call)
-                while call in calls and not stall.done():
-                    await asyncio.wait([stall, *calls], return_when=asyncio.FIRST_COMPLETED)
-                    for finished in [item for item in calls if item.done()]:
-                        if (response := finished.result()) is not None:
-                            return response
-                        calls.remove(finished)
-                if stall.done():
-                    self._stall_times[worker.info.node_id] = time.monotonic()
-        return None
+    async def _ask_workers(
+        self, workers: list[WorkerRecord], request: FileRequest, execution: _Execution
+    ) -> FileResponse | None:
+        """Ask each next worker once all earlier ones have failed or are late. The first response stands."""
+        attempts: dict[asyncio.Task[bytes | None], tuple[WorkerRecord, float]] = {}
 
+        def are_all_late(max_duration: float, max_silent_time: float) -> bool:
+            return all(
+                time.monotonic() - start_time > max_duration
+                or self._responsiveness.get_silent_time(worker) > max_silent_time
+                for worker, start_time in attempts.values()
+            )
 
-@functools.lru_cache(maxsize=2**14)
-def _hash_node_id(node_id: str) -> Digest:
-    return hash_parts(node_id.encode())
+        try:
+            while workers or not are_all_late(request.expected_duration, PING_TIMEOUT):
+                # A substitute has nothing cached, so it gets longer.
+                max_duration = min(execution.hedge_delay * len(attempts) ** 2, request.expected_duration)
+                if workers and are_all_late(max_duration, request.max_silent_time):
+                    self._counters["hedged_file_requests_total"] += bool(attempts)
+                    call = asyncio.create_task(_call_worker(workers[0], request.body))
+                    attempts[call] = (workers.pop(0), time.monotonic())
+                timeout = (time.monotonic() - execution.start_time) * RELATIVE_POLL_INTERVAL
+                finished, _ = await asyncio.wait(
+                    attempts, timeout=max(timeout, MIN_POLL_INTERVAL), return_when=asyncio.FIRST_COMPLETED
+                )
+                for call in finished:
+                    _, start_time = attempts.pop(call)
+                    if (body := call.result()) is not None:
+                        for worker, other_time in attempts.values():
+                            if other_time < start_time:
+                                self._responsiveness.mark_late(worker)
+                        return FileResponse(body, time.monotonic() - start_time)
+                for worker, start_time in attempts.values():
+                    if time.monotonic() - start_time > PING_INTERVAL:
+                        self._responsiveness.start_ping(worker)
+            for worker, _ in attempts.values():
+                self._responsiveness.mark_late(worker)
+            return None
+        finally:
+            for call in attempts:
+                call.cancel()
 
 
 async def _call_worker(worker: WorkerRecord, body: bytes) -> bytes | None:
     with contextlib.suppress(RecellError):
         return await cast(Connection, worker.peer).call(SERVE_FILE_REQUEST, body, timeout=None)
     return None
-
-
-async def _wait_for_stall(worker: WorkerRecord, max_duration: float) -> None:
-    """Return when `worker` is paused or cut off, or after `max_duration` seconds, in case its mount hangs."""
-    with contextlib.suppress(RecellError, TimeoutError):
-        async with asyncio.timeout(max_duration):
-            while True:
-                await asyncio.sleep(PING_INTERVAL)
-                await cast(Connection, worker.peer).call(PING_FILE_SERVER, None, PING_TIMEOUT)

@@ -4,8 +4,8 @@ import asyncio
 import os
 from concurrent.futures import ThreadPoolExecutor
 
+from recell.cluster.blocking_store import EventLoopStore
 from recell.execution.files.messages import PING_FILE_SERVER, SELECT_PRESENT_PATHS, SERVE_FILE_REQUEST
-from recell.formats.content import ContentStore
 from recell.rpc.connection import Connection
 from recell.rpc.handlers import HandlerTable
 from recell.tracing.files.record_serving import FileServer
@@ -14,8 +14,8 @@ from recell.tracing.files.record_serving import FileServer
 MAX_THREAD_COUNT = 96
 
 
-def register_file_server(handlers: HandlerTable, store: ContentStore, slot_count: int) -> None:
-    server = FileServer(store, slot_count)
+def register_file_server(handlers: HandlerTable, store: EventLoopStore, slot_count: int) -> None:
+    server = FileServer(lambda *arguments: store.run(store.contents.get_range(*arguments)), slot_count)
     executor = ThreadPoolExecutor(MAX_THREAD_COUNT, "file-server")
 
     async def serve(body: bytes, peer: Connection) -> bytes | None:

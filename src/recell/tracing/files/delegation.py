@@ -14,7 +14,7 @@ from typing import Protocol
 import msgspec
 
 from recell.formats.batches import split_by_length, split_by_size
-from recell.tracing.files.checks import UNAVAILABLE
+from recell.tracing.files.checks import NAMES_PER_LISTING, UNAVAILABLE
 from recell.tracing.files.hashing import OPEN_COST, RANGE_SIZE, FileRange, FileVersion, estimate_cost
 from recell.tracing.files.mounts import Mount, get_mount_table
 from recell.tracing.files.signatures import get_file_size, is_verifiable
@@ -24,6 +24,7 @@ from recell.tracing.files.threads import map_on_threads
 MIN_SHARD_LENGTH = 200
 MAX_SHARD_LENGTH = 10_000
 SHARD_COUNT = 64
+MAX_RECORD_SHARD_COUNT = 256
 # Each shard of a MooseFS directory fetches the whole listing from the one metadata server.
 MOOSEFS_SHARD_COUNT = 32
 MIN_LARGE_FILE_SIZE = 16 * 2**20
@@ -106,8 +107,9 @@ def confirm_access_classes(
 
 
 def get_shard_count(mount: Mount, path_count: int) -> int:
+    """Further shards of NAMES_PER_LISTING paths need no more listings than a worker's threads would."""
     preferred_count = min(path_count // MIN_SHARD_LENGTH, _get_max_shard_count(mount))
-    return max(preferred_count, -(-path_count // MAX_SHARD_LENGTH))
+    return max(preferred_count, min(-(-path_count // NAMES_PER_LISTING), MAX_RECORD_SHARD_COUNT))
 
 
 def _get_max_shard_count(mount: Mount) -> int:

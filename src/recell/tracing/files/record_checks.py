@@ -91,15 +91,13 @@ def check_record_shards(
         shard_count = min(-(-plan.file_count // LOCAL_SHARD_LENGTH), MAX_LOCAL_SHARD_COUNT)
         nested_paths, context = [], hash_process_context()
     requests = [
-        msgspec.msgpack.encode(
-            ShardRequest(plan.record, index, shard_count, plan.locations, mount, nested_paths, context)
-        )
-        for index in range(shard_count)
+        msgspec.msgpack.encode(ShardRequest(shard, plan.locations, mount, nested_paths, context))
+        for shard in plan.summary.split_record(plan.record, shard_count)
     ]
     encoded_responses = workers.send_checks(requests, start_time, "" if mount else os.uname().nodename)
     responses = [msgspec.msgpack.decode(data, type=ShardResponse) for data in encoded_responses if data]
     examples = {key: example for response in responses for key, example in response.examples.items()}
-    if len(responses) < shard_count or len(confirm_access_classes(examples, check_here)) < len(examples):
+    if len(responses) < len(requests) or len(confirm_access_classes(examples, check_here)) < len(examples):
         return None
     unproven: list[tuple[Observation, bytes]] = [pair for response in responses for pair in response.unproven]
     return ShardResponse(

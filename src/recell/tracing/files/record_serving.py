@@ -1,29 +1,31 @@
 """A worker's side of record_checks.py."""
 
 import contextlib
+import functools
 import itertools
 import sys
 import threading
-import weakref
+from collections.abc import Callable
 from subprocess import DEVNULL, PIPE, Popen
 from typing import IO, cast
 
 import msgspec
 
-from recell.formats.content import Content, ContentStore
+from recell.formats.content import Content, get_size
 from recell.formats.digest import Buffer
 from recell.formats.errors import RecellError
 from recell.tracing.files import record_process
 from recell.tracing.files.checks import UNAVAILABLE
 from recell.tracing.files.delegation import CheckRequest, HashRequest
 from recell.tracing.files.record_shards import (
-    DecodedRecord,
+    Shard,
     ShardCache,
     ShardRequest,
     ShardResponse,
     SummaryRequest,
     hash_process_context,
     select_unproven,
+    summarize_record,
 )
 from recell.tracing.files.serving import check_shared_paths, hash_requested_ranges
 
@@ -35,26 +37,6 @@ SHARD_TIMEOUT = 10.0
 MIN_DECODING_RATE = 2**21
 
 
-class _SharedRecord:
-    """Concurrent requests for one record fetch and decode it once."""
-
-    def __init__(self, store: ContentStore, record: Content) -> None:
-        self._store, self._record, self._lock = store, record, threading.RLock()
-        self._frame: Buffer | None = None
-        self._decoded: DecodedRecord | None = None
-
-    def load_frame(self) -> Buffer:
-        with self._lock:
-            if self._frame is None:
-                self._frame = self._store.get([self._record])[0][0]
-            return self._frame
-
-    def load_decoded(self) -> DecodedRecord:
-        with self._lock:
-            self._decoded = self._decoded or DecodedRecord([self.load_frame()])
-            return self._decoded
-
-
 class _RecordProcess:
     """It starts with its first request, and exits when the worker's end of its standard input closes."""
 
@@ -62,11 +44,11 @@ class _RecordProcess:
         self._lock = threading.Lock()
         self._process: Popen[bytes] | None = None
 
-    def check_shard(self, request: bytes, record: _SharedRecord) -> bytes:
+    def check_shard(self, request: bytes, load_data: Callable[[], bytes]) -> bytes:
         """Raises OSError or EOFError if the process dies or times out. The next request starts another."""
         with self._lock:
             try:
-                return self._call_process(request, b"") or self._call_process(request, record.load_frame())
+                return self._call_process(request, b"") or self._call_process(request, load_data())
             except (OSError, EOFError):
                 process, self._process = self._process, None
                 if process:
@@ -87,16 +69,18 @@ class _RecordProcess:
 
 
 class FileServer:
-    """Serves the requests of delegation.py and record_checks.py. Any thread may use it."""
+    """Serves the requests of delegation.py and record_checks.py. Any thread may use it.
 
-    def __init__(self, store: ContentStore, slot_count: int) -> None:
-        self._store = store
+    `read_range` returns the bytes of a content between two offsets.
+    """
+
+    def __init__(self, read_range: Callable[[Content, int, int], bytes], slot_count: int) -> None:
+        self._read_range = read_range
         self._lock = threading.Lock()
-        self._records = weakref.WeakValueDictionary[Content, _SharedRecord]()
         self._shards = ShardCache()
         processes = [_RecordProcess() for _ in range(max(min(slot_count, MAX_PROCESS_COUNT), 1))]
         self._processes = itertools.cycle(processes)
-        self._assignments: dict[tuple[Content, int], _RecordProcess] = {}
+        self._assignments: dict[Shard, _RecordProcess] = {}
 
     def serve_request(self, data: bytes) -> bytes | None:
         """Return the encoded response, or None if this machine does not have the files. This blocks."""
@@ -109,29 +93,32 @@ class FileServer:
         elif isinstance(request, CheckRequest):
             response = check_shared_paths(request)
         else:
-            with self._lock:
-                record = self._records.setdefault(request.record, _SharedRecord(self._store, request.record))
             with contextlib.suppress(OSError, EOFError, RecellError):
                 if isinstance(request, SummaryRequest):
-                    response = record.load_decoded().summarize()
+                    response = summarize_record(self._read_range(request.record, 0, get_size(request.record)))
                 elif request.mount:
-                    response = self._check_shared_shard(request, record)
+                    response = self._check_shared_shard(request)
                 elif request.context == hash_process_context():
-                    return self._assign_process(request).check_shard(data, record)
+                    return self._assign_process(request.shard).check_shard(
+                        data, functools.partial(self._read_shard, request.shard)
+                    )
         return None if response is None else msgspec.msgpack.encode(response)
 
-    def _assign_process(self, request: ShardRequest) -> _RecordProcess:
+    def _read_shard(self, shard: Shard) -> bytes:
+        return self._read_range(shard.record, shard.start, shard.end)
+
+    def _assign_process(self, shard: Shard) -> _RecordProcess:
         """A shard always goes to the process that has decoded it."""
         with self._lock:
             if len(self._assignments) > MAX_ASSIGNMENT_COUNT:
                 self._assignments.clear()
-            if (key := (request.record, request.index)) not in self._assignments:
-                self._assignments[key] = next(self._processes)
-            return self._assignments[key]
+            if shard not in self._assignments:
+                self._assignments[shard] = next(self._processes)
+            return self._assignments[shard]
 
-    def _check_shared_shard(self, request: ShardRequest, record: _SharedRecord) -> ShardResponse | None:
+    def _check_shared_shard(self, request: ShardRequest) -> ShardResponse | None:
         assert request.mount
-        shard = self._shards.get_shard(request, record.load_decoded)
+        shard = self._shards.get_groups(request.shard, functools.partial(self._read_shard, request.shard))
         groups = [
             (request.locations[group.anchor] + group.suffix, group)
             for group in shard

@@ -1,54 +1,90 @@
 """A record of observations as workers hold it, and the messages by which a client has them check it.
 
 The files of a record lie below a few *anchors*, which are subjects of directories. A client resolves only
-those, so its work does not grow with the files. journal/record-checks.md has the measurements.
+those, so its work does not grow with the files. A shard is a range of the record's bytes, so a worker
+fetches and decodes only its own. journal/record-checks.md has the measurements.
 """
 
 import collections
+import functools
+import itertools
 import os
 import posix
+import struct
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 import msgspec
 
 from recell.formats.content import Content
 from recell.formats.digest import Buffer, hash_parts
-from recell.formats.records import decode_record
+from recell.formats.records import RECORD_VERSION, decode_record
 from recell.formats.trace import Observation, ObservationKind
 from recell.formats.untraced_files import UNTRACED_DESCRIPTOR, read_directly
-from recell.tracing.files.checks import UNAVAILABLE, convert_to_probe_state
+from recell.tracing.files.checks import LISTING_SEPARATOR, UNAVAILABLE, convert_to_probe_state
 from recell.tracing.files.mounts import Mount
 from recell.tracing.files.states import matches_probe_state
+from recell.tracing.locations.paths import split_listing_subject
 
 MAX_ANCHOR_COUNT = 64
+MAX_SEGMENT_COUNT = 512
+# Fewer listings stay with the client. Most are searches for modules, whose directories would use up anchors.
+MIN_SHARDED_LISTING_COUNT = 200
 MAX_CACHED_FILE_COUNT = 500_000
 
 _SPECIAL_NAMES = frozenset({"", ".", ".."})
+# The start of a record that is a MessagePack array of a given length.
+_pack_header = functools.partial(struct.Struct(">BBI").pack, RECORD_VERSION, 0xDD)
 
 
 class SummaryRequest(msgspec.Struct, array_like=True, tag=2):
     record: Content
 
 
+class Layout(msgspec.Struct, array_like=True, frozen=True):
+    """An anchor has at most `anchor_depth` components. If `has_listings`, shards include the listings."""
+
+    anchor_depth: int
+    has_listings: bool
+
+
+class Shard(msgspec.Struct, array_like=True, frozen=True):
+    """Bytes `start` to `end` of `record` encode `observation_count` observations."""
+
+    record: Content
+    layout: Layout
+    start: int
+    end: int
+    observation_count: int
+
+
 class RecordSummary(msgspec.Struct, array_like=True):
-    """`file_counts` is by anchor. `others` are the observations that are in no shard."""
+    """`file_counts` is by anchor. `others` are the observations that are in no shard.
+
+    `boundaries` are where shards may start and end: the index of an observation, and its offset.
+    """
 
     file_counts: dict[str, int]
     others: list[Observation]
+    layout: Layout
+    boundaries: list[tuple[int, int]]
+
+    def split_record(self, record: Content, shard_count: int) -> list[Shard]:
+        segment_count = len(self.boundaries) - 1
+        indexes = dict.fromkeys(segment_count * number // shard_count for number in range(shard_count + 1))
+        pairs = itertools.pairwise(map(self.boundaries.__getitem__, indexes))
+        return [Shard(record, self.layout, start, end, last - first) for (first, start), (last, end) in pairs]
 
 
 class ShardRequest(msgspec.Struct, array_like=True, tag=3):
-    """Asks for part `index` of `shard_count` of the files below the anchors that `locations` maps to paths.
+    """Asks for the files of `shard` below the anchors that `locations` maps to paths.
 
     They are on `mount`, with the `nested_paths` of a CheckRequest. If that is None, they are local, and only
     a process with the same `context` (`hash_process_context`) may answer.
     """
 
-    record: Content
-    index: int
-    shard_count: int
+    shard: Shard
     locations: dict[str, str]
     mount: Mount | None
     nested_paths: list[str]
@@ -64,7 +100,10 @@ class ShardResponse(msgspec.Struct, array_like=True):
 
 
 class Group(NamedTuple):
-    """The `observations` of the files `names`, in the directory `anchor + suffix`."""
+    """The `observations` of the files `names`, in the directory `anchor + suffix`.
+
+    The name of a listing is that of its pseudo-path (checks.py).
+    """
 
     anchor: str
     suffix: str
@@ -72,42 +111,34 @@ class Group(NamedTuple):
     observations: list[Observation]
 
 
-class DecodedRecord:
-    def __init__(self, frames: Sequence[Buffer]) -> None:
-        self.others: list[Observation] = []
-        by_directory = collections.defaultdict[str, list[Observation]](list)
-        for item in decode_record(frames, list[Observation]):
-            directory, separator, name = item.subject.rpartition("/")
-            is_file = item.kind is ObservationKind.PROBE or (
-                item.kind is ObservationKind.FILE and item.signature
-            )
-            is_sharded = is_file and separator and name not in _SPECIAL_NAMES
-            (by_directory[directory] if is_sharded else self.others).append(item)
-        anchors = _choose_anchors(list(by_directory))
-        self._directories: list[tuple[str, str, list[Observation]]] = []
-        for (directory, items), anchor in zip(by_directory.items(), anchors, strict=True):
-            suffix = directory[len(anchor) :]
-            if _SPECIAL_NAMES.isdisjoint(suffix.split("/")[1:]):
-                self._directories.append((anchor, suffix, items))
-            else:
-                self.others += items
-
-    def summarize(self) -> RecordSummary:
-        file_counts = collections.Counter[str]()
-        for anchor, _, items in self._directories:
+def summarize_record(frame: Buffer) -> RecordSummary:
+    observations = decode_record([frame], list[Observation])
+    listing_count = sum(item.kind is ObservationKind.LISTING for item in observations)
+    has_listings = listing_count >= MIN_SHARDED_LISTING_COUNT
+    by_directory, others = _group_by_directory(observations, has_listings)
+    layout, file_counts = Layout(_choose_anchor_depth(by_directory), has_listings), collections.Counter[str]()
+    for directory, (_, items) in by_directory.items():
+        if (anchor := _find_anchor(directory, layout)) is None:
+            others += items
+        else:
             file_counts[anchor] += len(items)
-        return RecordSummary(dict(file_counts), self.others)
+    sizes = list(map(len, decode_record([frame], list[msgspec.Raw])))
+    offsets = list(itertools.accumulate(sizes, initial=len(frame) - sum(sizes)))
+    indexes = {len(sizes) * number // MAX_SEGMENT_COUNT for number in range(MAX_SEGMENT_COUNT + 1)}
+    boundaries = [(index, offsets[index]) for index in sorted(indexes)]
+    return RecordSummary(dict(file_counts), others, layout, boundaries)
 
-    def select_shard(self, index: int, shard_count: int) -> list[Group]:
-        file_count = sum(len(items) for _, _, items in self._directories)
-        start, end = (file_count * number // shard_count for number in (index, index + 1))
-        groups = []
-        for anchor, suffix, items in self._directories:
-            if selected := items[max(start, 0) : max(end, 0)]:
-                names = [item.subject.rpartition("/")[2] for item in selected]
-                groups.append(Group(anchor, suffix, names, selected))
-            start, end = start - len(items), end - len(items)
-        return groups
+
+def decode_shard(shard: Shard, data: bytes) -> list[Group]:
+    """`data` is the range of `shard`. The result omits the `others` of the record's summary."""
+    observations = decode_record([_pack_header(shard.observation_count) + data], list[Observation])
+    return [
+        Group(anchor, directory[len(anchor) :], names, items)
+        for directory, (names, items) in _group_by_directory(observations, shard.layout.has_listings)[
+            0
+        ].items()
+        if (anchor := _find_anchor(directory, shard.layout)) is not None
+    ]
 
 
 class ShardCache:
@@ -115,21 +146,20 @@ class ShardCache:
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
-        self._shards: dict[tuple[Content, int, int], list[Group]] = {}
+        self._shards: dict[Shard, list[Group]] = {}
 
-    def get_shard(self, request: ShardRequest, load_record: Callable[[], DecodedRecord]) -> list[Group]:
-        key = (request.record, request.index, request.shard_count)
-        if (shard := self._shards.get(key)) is None:
-            shard = load_record().select_shard(request.index, request.shard_count)
+    def get_groups(self, shard: Shard, load_data: Callable[[], bytes]) -> list[Group]:
+        if (groups := self._shards.get(shard)) is None:
+            groups = decode_shard(shard, load_data())
         with self._lock:
-            is_new = self._shards.pop(key, None) is None
-            self._shards[key] = shard
+            is_new = self._shards.pop(shard, None) is None
+            self._shards[shard] = groups
             while is_new and len(self._shards) > 1 and self._count_files() > MAX_CACHED_FILE_COUNT:
                 del self._shards[next(iter(self._shards))]
-        return shard
+        return groups
 
     def _count_files(self) -> int:
-        return sum(len(group.names) for shard in self._shards.values() for group in shard)
+        return sum(shard.observation_count for shard in self._shards)
 
 
 def select_unproven(observations: list[Observation], stamps: list[bytes]) -> list[tuple[Observation, bytes]]:
@@ -138,6 +168,7 @@ def select_unproven(observations: list[Observation], stamps: list[bytes]) -> lis
         (item, stamp)
         for item, stamp in zip(observations, stamps, strict=True)
         if (not stamp or stamp != item.signature)
+        and not (item.kind is ObservationKind.LISTING and stamp == item.state)
         and not (
             item.kind is ObservationKind.PROBE
             and stamp != UNAVAILABLE
@@ -161,13 +192,45 @@ def hash_process_context() -> bytes:
     )
 
 
-def _choose_anchors(directories: list[str]) -> list[str]:
-    """Return the anchor of each of `directories`: its ancestor at the greatest depth that has few."""
+def _group_by_directory(
+    observations: list[Observation], has_listings: bool
+) -> tuple[dict[str, tuple[list[str], list[Observation]]], list[Observation]]:
+    """Return the names and observations of each directory, and the observations that workers cannot check."""
+    by_directory = collections.defaultdict[str, tuple[list[str], list[Observation]]](lambda: ([], []))
+    others = []
+    for item in observations:
+        directory, separator, name = item.subject.rpartition("/")
+        if has_listings and item.kind is ObservationKind.LISTING:
+            directory, pattern, excluded_names = split_listing_subject(item.subject)
+            directory, name = (
+                directory.removesuffix("/"),
+                LISTING_SEPARATOR.join(["", pattern, *excluded_names]),
+            )
+        elif not (
+            (item.kind is ObservationKind.PROBE or (item.kind is ObservationKind.FILE and item.signature))
+            and separator
+            and name not in _SPECIAL_NAMES
+        ):
+            others.append(item)
+            continue
+        names, items = by_directory[directory]
+        names.append(name)
+        items.append(item)
+    return by_directory, others
+
+
+def _find_anchor(directory: str, layout: Layout) -> str | None:
+    """Return None if the rest of `directory` needs normalizing, which only a client does."""
+    parts = directory.split("/")
+    is_normal = _SPECIAL_NAMES.isdisjoint(parts[layout.anchor_depth :])
+    return "/".join(parts[: layout.anchor_depth]) if is_normal else None
+
+
+def _choose_anchor_depth(directories: Iterable[str]) -> int:
+    """Return the greatest depth at which `directories` have few ancestors."""
     parts = [directory.split("/") for directory in directories]
-    anchors = [item[0] for item in parts]
-    for depth in range(2, max(map(len, parts), default=0) + 1):
-        deeper_anchors = ["/".join(item[:depth]) for item in parts]
-        if len(set(deeper_anchors)) > MAX_ANCHOR_COUNT:
-            break
-        anchors = deeper_anchors
-    return anchors
+    max_depth = max(map(len, parts), default=1)
+    for depth in range(1, max_depth):
+        if len({tuple(item[: depth + 1]) for item in parts}) > MAX_ANCHOR_COUNT:
+            return depth
+    return max_depth

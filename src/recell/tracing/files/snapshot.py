@@ -175,6 +175,8 @@ class FileSnapshot:
             workers = self.digests.workers
             if not (workers and (plan := plan_record_check(workers, record, mapper))):
                 return None
+            if plan.summary.layout.has_listings and state.assumed_entries:  # Workers do not know those.
+                return None
             with report_activity("checking", plan.file_count):
                 if plan.mount:
                     with self._check_lock:
@@ -225,7 +227,11 @@ class FileSnapshot:
         if cache:
             link_components = response.link_components | reader.link_components
             stamps = _select_available(
-                {mapper.to_path(item.subject) or "": stamp for item, stamp in response.unproven}
+                {
+                    mapper.to_path(item.subject) or "": stamp
+                    for item, stamp in response.unproven
+                    if item.kind is not ObservationKind.LISTING
+                }
             )
             directories = {*group_by_directory(stamps), *plan.locations.values()}
             cache.add_stamps(stamps, directories, link_components, generation)

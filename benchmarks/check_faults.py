@@ -24,7 +24,7 @@ from benchmarks.record_checks import create_files
 from recell.cluster.blocking_store import BlockingStore
 from recell.execution.files.client import ClusterFileWorkers
 from recell.execution.protocol import GET_QUEUE_STATUS
-from recell.formats.records import encode_record, load_record
+from recell.formats.records import encode_record
 from recell.formats.trace import Observation, ObservationKind
 from recell.tracing.files.digests import FileDigests
 from recell.tracing.files.signatures import get_signature
@@ -65,9 +65,7 @@ class CheckedRecord:
             FileDigests(self._store, ClusterFileWorkers(self._store)), awaits_timestamps=False
         )
         start_time = time.perf_counter()
-        unproven = files.find_unproven_observations(
-            self._record, self._mapper, lambda: load_record(self._store, self._record, list[Observation])
-        )
+        unproven = files.find_unproven_observations(self._record, self._mapper, self._store)
         check_equal("changes", [item.subject for item in unproven], [self._changed_subject])
         return round(time.perf_counter() - start_time, 3)
 

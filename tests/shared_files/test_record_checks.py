@@ -2,10 +2,12 @@
 
 import contextlib
 import itertools
+import math
 import os
 import random
 import signal
 import tempfile
+import threading
 import types
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -18,8 +20,9 @@ from recell.formats.content import Payload
 from recell.formats.merkle import CHUNK_SIZE
 from recell.formats.records import encode_record
 from recell.formats.trace import Observation, ObservationKind
-from recell.tracing.files import record_serving
+from recell.tracing.files import digests, record_serving
 from recell.tracing.files.digests import FileDigests
+from recell.tracing.files.observation_tables import ObservationTable
 from recell.tracing.files.record_shards import (
     MIN_SHARDED_LISTING_COUNT,
     ShardRequest,
@@ -28,10 +31,13 @@ from recell.tracing.files.record_shards import (
     summarize_record,
 )
 from recell.tracing.files.snapshot import FileSnapshot
+from recell.tracing.files.states import get_directory_signature, hash_listing, list_directory
+from recell.tracing.files.status import StatusReader
 from recell.tracing.locations.paths import PathMapper, strip_selector
 from recell.tracing.observations import validation
 from recell.tracing.view import capture_view
 from tests.shared_files.test_worker_checks import NAMES, act_as_user, change_files, connect_snapshot
+from tests.support.cluster import wait_until
 from tests.support.network_file_system import can_mount, mount_network_file_system
 from tests.support.notebooks import Project
 from tests.support.traced_process import TracedProcess
@@ -67,7 +73,7 @@ def site(request, monkeypatch):
 def check_record(site, files, observations=None):
     """Return the changed subjects, and whether the client fetched the record."""
     store, fetched = files.digests.workers._store, []
-    (record,) = store.put([encode_record(observations or site.observations)])
+    (record,) = store.put([encode_record(sorted(observations or site.observations))])
     counting_store = types.SimpleNamespace(get=lambda items: fetched.append(items) or store.get(items))
     validator = validation.Validator(capture_view(site.root), files)
     changes = validator.find_record_changes(record, counting_store, lambda: None)
@@ -90,7 +96,7 @@ def test_workers_check_the_listings_of_a_record(cluster, site):
     observations = [item for item in trace.observations if item.kind is not ObservationKind.IDENTITY]
     with connect_snapshot(cluster, 2) as files:
         (record,) = files.digests.workers._store.put([encode_record(observations)])
-        unproven = files.find_unproven_observations(record, PathMapper(capture_view(site.root)), list)
+        unproven = files.find_unproven_observations(record, PathMapper(capture_view(site.root)), None)
         assert not [item for item in unproven if "data/tree/" in item.subject and "*.nc" in item.subject]
         (site.source / "tree/7/pr.nc").touch()
         (site.source / "tree/8/notes.txt").touch()
@@ -209,7 +215,7 @@ def test_early_check_answers_a_lookup_unless_the_run_may_have_changed_a_file(clu
     with connect_snapshot(cluster, 2) as files:
         files.begin_period()
         store = files.digests.workers._store
-        records = store.put([encode_record(site.observations)])
+        records = store.put([encode_record(sorted(site.observations))])
         validation.Validator(capture_view(site.root), files).start_record_checks(records, store)
         (future,) = files._early_checks.values()
         assert future.result() == []
@@ -219,6 +225,93 @@ def test_early_check_answers_a_lookup_unless_the_run_may_have_changed_a_file(clu
         elif event == "execution":
             files.discard_lookup_results()
         assert check_record(site, files)[0] == ([] if event == "none" else [f"./data/{NAMES[1]}"])
+
+
+def count_shard_checks(files):
+    """Return a list that gets an item for each later check of a record's files."""
+    workers, checks = files.digests.workers, []
+    send_checks = workers.send_checks
+
+    def send_counted(requests, start_time, host=""):
+        checks.extend([requests] * (start_time > -math.inf))
+        return send_checks(requests, start_time, host)
+
+    workers.send_checks = send_counted
+    return checks
+
+
+def test_second_record_of_the_same_files_is_checked_by_its_difference(cluster, site):
+    first, second = site.observations[:-20], site.observations[10:]
+    change_files(site.source)
+    with connect_snapshot(cluster, 2) as files:
+        files.begin_period()
+        checks, store = count_shard_checks(files), files.digests.workers._store
+        records = store.put([encode_record(sorted(first)), encode_record(sorted(second))])
+        validation.Validator(capture_view(site.root), files).start_record_checks(records, store)
+        assert check_record(site, files, first)[0] == sorted(set(CHANGED_SUBJECTS) - {second[-1].subject})
+        unproven = files.find_unproven_observations(records[1], PathMapper(capture_view(site.root)), None)
+        assert len(unproven) == 22
+        assert check_record(site, files, second)[0] == sorted(set(CHANGED_SUBJECTS) - {first[0].subject})
+        assert len(checks) == 1
+        (site.source / NAMES[50]).write_text("new")
+        files.invalidate([f"{site.root}/data/{NAMES[50]}"])
+        assert f"./data/{NAMES[50]}" in check_record(site, files, second)[0]
+
+
+@pytest.mark.parametrize("site", ["shared"], indirect=True)
+def test_few_paths_do_not_wait_for_the_check_of_a_record(cluster, site):
+    (site.source / "other").write_text("old")
+    with connect_snapshot(cluster, 2) as files, ThreadPoolExecutor() as pool:
+        files.begin_period()
+        has_begun, may_continue, workers = threading.Event(), threading.Event(), files.digests.workers
+        send_checks = workers.send_checks
+
+        def send_held(requests, start_time, host=""):
+            if start_time > -math.inf:
+                has_begun.set()
+                may_continue.wait()
+            return send_checks(requests, start_time, host)
+
+        workers.send_checks = send_held
+        check = pool.submit(check_record, site, files)
+        try:
+            assert has_begun.wait(60)
+            assert all(pool.submit(files.get_stamps, [f"{site.root}/data/other"]).result(timeout=60))
+        finally:
+            may_continue.set()
+        assert check.result() == ([], False)
+
+
+@pytest.mark.parametrize("subject_count", [0, 3, 400])
+def test_table_selects_what_a_scan_would(subject_count):
+    generator, kinds = random.Random(0), [ObservationKind.FILE, ObservationKind.PROBE]
+    observations = sorted(
+        {
+            Observation(generator.choice(kinds), f"./{generator.randrange(900)}", b"%d" % (index % 2))
+            for index in range(2000)
+        }
+    )
+    subjects = {f"./{generator.randrange(1000)}" for _ in range(subject_count)}
+    for selected_kinds in (kinds, kinds[1:]):
+        table = ObservationTable(encode_record(observations).frames[0])
+        expected = [item for item in observations if item.subject in subjects and item.kind in selected_kinds]
+        assert sorted(table.select_observations(subjects, selected_kinds)) == expected
+
+
+def test_large_directory_is_listed_once_per_version(cluster, tmp_path, monkeypatch):
+    def find_state(pattern):
+        signature = wait_until(lambda: get_directory_signature(str(tmp_path), StatusReader()))
+        return FileDigests(store).find_listing_state(str(tmp_path), signature, pattern, [])
+
+    listings = []
+    monkeypatch.setattr(digests, "MIN_SHARED_DIRECTORY_SIZE", 0)
+    monkeypatch.setattr(digests, "list_directory", lambda path: listings.append(path) or list_directory(path))
+    with contextlib.closing(BlockingStore(cluster.config)) as store:
+        for name in ("a.nc", "b.nc"):
+            (tmp_path / name).touch()
+            for pattern in ["*.nc", "*.txt"] * 2:
+                assert find_state(pattern) == hash_listing(list_directory(str(tmp_path)), pattern, [])
+    assert len(listings) == 4
 
 
 def test_shards_and_others_partition_a_record():

@@ -5,7 +5,7 @@ removed. A restored dataset, or a task that gets it, opens the path. So does the
 """
 
 from collections import Counter
-from collections.abc import Container, Iterable, Iterator
+from collections.abc import Collection, Container, Iterable
 
 from recell.client.task_log import TaskLog
 from recell.fingerprint.files import get_file_states
@@ -40,9 +40,15 @@ def find_version_error(
 
     The objects of `live_bindings` were made in this process, and have their files open.
     """
-    if not (opened_versions or tasks.batches):
-        return None
     read_bindings = dict.fromkeys(filter(None, map(sequence.state.bindings.get, read_names)))
+    if not (opened_versions or tasks.batches) or not any(map(_list_lazy_lineage, read_bindings)):
+        return None
+    read_versions = _list_read_versions(opened_versions, tasks)
+    # A failed task reports no observations. An import has its own check of absent files.
+    has_unknown_reads = (
+        any(item.errors for item in tasks.batches) and not sequence.session.file_view.assumptions
+    )
+    subjects = None if has_unknown_reads else {subject for subject, _ in read_versions}
     closed_bindings = _select_closed_bindings(sequence, read_bindings)
     closed_bindings += _list_earlier_closed_bindings(sequence)
     for binding in read_bindings:
@@ -51,12 +57,13 @@ def find_version_error(
         unclosed = [
             item for item in lineage if not any(_is_version_of(other, item) for other in closed_bindings)
         ]
-        digests = _load_opened_digests(sequence, unclosed) if origins else {}
+        digests = _load_opened_digests(sequence, unclosed, subjects) if origins else {}
         for item in () if any(map(_list_marked_files, lineage)) else lineage:
-            if reopened := _load_reopened_digests(sequence, item):
+            if reopened := _load_reopened_digests(sequence, item, subjects):
                 digests, origins = reopened | digests, origins or [item.origin]
         if digests:
-            for subject, state in _iterate_read_versions(sequence, digests, opened_versions, tasks):
+            present_versions = _list_present_versions(sequence, digests) if has_unknown_reads else []
+            for subject, state in read_versions + present_versions:
                 if state != digests.get(subject, state):
                     return DatasetVersionError(
                         f"{format_subject(subject)} has changed since its dataset was opened", origins
@@ -136,24 +143,25 @@ def _has_read_opened_version(sequence: CellSequence, entry: Entry, binding: Bind
     )
 
 
-def _load_reopened_digests(sequence: CellSequence, binding: Binding) -> dict[str, bytes]:
+def _load_reopened_digests(
+    sequence: CellSequence, binding: Binding, selected_subjects: Collection[str] | None
+) -> dict[str, bytes]:
     """Return the first version that a later cell read of each file of the lazy array in `binding`.
 
     Its graph marks no file, so all inputs of its cell count.
     """
     if not any("xarray.backends.file_manager" in item.modules for item in binding.group.variables.values()):
         return {}
-    observations = sequence.index.load_observations(sequence.steps[binding.origin.position].cell.entry)
-    subjects = {item.subject for item in observations if item.kind is ObservationKind.FILE}
+    subjects = _load_digests(
+        sequence, sequence.steps[binding.origin.position].cell.entry, selected_subjects
+    ).keys()
     digests: dict[str, bytes] = {}
     for step in sequence.steps[binding.origin.position + 1 :] if subjects else ():
         if len(digests) == len(subjects):
             break
         lineages = map(_list_lazy_lineage, step.origin.list_inputs())
         if not step.is_unchecked and any(binding in lineage for lineage in lineages):
-            for item in sequence.index.load_observations(step.cell.entry):
-                if item.kind is ObservationKind.FILE and item.subject in subjects:
-                    digests.setdefault(item.subject, item.state)
+            digests = _load_digests(sequence, step.cell.entry, subjects) | digests
     return digests
 
 
@@ -191,15 +199,16 @@ def _list_marked_files(binding: Binding) -> list[str]:
     return [key.removeprefix(DATASET_FILE_PREFIX) for key in keys if key.startswith(DATASET_FILE_PREFIX)]
 
 
-def _load_opened_digests(sequence: CellSequence, lineage: list[Binding]) -> dict[str, bytes]:
-    """Return, by subject, the digest of each file of the unclosed datasets in `lineage`."""
+def _load_opened_digests(
+    sequence: CellSequence, lineage: list[Binding], selected_subjects: Collection[str] | None = None
+) -> dict[str, bytes]:
+    """Return the digests of the files of the unclosed datasets in `lineage`, or of `selected_subjects`."""
     opened: dict[str, bytes] = {}
     for binding in lineage:
         step = sequence.steps[binding.origin.position]
         if step.is_unchecked or not (subjects := _list_marked_files(binding)):
             continue
-        observations = sequence.index.load_observations(step.cell.entry)
-        digests = {item.subject: item.state for item in observations if item.kind is ObservationKind.FILE}
+        digests = _load_digests(sequence, step.cell.entry, selected_subjects)
         for effect in load_record(sequence.session.store, step.cell.entry.effects, Effects).files:
             if effect.kind is EffectKind.WRITE:
                 digests[effect.path] = get_digest(effect.content)
@@ -211,16 +220,23 @@ def _load_opened_digests(sequence: CellSequence, lineage: list[Binding]) -> dict
     return opened
 
 
-def _iterate_read_versions(
-    sequence: CellSequence, subjects: Iterable[str], opened_versions: set[tuple[str, bytes]], tasks: TaskLog
-) -> Iterator[tuple[str, bytes]]:
-    """Yield the subject and state of each file that the cell or its tasks read, at least of `subjects`."""
-    yield from opened_versions.copy()  # Other threads may add to these sets.
+def _load_digests(sequence: CellSequence, entry: Entry, subjects: Collection[str] | None) -> dict[str, bytes]:
+    """Return the digests in which the cell of `entry` read `subjects`, or all files if that is None."""
+    records = [entry.observations] if subjects is None or subjects else []
+    tables = sequence.session.file_view.files.tables.load_tables(sequence.session.store, records)
+    return {item.subject: item.state for table in tables for item in table.select_observations(subjects)}
+
+
+def _list_read_versions(opened_versions: set[tuple[str, bytes]], tasks: TaskLog) -> list[tuple[str, bytes]]:
+    """Return the subject and state of each file that the cell or its successful tasks read."""
+    versions = list(opened_versions.copy())  # Other threads may add to these sets.
     for batch in tasks.batches:
         observations = batch.observations.copy()
-        yield from ((item.subject, item.state) for item in observations if item.kind is ObservationKind.FILE)
-    # A failed task reports no observations. An import has its own check of absent files.
-    if any(batch.errors for batch in tasks.batches) and not sequence.session.file_view.assumptions:
-        mapper = PathMapper(sequence.session.file_view.get_view())
-        paths = {subject: path for subject in subjects if (path := mapper.to_path(subject))}
-        yield from zip(paths, get_file_states(list(paths.values())), strict=True)
+        versions += ((item.subject, item.state) for item in observations if item.kind is ObservationKind.FILE)
+    return versions
+
+
+def _list_present_versions(sequence: CellSequence, subjects: Iterable[str]) -> list[tuple[str, bytes]]:
+    mapper = PathMapper(sequence.session.file_view.get_view())
+    paths = {subject: path for subject in subjects if (path := mapper.to_path(subject))}
+    return list(zip(paths, get_file_states(list(paths.values())), strict=True))

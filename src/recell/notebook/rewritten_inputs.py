@@ -52,8 +52,8 @@ class RewrittenInputs:
             cells = self._restored_cells[self._logged_cell_count :]
             self._logged_cell_count += len(cells)
             contents = [cell.entry.observations for cell in cells if cell.entry.observations]
-            for frames in self._session.store.get(contents) if contents else ():
-                backups.add_record(frames[0])
+            for table in self._session.file_view.files.tables.load_tables(self._session.store, contents):
+                backups.add_record(table.frame)
             if cells and any(cell.record.may_be_replayed() for cell in self._restored_cells):
                 self._write_outputs(backups.directory)
 

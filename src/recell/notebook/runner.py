@@ -125,6 +125,7 @@ class NotebookRunner:
         self._emit(events.RunStarted(self._name))
         self._new_codes = sequence.index.prefetch_read_sets(self._codes)
         if self._new_codes:
+            sequence.session.file_view.files.tables.is_prefetching = True
             sequence.index.on_wait = lambda: self._shell
             if "IPython" in sys.modules:  # No import would overlap the start of the supervisor.
                 sequence.index.on_wait()

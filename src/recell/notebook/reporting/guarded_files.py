@@ -8,14 +8,14 @@ none of the file's sources, so each checkpoint inherits them from the execution 
 import itertools
 from collections.abc import Iterator
 
-import msgspec
 from msgspec.structs import replace
 
+from recell.client.session import Session
 from recell.formats.cached_property import cached_property
 from recell.formats.content import ContentStore, get_digest, get_size
 from recell.formats.entry import Entry
 from recell.formats.errors import ContentMissingError
-from recell.formats.records import decode_record, load_record
+from recell.formats.records import load_record
 from recell.formats.trace import EffectKind, Effects, Observation, ObservationKind
 from recell.notebook.cell_index import SavedCell
 from recell.notebook.cell_sequence import CellSequence, Step
@@ -27,8 +27,6 @@ from recell.tracing.locations.paths import format_subject, iterate_ancestors
 # A checkpoint lists at most this many guarded files of a cell, and this many of the files that it read.
 MAX_FILE_COUNT = 10
 MAX_SOURCE_COUNT = 1000
-# Searching an encoded record for up to this many paths is faster than decoding it.
-MAX_SEARCH_COUNT = 16
 _VALUE_KINDS = (ReadKind.VALUE, ReadKind.PART)
 
 
@@ -102,10 +100,10 @@ class GuardedFiles:
             if cell.entry.effects and cell.entry not in restored_entries:
                 guard_cells = _list_upstream_cells(cell, cells[:index])
                 written_paths = _load_written_paths(store, [cell])
-                absent_paths = _select_absent_paths(store, guard_cells, written_paths)
+                absent_paths = _select_absent_paths(sequence.session, guard_cells, written_paths)
                 # A path that an earlier cell created was no longer absent for this one.
                 absent_paths -= _load_written_paths(store, cells[:index] if absent_paths else [])
-                absent_paths |= _select_absent_paths(store, [cell], written_paths)
+                absent_paths |= _select_absent_paths(sequence.session, [cell], written_paths)
                 files += itertools.islice(_iterate_written_files(store, cell, absent_paths), MAX_FILE_COUNT)
         # The cells that test, write and read a file each list it.
         return list({(item.code, item.path, item.content): item for item in files}.values())
@@ -130,16 +128,15 @@ def _load_present_subjects(store: ContentStore, cells: list[SavedCell]) -> set[s
     }
 
 
-def _select_absent_paths(store: ContentStore, cells: list[SavedCell], paths: set[str]) -> set[str]:
-    """Return those of `paths` that `cells` found absent. A search spares decoding most large records."""
-    absent_paths = set[str]()
-    for frames in store.get([cell.entry.observations for cell in cells if cell.entry.observations]):
-        data = bytes(frames[0])
-        encodings = (msgspec.msgpack.encode(path) + msgspec.msgpack.encode(ABSENT) for path in paths)
-        if len(paths) > MAX_SEARCH_COUNT or any(map(data.__contains__, encodings)):
-            observations = decode_record(frames, list[Observation])
-            absent_paths.update(item.subject for item in observations if item.state == ABSENT)
-    return absent_paths & paths
+def _select_absent_paths(session: Session, cells: list[SavedCell], paths: set[str]) -> set[str]:
+    """Return those of `paths` that `cells` found absent."""
+    records = (cell.entry.observations for cell in cells)
+    return {
+        item.subject
+        for table in session.file_view.files.tables.load_tables(session.store, records)
+        for item in table.select_observations(paths, ObservationKind)
+        if item.state == ABSENT
+    }
 
 
 def _load_written_paths(store: ContentStore, cells: list[SavedCell]) -> set[str]:

@@ -23,12 +23,15 @@ from recell.tracing.files.hashing import (
     split_into_ranges,
 )
 from recell.tracing.files.signatures import get_file_size, get_version_signature, is_verifiable
+from recell.tracing.files.states import get_directory_signature, hash_listing, list_directory
 from recell.tracing.files.status import StatusReader
 from recell.tracing.files.threads import map_file_operation
 from recell.tracing.files.timestamps import READ_RATE
 
 # Hashing fewer bytes than this is faster than a round trip to the index and a replicated write.
 MIN_SHARED_BYTES = 4 * 1024 * 1024
+# The `st_size` of a directory of about 5,000 entries, which take 15 ms to list and hash.
+MIN_SHARED_DIRECTORY_SIZE = 128 * 1024
 MAX_CACHED_DIGESTS = 500_000
 MAX_UNDECODED_RECORDS = 64
 # Hashing this many bytes takes about as long as fetching and decoding one byte of a record.
@@ -100,6 +103,24 @@ class FileDigests:
         }
         self._save_versions(versions, should_publish=estimate_cost(signatures.values()) >= MIN_SHARED_BYTES)
         return versions
+
+    def find_listing_state(
+        self, path: str, signature: bytes, pattern: str, excluded_names: list[str]
+    ) -> bytes:
+        """Return `hash_listing` of the directory `path`, which has `signature` if that is not empty.
+
+        The index keeps the states of large directories, as it does the digests of large files.
+        """
+        index = self._index if get_file_size(signature) >= MIN_SHARED_DIRECTORY_SIZE else None
+        selector = os.fsencode("/".join([pattern, *excluded_names]))
+        key = make_key(EntryKind.FILE_DIGEST, hash_parts(b"listing", selector, signature))
+        if index and (entries := index.lookup([key])[0]):
+            return entries[0].result[1:]
+        state = hash_listing(list_directory(path), pattern, excluded_names)
+        if index and get_directory_signature(path, StatusReader()) == signature:
+            with contextlib.suppress(StorageFullError):
+                index.publish([(key, Entry(b"", INLINE_TAG + state))])
+        return state
 
     def is_cheaper_to_read(self, signatures: Mapping[str, bytes]) -> bool:
         """Return whether the files are small and unknown. `hash_files` then reads and checks them here."""

@@ -5,18 +5,23 @@ delegation.py. Local files are checked by the workers of this machine that have 
 """
 
 import collections
+import itertools
 import math
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 import msgspec
 
 from recell.formats.content import Content
+from recell.formats.errors import ContentMissingError
 from recell.formats.trace import Observation
+from recell.tracing.files.checks import group_by_directory
 from recell.tracing.files.delegation import FileWorkers, confirm_access_classes, get_shard_count
 from recell.tracing.files.mounts import Mount, get_mount_table
+from recell.tracing.files.observation_tables import ObservationTable
 from recell.tracing.files.record_shards import (
+    DifferenceRequest,
     RecordSummary,
     ShardRequest,
     ShardResponse,
@@ -31,6 +36,7 @@ from recell.tracing.scope import suspend_tracing
 MIN_DELEGATED_RECORD_SIZE = 2**19
 LOCAL_SHARD_LENGTH = 2500
 MAX_LOCAL_SHARD_COUNT = 16
+MAX_SENT_UNPROVEN_COUNT = 5000
 
 
 class RecordPlan(NamedTuple):
@@ -48,6 +54,60 @@ class RecordPlan(NamedTuple):
     @property
     def file_count(self) -> int:
         return sum(self.summary.file_counts.values())
+
+
+class CheckedRecord(NamedTuple):
+    """Under `mapper`, workers have proven the observations of `plan` other than `unproven`."""
+
+    plan: RecordPlan
+    mapper: PathMapper
+    unproven: list[Observation]
+    unproven_subjects: set[str]
+
+    def overlaps_plan(self, plan: RecordPlan, mapper: PathMapper) -> bool:
+        is_disjoint = set(plan.locations.values()).isdisjoint(self.plan.locations.values())
+        return not is_disjoint and mapper.root_directories == self.mapper.root_directories
+
+
+def fetch_difference(
+    workers: FileWorkers, record: Content, base: CheckedRecord, changed_names: set[str]
+) -> list[Observation] | None:
+    """Return the response to a DifferenceRequest. It checks no file, so a store node answers from memory."""
+    directories = [*base.mapper.root_directories.values(), *base.plan.locations.values()]
+    if (
+        len(base.unproven) > MAX_SENT_UNPROVEN_COUNT
+        or not changed_names.isdisjoint("/".join(directories).split("/"))
+        or not all(map(is_utf8, changed_names))
+    ):
+        return None
+    request = DifferenceRequest(record, base.plan.record, base.unproven, sorted(changed_names))
+    (data,) = workers.send_checks([msgspec.msgpack.encode(request)], -math.inf)
+    difference: list[Observation] | None = (
+        msgspec.msgpack.decode(data, type=list[Observation] | None) if data else None
+    )
+    return difference
+
+
+def select_proven_stamps(
+    checked: CheckedRecord, load_table: Callable[[], ObservationTable], paths: Iterable[str]
+) -> dict[str, bytes]:
+    """Return the signatures of those `paths` that `checked` has proven."""
+    prefixes = {
+        anchor: checked.mapper.require_path(f"{anchor}/").rstrip("/") for anchor in checked.plan.locations
+    }
+    paths_by_subject = {
+        f"{anchor}{directory.removeprefix(prefix)}/{name}": f"{directory}/{name}"
+        for directory, names in group_by_directory(paths).items()
+        for anchor, prefix in prefixes.items()
+        if f"{directory}/".startswith(f"{prefix}/")
+        for name in names
+    }
+    subjects = set(itertools.filterfalse(checked.unproven_subjects.__contains__, paths_by_subject))
+    try:
+        files = load_table().select_observations(subjects) if subjects else []
+    except ContentMissingError:
+        return {}
+    return {paths_by_subject[item.subject]: item.signature for item in files}
 
 
 def plan_record_check(workers: FileWorkers, record: Content, mapper: PathMapper) -> RecordPlan | None:

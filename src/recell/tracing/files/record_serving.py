@@ -18,6 +18,7 @@ from recell.tracing.files import record_process
 from recell.tracing.files.checks import UNAVAILABLE
 from recell.tracing.files.delegation import CheckRequest, HashRequest
 from recell.tracing.files.record_shards import (
+    DifferenceRequest,
     Shard,
     ShardCache,
     ShardRequest,
@@ -25,6 +26,7 @@ from recell.tracing.files.record_shards import (
     SummaryRequest,
     hash_process_context,
     select_unproven,
+    subtract_record,
     summarize_record,
 )
 from recell.tracing.files.serving import check_shared_paths, hash_requested_ranges
@@ -85,7 +87,7 @@ class FileServer:
     def serve_request(self, data: bytes) -> bytes | None:
         """Return the encoded response, or None if this machine does not have the files. This blocks."""
         request = msgspec.msgpack.decode(
-            data, type=CheckRequest | HashRequest | SummaryRequest | ShardRequest
+            data, type=CheckRequest | HashRequest | SummaryRequest | ShardRequest | DifferenceRequest
         )
         response: object = None
         if isinstance(request, HashRequest):
@@ -95,7 +97,10 @@ class FileServer:
         else:
             with contextlib.suppress(OSError, EOFError, RecellError):
                 if isinstance(request, SummaryRequest):
-                    response = summarize_record(self._read_range(request.record, 0, get_size(request.record)))
+                    response = summarize_record(self._read_record(request.record))
+                elif isinstance(request, DifferenceRequest):
+                    frames = map(self._read_record, (request.record, request.base))
+                    return msgspec.msgpack.encode(subtract_record(request, *frames))
                 elif request.mount:
                     response = self._check_shared_shard(request)
                 elif request.context == hash_process_context():
@@ -103,6 +108,9 @@ class FileServer:
                         data, functools.partial(self._read_shard, request.shard)
                     )
         return None if response is None else msgspec.msgpack.encode(response)
+
+    def _read_record(self, record: Content) -> bytes:
+        return self._read_range(record, 0, get_size(record))
 
     def _read_shard(self, shard: Shard) -> bytes:
         return self._read_range(shard.record, shard.start, shard.end)

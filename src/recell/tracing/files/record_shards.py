@@ -29,6 +29,7 @@ from recell.tracing.locations.paths import split_listing_subject
 
 MAX_ANCHOR_COUNT = 64
 MAX_SEGMENT_COUNT = 512
+MAX_DIFFERENCE_FRACTION = 1 / 4
 # Fewer listings stay with the client. Most are searches for modules, whose directories would use up anchors.
 MIN_SHARDED_LISTING_COUNT = 200
 MAX_CACHED_FILE_COUNT = 500_000
@@ -91,6 +92,18 @@ class ShardRequest(msgspec.Struct, array_like=True, tag=3):
     context: bytes
 
 
+class DifferenceRequest(msgspec.Struct, array_like=True, tag=4):
+    """Asks for the observations of `record` that a check of `base` has not proven, or None if most are such.
+
+    That check left `unproven`, and paths with a component among `changed_names` have changed since.
+    """
+
+    record: Content
+    base: Content
+    unproven: list[Observation]
+    changed_names: list[str]
+
+
 class ShardResponse(msgspec.Struct, array_like=True):
     """`unproven` pairs each observation that may not hold with its stamp. The rest is as in CheckResponse."""
 
@@ -127,6 +140,22 @@ def summarize_record(frame: Buffer) -> RecordSummary:
     indexes = {len(sizes) * number // MAX_SEGMENT_COUNT for number in range(MAX_SEGMENT_COUNT + 1)}
     boundaries = [(index, offsets[index]) for index in sorted(indexes)]
     return RecordSummary(dict(file_counts), others, layout, boundaries)
+
+
+def subtract_record(
+    request: DifferenceRequest, frame: Buffer, base_frame: Buffer
+) -> list[Observation] | None:
+    """Return the response to `request`, whose records are `frame` and `base_frame`."""
+    proven = set(decode_record([base_frame], list[Observation])).difference(request.unproven)
+    if names := set(request.changed_names):
+        proven = {
+            item
+            for item in proven
+            if item.kind is not ObservationKind.LISTING and names.isdisjoint(item.subject.split("/"))
+        }
+    observations = decode_record([frame], list[Observation])
+    difference = list(itertools.filterfalse(proven.__contains__, observations))
+    return difference if len(difference) <= len(observations) * MAX_DIFFERENCE_FRACTION else None
 
 
 def decode_shard(shard: Shard, data: bytes) -> list[Group]:

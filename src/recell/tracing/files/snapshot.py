@@ -16,12 +16,11 @@ import itertools
 import posix
 import threading
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from concurrent.futures import Future
 
 from recell.formats.command_start import take_command_start
-from recell.formats.content import Content
-from recell.formats.errors import ContentMissingError
+from recell.formats.content import Content, ContentStore
 from recell.formats.trace import Observation, ObservationKind
 from recell.tracing.files.activity import report_activity
 from recell.tracing.files.change_feed import ChangeFeed
@@ -38,7 +37,16 @@ from recell.tracing.files.delegation import MAX_SHARD_LENGTH, MIN_SHARD_LENGTH, 
 from recell.tracing.files.digests import FileDigests
 from recell.tracing.files.hashing import FileVersion, estimate_cost
 from recell.tracing.files.mounts import Mount, get_mount_table
-from recell.tracing.files.record_checks import RecordPlan, check_record_shards, plan_record_check
+from recell.tracing.files.observation_tables import ObservationTables
+from recell.tracing.files.record_checks import (
+    CheckedRecord,
+    RecordPlan,
+    check_record_shards,
+    fetch_difference,
+    plan_record_check,
+    select_proven_stamps,
+)
+from recell.tracing.files.record_shards import ShardResponse
 from recell.tracing.files.signatures import UNVERIFIABLE_SIGNATURE_SIZE, is_verifiable, mark_unverifiable
 from recell.tracing.files.stamp_cache import DeferredStamps, StampCache
 from recell.tracing.files.status import StatusReader
@@ -53,6 +61,10 @@ MAX_EARLY_FILE_COUNT = 32
 MAX_EARLY_READ_SIZE = 16 * 2**20
 
 
+class _PostponedCheckError(Exception):
+    """An early check has left its record to the lookup."""
+
+
 class FileSnapshot:
     """Blocking and batched. Any thread may use it. It remembers nothing until the first `begin_period`.
 
@@ -63,12 +75,14 @@ class FileSnapshot:
     def __init__(self, digests: FileDigests, awaits_timestamps: bool = True) -> None:
         self._awaits_timestamps = awaits_timestamps
         self.digests = digests
+        self.tables = ObservationTables()
         # For the lookups of cells, until a period begins or a cell executes (LibraryInputs).
         self.package_edits: dict[str, bytes] = {}
         # By record and roots, until then or until the run changes a file.
         self._early_checks: dict[tuple[object, ...], Future[list[Observation] | None]] = {}
+        self._early_checked_records: list[CheckedRecord] = []
         self._cache: StampCache | None = None
-        self._check_lock = threading.RLock()
+        self._check_lock, self._record_lock = threading.RLock(), threading.RLock()
         # The generation of the cache, the time at which it began, and the reader for its checks.
         self._generation = (-1, 0.0, StatusReader())
         self._requested_counts = collections.Counter[str]()
@@ -91,17 +105,17 @@ class FileSnapshot:
     def discard_lookup_results(self) -> None:
         """Call this when a cell has executed, which may have changed any local file."""
         self.package_edits.clear()
-        self._early_checks.clear()
+        self._discard_early_checks()
 
     def invalidate(self, changed_paths: Iterable[str]) -> None:
         """Report paths that were created, replaced or removed other than by a traced call of this process."""
-        self._early_checks.clear()
+        self._discard_early_checks()
         if self._cache:
             self._cache.invalidate(changed_paths)
 
     def invalidate_all(self) -> None:
         """Report work that may have changed any file."""
-        self._early_checks.clear()
+        self._discard_early_checks()
         if self._cache:
             self._cache.invalidate_all()
 
@@ -134,58 +148,98 @@ class FileSnapshot:
                 return check_paths(paths, StatusReader())
             stamps = self._find_remembered(paths)
             if len(stamps) < len(paths):
-                with report_activity("checking", len(paths) - len(stamps)), self._check_lock:
+                missed = [path for path in paths if path not in stamps]
+                # The check of a record may cover these paths, but a few are not worth its wait.
+                record_lock = (
+                    self._record_lock if len(missed) >= MIN_SHARD_LENGTH else contextlib.nullcontext()
+                )
+                with report_activity("checking", len(missed)), record_lock, self._check_lock:
                     if self._cache:
-                        self._cache.load_deferred_stamps(len(paths) - len(stamps))
+                        self._cache.load_deferred_stamps(missed)
                     stamps = self._find_remembered(paths)  # Another thread may have checked the same paths.
                     checked = self._check_paths([path for path in paths if path not in stamps], self._cache)
                     stamps = stamps | checked if stamps else checked
             return list(map(stamps.__getitem__, paths))
 
-    def start_record_check(
-        self, record: Content, mapper: PathMapper, load_record: Callable[[], list[Observation]]
+    def start_record_checks(
+        self, records: Iterable[Content], mapper: PathMapper, store: ContentStore
     ) -> None:
-        """Begin the work of the next `find_unproven_observations` of `record` on a thread."""
-        future = Future[list[Observation] | None]()
+        """Begin the work of the next `find_unproven_observations` of each of `records` on a thread.
 
-        def check_record() -> None:
-            try:
-                future.set_result(self._check_record(record, mapper, load_record))
-            except BaseException as error:
-                future.set_exception(error)
+        One that shares directories with an earlier one waits for its lookup, because it may be a wrong guess.
+        """
+        futures, checked_records = {}, self._early_checked_records
+        for record in records:
+            if (key := (record, *mapper.root_directories.items())) not in self._early_checks:
+                futures[record] = self._early_checks[key] = Future[list[Observation] | None]()
 
-        if self._early_checks.setdefault((record, *mapper.root_directories.items()), future) is future:
+        def check_records() -> None:
+            for record, future in futures.items():
+                try:
+                    future.set_result(self._check_record(record, mapper, store, checked_records))
+                except BaseException as error:
+                    future.set_exception(error)
+
+        if futures:
             with suspend_tracing():  # An exit must not wait for a check that no cell needed.
-                threading.Thread(target=check_record, name="recell-early-check", daemon=True).start()
+                threading.Thread(target=check_records, name="recell-early-check", daemon=True).start()
 
     def find_unproven_observations(
-        self, record: Content, mapper: PathMapper, load_record: Callable[[], list[Observation]]
+        self, record: Content, mapper: PathMapper, store: ContentStore
     ) -> list[Observation] | None:
         """Return the observations of `record`, without the files that workers find unchanged.
 
-        Return None if they cannot check it, or if this period has checked files of its directories before.
+        Return None if they cannot check it.
         """
-        future = self._early_checks.pop((record, *mapper.root_directories.items()), None)
-        return future.result() if future else self._check_record(record, mapper, load_record)
+        if future := self._early_checks.pop((record, *mapper.root_directories.items()), None):
+            with contextlib.suppress(_PostponedCheckError):
+                return future.result()
+        return self._check_record(record, mapper, store, None)
 
     def _check_record(
-        self, record: Content, mapper: PathMapper, load_record: Callable[[], list[Observation]]
+        self,
+        record: Content,
+        mapper: PathMapper,
+        store: ContentStore,
+        early_records: list[CheckedRecord] | None,
     ) -> list[Observation] | None:
+        """An early check adds to `early_records`."""
         with suspend_tracing(), contextlib.suppress(OSError):
             workers = self.digests.workers
             if not (workers and (plan := plan_record_check(workers, record, mapper))):
                 return None
             if plan.summary.layout.has_listings and state.assumed_entries:  # Workers do not know those.
                 return None
-            with report_activity("checking", plan.file_count):
+            with report_activity("checking", plan.file_count), self._record_lock:
+                for base, changed_names in self._list_checked_records(plan):
+                    if base.overlaps_plan(plan, mapper):
+                        if early_records is not None:
+                            raise _PostponedCheckError
+                        difference = (
+                            None
+                            if changed_names is None
+                            else fetch_difference(workers, record, base, changed_names)
+                        )
+                        if difference is not None or plan.mount:
+                            return difference
+                self.tables.start_prefetch(store, record)
                 if plan.mount:
-                    with self._check_lock:
-                        unproven = self._check_shared_record(workers, plan, mapper, load_record)
-                else:
-                    response = check_record_shards(workers, plan, time.monotonic(), lambda _: UNAVAILABLE)
-                    unproven = [item for item, _ in response.unproven] if response else None
-            return None if unproven is None else unproven + plan.summary.others
+                    return self._check_shared_record(workers, plan, mapper, store)
+                if response := check_record_shards(workers, plan, time.monotonic(), lambda _: UNAVAILABLE):
+                    checked = _create_checked_record(plan, mapper, response)
+                    if early_records is not None:
+                        early_records.append(checked)
+                    return checked.unproven
         return None
+
+    def _list_checked_records(self, plan: RecordPlan) -> list[tuple[CheckedRecord, set[str] | None]]:
+        if plan.mount:
+            return self._cache.list_checked_records() if self._cache else []
+        return [(item, set()) for item in self._early_checked_records]
+
+    def _discard_early_checks(self) -> None:
+        self._early_checks.clear()
+        self._early_checked_records = []  # A running check adds to the previous list.
 
     def check_listings(self, listing_paths: list[str]) -> dict[str, bytes]:
         """Return the stamps of `listing_paths` (checks.py). They are not remembered."""
@@ -206,15 +260,11 @@ class FileSnapshot:
         return list(map(versions.get, paths))
 
     def _check_shared_record(
-        self,
-        workers: FileWorkers,
-        plan: RecordPlan,
-        mapper: PathMapper,
-        load_record: Callable[[], list[Observation]],
+        self, workers: FileWorkers, plan: RecordPlan, mapper: PathMapper, store: ContentStore
     ) -> list[Observation] | None:
         (generation, start_time, reader), cache = self._get_generation(), self._cache
         change_time = cache.get_unwritten_start_time() if cache else start_time
-        if change_time is None or (cache and not cache.checked_locations.isdisjoint(plan.locations.values())):
+        if change_time is None:
             return None
         if plan.mount and plan.mount.timestamp_delay and self._awaits_timestamps:
             start_time = max(start_time, change_time + plan.mount.timestamp_delay)
@@ -224,6 +274,7 @@ class FileSnapshot:
         )
         if response is None:
             return None
+        checked = _create_checked_record(plan, mapper, response)
         if cache:
             link_components = response.link_components | reader.link_components
             stamps = _select_available(
@@ -235,11 +286,10 @@ class FileSnapshot:
             )
             directories = {*group_by_directory(stamps), *plan.locations.values()}
             cache.add_stamps(stamps, directories, link_components, generation)
-            excluded = {*plan.summary.others, *(item for item, _ in response.unproven)}
-            load_stamps = functools.partial(_load_proven_stamps, load_record, excluded, mapper)
-            deferred = DeferredStamps(plan.file_count, load_stamps, link_components)
-            cache.defer_stamps(deferred, plan.locations.values(), generation)
-        return [item for item, _ in response.unproven]
+            load_table = functools.partial(self.tables.load_table, store, plan.record)
+            load_stamps = functools.partial(select_proven_stamps, checked, load_table)
+            cache.defer_stamps(DeferredStamps(checked, load_stamps, link_components), generation)
+        return checked.unproven
 
     def _find_remembered(self, paths: Sequence[str]) -> dict[str, bytes]:
         stamps = self._cache.get_stamps() if self._cache else {}
@@ -292,10 +342,13 @@ class FileSnapshot:
         names = list(itertools.chain.from_iterable(names_by_directory.values()))
         change_time = self._cache.get_last_change_time(names) if self._cache else start_time
         reliable_time = change_time + mount.timestamp_delay
-        if time.monotonic() < reliable_time and len(names) <= MAX_EARLY_FILE_COUNT:
+        if time.monotonic() < reliable_time and len(names) < MIN_SHARD_LENGTH:
             stamps = self._check_shared_paths(mount, names_by_directory, start_time, reader)
             signatures = {path: stamp for path, stamp in stamps.items() if is_signature(stamp)}
-            if estimate_cost(signatures.values()) <= MAX_EARLY_READ_SIZE:
+            if (
+                len(signatures) <= MAX_EARLY_FILE_COUNT
+                and estimate_cost(signatures.values()) <= MAX_EARLY_READ_SIZE
+            ):
                 return stamps | {path: mark_unverifiable(stamp) for path, stamp in signatures.items()}
         time.sleep(max(reliable_time - time.monotonic(), 0))
         return self._check_shared_paths(mount, names_by_directory, max(start_time, reliable_time), reader)
@@ -341,23 +394,9 @@ def _select_available(stamps: dict[str, bytes]) -> dict[str, bytes]:
     return {path: stamp for path, stamp in stamps.items() if stamp != UNAVAILABLE and is_verifiable(stamp)}
 
 
-def _load_proven_stamps(
-    load_record: Callable[[], list[Observation]], excluded: set[Observation], mapper: PathMapper
-) -> dict[str, bytes]:
-    try:
-        files = [item for item in load_record() if item.kind is ObservationKind.FILE]
-    except ContentMissingError:
-        return {}
-    excluded_subjects, map_directory = (
-        {item.subject for item in excluded},
-        functools.cache(mapper.require_path),
-    )
-    stamps = {}
-    for item in files:
-        if item.subject not in excluded_subjects:
-            directory, _, name = item.subject.rpartition("/")
-            stamps[f"{map_directory(directory + '/').rstrip('/')}/{name}"] = item.signature
-    return stamps
+def _create_checked_record(plan: RecordPlan, mapper: PathMapper, response: ShardResponse) -> CheckedRecord:
+    unproven = [item for item, _ in response.unproven] + plan.summary.others
+    return CheckedRecord(plan, mapper, unproven, {item.subject for item in unproven})
 
 
 @functools.cache

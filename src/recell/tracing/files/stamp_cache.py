@@ -18,20 +18,21 @@ from dataclasses import dataclass, field
 
 from recell.formats.untraced_files import UNTRACED_DESCRIPTOR, stat_untraced
 from recell.tracing.files.change_feed import ChangeFeed, FileOpened, PathChanging, PeerContacted, WorkEnded
+from recell.tracing.files.record_checks import CheckedRecord
 
-# Loading the stamps of this many files of a record costs as much as checking one file again.
-LOADED_STAMPS_PER_CHECK = 16
+# Fetching this many files of a record costs as much as checking one file again.
+LOADED_STAMPS_PER_CHECK = 1024
 
 
 @dataclass(eq=False)
 class DeferredStamps:
-    """The stamps of `file_count` files that workers have proven, which `load_stamps` takes from a record.
+    """The stamps of the files of `checked`. `load_stamps` takes those of some paths from its record.
 
     The last three fields collect what has happened since that check.
     """
 
-    file_count: int
-    load_stamps: Callable[[], dict[str, bytes]]
+    checked: CheckedRecord
+    load_stamps: Callable[[list[str]], dict[str, bytes]]
     link_components: set[str]
     missed_count: int = 0
     changed_names: set[str] = field(default_factory=set)
@@ -62,8 +63,6 @@ class StampCache:
         # The running cell has a connection, or writes to a file that has several hard links.
         self._may_change_any_file = False
         self._deferred: list[DeferredStamps] = []
-        # The directories below which a record was checked.
-        self.checked_locations: set[str] = set()
 
     def get_stamps(self) -> dict[str, bytes]:
         """Return the stamps that hold after the writes so far. The caller must not change the result."""
@@ -96,37 +95,50 @@ class StampCache:
             self._directory_names.update("/".join(directories).split("/"))
             self._link_components.update(link_components)
 
-    def defer_stamps(self, deferred: DeferredStamps, locations: Iterable[str], generation: int) -> None:
-        """As `add_stamps`, for a check of the files below `locations` that began before any write."""
+    def defer_stamps(self, deferred: DeferredStamps, generation: int) -> None:
+        """As `add_stamps`, for a check that began before any write."""
         with self._lock:
             if self.get_unwritten_start_time() is not None and generation == self.generation:
                 self._deferred.append(deferred)
-                self.checked_locations.update(locations)
 
-    def load_deferred_stamps(self, missed_count: int) -> None:
-        """Count paths that have no stamp, and load the deferred stamps once checks have cost as much."""
+    def list_checked_records(self) -> list[tuple[CheckedRecord, set[str] | None]]:
+        """Return each with the names that have changed since, or None if those do not say what it proves."""
+        with self._lock:
+            self._apply_events()
+            return [
+                (
+                    item.checked,
+                    None
+                    if item.opened_files or item.changed_names & item.link_components
+                    else item.changed_names.copy(),
+                )
+                for item in self._deferred
+            ]
+
+    def load_deferred_stamps(self, paths: list[str]) -> None:
+        """Add the deferred stamps of `paths`, once checking the paths so far has cost as much as a record."""
         for deferred in self._deferred.copy():
-            deferred.missed_count += missed_count
-            if deferred.missed_count * LOADED_STAMPS_PER_CHECK < deferred.file_count:
+            deferred.missed_count += len(paths)
+            if deferred.missed_count * LOADED_STAMPS_PER_CHECK < deferred.checked.plan.file_count:
                 continue
-            stamps = deferred.load_stamps()
+            with self._lock:
+                self._apply_events()
+                opened_files = deferred.opened_files.copy()
+            stamps = deferred.load_stamps([*paths, *(path for path, _ in opened_files)])
             directories = {path.rpartition("/")[0] for path in stamps}
             components = deferred.link_components.union("/".join(directories).split("/"))
             with self._lock:
                 self._apply_events()
-                if deferred not in self._deferred:
+                if deferred not in self._deferred or deferred.opened_files != opened_files:
                     continue
-                self._deferred.remove(deferred)
-                if (names := deferred.changed_names).isdisjoint(components) and all(
-                    stamps.get(path, signature).startswith(signature)
-                    for path, signature in deferred.opened_files
+                deferred.opened_files = set()
+                if not (names := deferred.changed_names).isdisjoint(components) or not all(
+                    stamps.get(path, signature).startswith(signature) for path, signature in opened_files
                 ):
-                    if names:
-                        stamps = {
-                            path: item
-                            for path, item in stamps.items()
-                            if path.rpartition("/")[2] not in names
-                        }
+                    self._deferred.remove(deferred)
+                elif stamps := {
+                    path: item for path, item in stamps.items() if path.rpartition("/")[2] not in names
+                }:
                     self.add_stamps(stamps, directories, deferred.link_components, self.generation)
 
     def get_unwritten_start_time(self) -> float | None:
@@ -170,7 +182,7 @@ class StampCache:
             self.generation += 1
             self._invalidation_time = time.monotonic()
             self._stamps, self._unindexed_paths, self._paths_by_name = {}, [], {}
-            self._deferred, self.checked_locations = [], set()
+            self._deferred = []
             self._unindexed_directories, self._directory_names, self._link_components = set(), set(), set()
 
     def reset(self, start_time: float) -> None:

@@ -116,9 +116,7 @@ class Validator:
 
     def start_record_checks(self, records: Iterable[Content], store: ContentStore) -> None:
         """Have workers begin to check the large ones of `records`, which cell lookups are likely to need."""
-        for record in filter(self._is_delegated, records):
-            load_observations = functools.partial(load_record, store, record, list[Observation])
-            self._files.start_record_check(record, self._mapper, load_observations)
+        self._files.start_record_checks(filter(self._is_delegated, records), self._mapper, store)
 
     def find_record_changes(
         self, record: Content, store: ContentStore, on_wait: Callable[[], object]
@@ -129,7 +127,7 @@ class Validator:
         unproven = None
         if self._is_delegated(record):
             unproven = _call_while_waiting(
-                lambda: self._files.find_unproven_observations(record, self._mapper, load_observations),
+                lambda: self._files.find_unproven_observations(record, self._mapper, store),
                 on_wait,
             )
         if unproven is None:
@@ -330,7 +328,9 @@ class Validator:
                     assumed_entries = self._view.assumed_entries.get(path, {})
                     if signature and not assumed_entries and signature == observation.signature:
                         return observation.state
-                    return hash_listing(assumed_entries | list_directory(path), pattern, excluded_names)
+                    if assumed_entries:
+                        return hash_listing(assumed_entries | list_directory(path), pattern, excluded_names)
+                    return self._files.digests.find_listing_state(path, signature, pattern, excluded_names)
                 case ObservationKind.LINK:
                     return read_link(self._mapper.require_path(subject))
                 case ObservationKind.ENVIRONMENT_VARIABLE:

@@ -79,7 +79,7 @@ def render_page(url, profile_directory):
 
 def test_every_page_needs_the_token(dashboard_address):
     authorization = {"Authorization": f"Bearer {TOKEN}"}
-    for path in ("/", "/metrics", "/notebook?name=a", "/?recell_token=wrong%C3%A9"):
+    for path in ("/", "/metrics", "/notebook?name=a", "/profile?name=a", "/?recell_token=wrong%C3%A9"):
         assert send_request(dashboard_address, path)[0].status == 403
     assert b"recell_node_up" in send_request(dashboard_address, "/metrics", authorization)[1]
     assert send_request(dashboard_address, "/notebook?name=absent", authorization)[0].status == 404
@@ -153,3 +153,31 @@ def test_running_cell_and_task_reuse_are_readable_on_a_phone(dashboard_address, 
         run.result()
         check_page(notebook_path, "40 of 41 tasks reused")
         check_page("/?", "No cell is running")
+
+
+@pytest.mark.skipif(shutil.which("chromium") is None, reason="chromium is not installed")
+def test_browser_shows_the_profile_and_keeps_markup_as_text(dashboard_address, proxy_url, tmp_path):
+    pytest.importorskip("playwright.sync_api")
+    project = Project(tmp_path)
+    project.name += MARKUP
+    definition = (
+        f"import recell, time\n@recell.task(name={MARKUP!r})\n"
+        "def pause(duration, text):\n    COUNT('task')\n    time.sleep(duration)"
+    )
+    maps = [f"pause.map({items}, [{MARKUP!r}] * 4).result();" for items in ([0.02, 0.03, 0.04, 0.6], [0.05])]
+    project.run([definition, *maps])
+    headers = {"Authorization": f"Bearer {TOKEN}"}
+    assert send_request(dashboard_address, "/profile?name=absent", headers)[0].status == 404
+
+    with open_page(390, 800) as page:
+        page.goto(f"{proxy_url}/?recell_token={TOKEN}")
+        page.locator("#profiles").get_by_text(project.name).click()
+        assert page.locator("#functions td").all_inner_texts()[:3] == [MARKUP, "5", "0"]
+        assert page.locator("#slowest-tasks td").first.inner_text() == f"{MARKUP}(0.6, {MARKUP!r})"
+        assert page.locator("#cells td:first-child").all_inner_texts() == ["cell 2", "cell 3"]
+        first, second = (item.bounding_box() for item in page.locator("#timeline rect:first-child").all())
+        assert first["width"] > 10 and first["x"] + first["width"] <= second["x"] + 1
+        assert page.locator("#timeline-2 .cores path").first.bounding_box()["height"] > 50
+        assert "(0.6, " in page.inner_text("#timeline-2") and page.locator("#timeline-3 .worker").count() == 1
+        assert page.evaluate("document.documentElement.scrollWidth") <= 390
+        assert not page.locator("img").count()

@@ -9,6 +9,7 @@ cell unique to its Project, so tests that share a cluster never restore each oth
 and isolate a task in the same way, write `COUNT("label")` in its body.
 """
 
+import contextlib
 import hashlib
 import json
 import os
@@ -19,7 +20,7 @@ import sys
 import tempfile
 import time
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
@@ -122,6 +123,23 @@ class Project:
     def run_command(self, *arguments: str, exit_code: int | None = 0) -> subprocess.CompletedProcess:
         """Run `recell` with `arguments` in the project's directory."""
         return self.run_python("-m", "recell", *arguments, exit_code=exit_code)
+
+    @contextlib.contextmanager
+    def start_command(self, *arguments: str) -> Iterator[subprocess.Popen]:
+        """As `run_command`, with pipes. The process is killed if it outlives the block."""
+        with subprocess.Popen(
+            [sys.executable, "-P", "-m", "recell", *map(str, arguments)],
+            cwd=self.directory,
+            env={**os.environ, **self.environment},
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            text=True,
+        ) as process:
+            try:
+                yield process
+            finally:
+                process.kill()
 
     def run_python(self, *arguments: str, exit_code: int | None = 0) -> subprocess.CompletedProcess:
         process = subprocess.run(

@@ -3,7 +3,7 @@
 import asyncio
 import collections
 import itertools
-from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Container, Iterable, Iterator, Sequence
 from typing import cast
 
 import msgspec
@@ -14,7 +14,7 @@ from recell.client.refs import RefList
 from recell.client.results import ResultColumn
 from recell.client.samples import SampleRanks
 from recell.client.written_files import WrittenFiles
-from recell.execution.messages import TaskGroup
+from recell.execution.messages import CallSource, TaskGroup
 from recell.formats.arguments import Argument
 from recell.formats.content import Content
 from recell.formats.digest import Digest, hash_parts
@@ -51,6 +51,7 @@ class Batch(ResultColumn):
     If it `uses_transient_values`, its inputs or the parts of its results may stand for values that only
     workers hold. A batch that `is_repetition` executes such calls again, and saves nothing.
     With `samples`, equal calls that draw unseeded random numbers do not share a result.
+    Dask's calls have `block_keys`, and those at `transient_indices` keep a block only on their worker.
     """
 
     def __init__(
@@ -74,6 +75,9 @@ class Batch(ResultColumn):
         self.variants = [b""] * task_count
         self.samples: SampleRanks | None = None
         self.affinities: Sequence[tuple[int, int] | None] = ()
+        self.source: CallSource | None = None
+        self.block_keys: Sequence[tuple[object, int]] = ()  # A key, and the number of blocks of the call.
+        self.transient_indices: Container[int] = ()
         self.uses_transient_values = False
         self.is_repetition = False
         self.is_logged = False
@@ -109,6 +113,14 @@ class Batch(ResultColumn):
     @property
     def has_legacy_fingerprints(self) -> bool:
         return bool(self.namespace and self.definition.legacy_identity)
+
+    def get_label(self, index: int) -> str:
+        """Return the `Call.label` of the task at `index`."""
+        if not self.block_keys:
+            return ""
+        key, block_count = self.block_keys[index]
+        label = f"block {key[1:]}" if isinstance(key, tuple) and key[1:] else f"key {key}"
+        return f"{label} and {block_count - 1} more" if block_count > 1 else label
 
     def has_run_program(self) -> bool:
         return any(item.kind is ObservationKind.PROGRAM for item in self.observations.copy())

@@ -6,7 +6,7 @@ import pathlib
 import pickle
 import reprlib
 import sys
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
 from msgspec.structs import replace
@@ -42,12 +42,20 @@ class DeferredFailure(Exception):
         self.task_name = task_name
         self.failure = failure
         self.is_read = False
+        self.describe_inputs: Callable[[], str] = str  # It may wait for the store.
+        self.debug_command = ""
 
     def describe_call(self) -> str:
         """Return the task's name and arguments, followed by its traceback."""
         failure = self.failure
         details = failure.traceback.rstrip() or failure.message
         return f"{self.task_name}({', '.join(failure.argument_reprs)}):\n{details}"
+
+    def add_call_notes(self, exception: BaseException) -> None:
+        if self.failure.traceback or self.failure.argument_reprs:
+            exception.add_note(f"In task {self.task_name}({', '.join(self.failure.argument_reprs)})")
+        if inputs := self.describe_inputs():
+            exception.add_note(inputs)
 
     def create_exception(self, store: ContentStore) -> BaseException:
         from recell.fingerprint.values import deserialize
@@ -62,10 +70,11 @@ class DeferredFailure(Exception):
                 exception = deserialize(store.get([failure.exception])[0])
         if failure.traceback:
             exception.__cause__ = RemoteTraceback("\n" + failure.traceback.rstrip())
-        if failure.traceback or failure.argument_reprs:
-            exception.add_note(f"In task {self.task_name}({', '.join(failure.argument_reprs)})")
+        self.add_call_notes(exception)
         if failure.origin.worker:
             exception.add_note(f"On worker {failure.origin.worker}")
+        if self.debug_command:
+            exception.add_note(f"To repeat it under pdb: {self.debug_command}")
         if type(exception).__name__ == "UndefinedVariableError":
             exception.add_note(
                 "A task has only the globals that its code names. Use local_dict for this one."
@@ -86,11 +95,11 @@ def add_argument_reprs(failure: Failure, arguments: Sequence[Argument], group: T
     """Return `failure` with the `Call.arguments`, for a task whose process could not describe them."""
     prefixes = [""] * (len(arguments) - len(group.call_keywords))
     prefixes += [f"{name}=" for name in (*group.call_keywords, *group.shared_keywords)]
-    texts = map(_format_argument, (*arguments, *group.shared_keywords.values()))
+    texts = map(format_argument, (*arguments, *group.shared_keywords.values()))
     return replace(failure, argument_reprs=list(map(str.__add__, prefixes, texts)))
 
 
-def _format_argument(argument: Argument) -> str:
+def format_argument(argument: Argument) -> str:
     if isinstance(argument, bytes) and not is_stored(argument):
         with contextlib.suppress(Exception):
             value = _PlainUnpickler(io.BytesIO(argument[1:])).load()

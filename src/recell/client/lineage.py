@@ -180,6 +180,8 @@ class Lineage:
             definition, len(indices), list(arguments), batch.keywords, batch.trees, SHARED_NAMESPACE
         )
         rerun.uses_transient_values, rerun.is_repetition = batch.uses_transient_values, is_transient
+        rerun.source = batch.source
+        rerun.block_keys = [batch.block_keys[index] for index in indices if batch.block_keys]
         finished = asyncio.Event()
         rerun.listeners.append(lambda _: None if rerun.pending_count else finished.set())
         self._start_batch(rerun)

@@ -5,6 +5,7 @@ import functools
 import time
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
+from typing import TYPE_CHECKING
 
 import msgspec
 
@@ -13,7 +14,7 @@ from recell.client.background import ResultProducers
 from recell.client.batch import Batch
 from recell.client.batch_workers import BatchWorkers
 from recell.client.definitions import DefinitionCache
-from recell.client.failures import DeferredFailure, InputMismatchError, TaskError, add_argument_reprs
+from recell.client.failures import DeferredFailure, InputMismatchError, TaskError
 from recell.client.file_view import FileView
 from recell.client.legacy_results import find_legacy_candidates
 from recell.client.lineage import Lineage
@@ -39,6 +40,9 @@ from recell.tracing.locations.paths import format_subject
 from recell.tracing.observations.assumptions import AbsentInputError
 from recell.tracing.outputs.accounts import ACCOUNT_REMEDY, find_account_mismatch
 from recell.tracing.scope import suspend_thread
+
+if TYPE_CHECKING:
+    from recell.client.failure_context import FailureContext
 
 # Times that one task is enqueued again because its inputs were missing, or differed from this client's.
 MAX_RETRY_COUNT = 3
@@ -88,6 +92,12 @@ class Resolver:
     @cached_property
     def _queue(self) -> QueueClient:
         return QueueClient(self._store.client, provide_worker=self._provide_worker)
+
+    @cached_property
+    def _failure_context(self) -> "FailureContext":
+        from recell.client.failure_context import FailureContext
+
+        return FailureContext(self._store)
 
     def count_running_tasks(self, batches: list[Batch]) -> int:
         """Return how many tasks of `batches` are claimed, but at most one per slot: a lease runs serially."""
@@ -193,6 +203,8 @@ class Resolver:
                 ]
                 for index, call in zip(indices, calls, strict=True) if batch.affinities else ():
                     call.affinity = batch.affinities[index]
+                for index, call in zip(indices, calls, strict=True) if batch.block_keys else ():
+                    call.label = batch.get_label(index)
                 for call in calls if (ancestors := list_ancestors()) else ():
                     call.ancestors = ancestors
                 self._sick_workers.apply_avoidance(batch, indices, calls)
@@ -244,7 +256,9 @@ class Resolver:
         self._batch_workers.follow_request(group.view)
         fail_tasks = functools.partial(batch.set_error, indices)
         submissions = self._submissions.setdefault(batch, set())
-        submission = self._queue.submit(group, calls, receive_outcomes, fail_tasks, self._file_view.notify)
+        submission = self._queue.submit(
+            group, calls, receive_outcomes, fail_tasks, self._file_view.notify, batch.source
+        )
         submissions.add(submission)
 
     async def _review_outcomes(
@@ -322,10 +336,10 @@ class Resolver:
             }
             self._repeat_abandoned(batch, failures, misses)
         for index, failure in failures.items():
-            if not failure.traceback and batch.results[index] is None:
-                failure = add_argument_reprs(failure, next(batch.get_arguments([index])), batch.get_group())
-            deferred = DeferredFailure(batch.name, failure)
-            if not batch.is_logged and batch.results[index] is None:
+            if batch.results[index] is not None:
+                continue
+            deferred = self._failure_context.defer_failure(batch, index, failure)
+            if not batch.is_logged:
                 self.unlogged_failures.setdefault(batch.sequence_number, []).append(deferred)
             batch.set_error([index], deferred)
         if outcomes.input_missing:

@@ -1,6 +1,8 @@
 """Submits tasks, and records them for the cell or the task that is running."""
 
 import contextlib
+import os
+import sys
 import weakref
 from collections.abc import Callable, Iterator
 from typing import TYPE_CHECKING, Protocol
@@ -16,7 +18,8 @@ from recell.client.task_log import TaskLog
 from recell.client.task_output import TaskOutput
 from recell.cluster.catalog_client import CatalogClient
 from recell.execution.force_ids import get_shared_force_id
-from recell.execution.task_context import TaskContext, get_task_context
+from recell.execution.messages import CallSource
+from recell.execution.task_context import TaskContext, get_task_context, get_task_source
 from recell.formats.cached_property import cached_property
 from recell.formats.errors import RecellError
 from recell.formats.task_tree import TaskTable
@@ -43,6 +46,11 @@ class Submitter:
         self.batch_listeners: weakref.WeakSet[BatchListener] = weakref.WeakSet()
         self._file_view, self._catalog, self._resume = file_view, catalog, resume
         self._log: TaskLog | None = None
+        script_path = getattr(sys.modules.get("__main__"), "__file__", None) or "python"
+        name = (
+            f"{self.store.client.config.credential.user}/{os.path.splitext(os.path.basename(script_path))[0]}"
+        )
+        self.source = CallSource(name.encode(errors="replace").decode(), os.urandom(8).hex())
         self.cell_count = 0  # The number of calls of `record_tasks`.
         self._abandoned_writers = AbandonedWriters(self.store, file_view.directory, file_view.notify)
 
@@ -58,6 +66,10 @@ class Submitter:
         from recell.client.evaluator import Evaluator
 
         return Evaluator(self._file_view, self.definitions, self.task_output, self.random_notices)
+
+    def set_cell(self, name: str, cell_index: int) -> None:
+        """Attribute later tasks to that cell of the notebook `name`, in profiles, logs and failures."""
+        self.source = CallSource(name, self.source.run_id, cell_index)
 
     @contextlib.contextmanager
     def record_tasks(self) -> Iterator[TaskLog]:
@@ -78,6 +90,7 @@ class Submitter:
     def add_batch(self, batch: "Batch", *, may_execute: bool = True) -> None:
         """`may_execute` is false if `batch` has all its results, so that no task needs the staged files."""
         self._resume()
+        batch.source = get_task_source() or self.source
         if context := get_task_context():
             from recell.client.nested_reports import report_batch
 

@@ -12,6 +12,9 @@ from recell.formats.resources import Resources
 from recell.formats.trace import Observation, UpdatedFile, View
 from recell.formats.volatility import VolatileReason
 
+# Shorter tasks share one Usage, so each costs only a reading of the clock.
+MIN_MEASURED_DURATION = 0.01
+
 
 class TaskGroup(msgspec.Struct, frozen=True, omit_defaults=True):
     """Everything that the calls of one `map` or `submit` share. It is held in memory only.
@@ -50,6 +53,29 @@ class TaskGroup(msgspec.Struct, frozen=True, omit_defaults=True):
     resources: Resources | None = None
 
 
+class CallSource(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """For display: the notebook or script `name`, one run of it, and the cell, or 0 outside a notebook."""
+
+    name: str
+    run_id: str
+    cell_index: int = 0
+
+
+class Usage(msgspec.Struct, array_like=True, gc=False):
+    """What `task_count` consecutive attempts used. Only the last, of `last_duration` seconds, can be long.
+
+    `end_time` is on the worker's `time.perf_counter`, and `peak_memory` in bytes.
+    """
+
+    end_time: float
+    duration: float
+    last_duration: float
+    cpu_time: float
+    peak_memory: int = 0
+    task_count: int = 1
+    failed_count: int = 0
+
+
 class Ancestor(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """An attempt of the call `call_id` that has submitted a nested call, directly or indirectly.
 
@@ -72,6 +98,7 @@ class Call(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     A call that `is_resubmitted` may have another attempt. It runs on one of the `avoided_workers`, which are
     node ids, only if no other worker becomes free. `excluded_workers` are those of them that are known to
     lack one of its inputs. They get it only if no other worker can run it at all.
+    A `label` is shown instead of the arguments.
     """
 
     key: Key
@@ -83,6 +110,7 @@ class Call(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     is_resubmitted: bool = False
     avoided_workers: Sequence[str] = ()
     excluded_workers: Sequence[str] = ()
+    label: str = ""
 
 
 class Saved(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
@@ -135,6 +163,7 @@ class Failure(msgspec.Struct, frozen=True, omit_defaults=True):
     `may_have_external_effect` says that the task opened a connection or was volatile.
     Under an import, `searches` has what the task and its failed nested tasks looked for.
     `system_error` names the kind of failure if the machine may have caused it, and the attempt may repeat.
+    `read_paths` are some of the files that the task read.
     The last four fields ask the client to submit the call again: to a worker under the user's own account
     if it `needs_own_account`, with `View.staging_directory` set to `staging_directory`, without staging
     if it `needs_real_files`, and with `retry_memory` bytes reserved.
@@ -152,6 +181,7 @@ class Failure(msgspec.Struct, frozen=True, omit_defaults=True):
     searches: tuple[Observation, ...] = ()
     origin: Origin = Origin()
     system_error: str = ""
+    read_paths: tuple[str, ...] = ()
     needs_own_account: bool = False
     staging_directory: str = ""
     needs_real_files: bool = False

@@ -7,7 +7,7 @@ from typing import TypeAlias
 import msgspec
 
 from recell.cluster.key_access import KeyProof
-from recell.execution.messages import Call, Failure, Origin, Outcomes
+from recell.execution.messages import Call, CallSource, Failure, Origin, Outcomes, Usage
 from recell.formats.batches import split_by_size
 from recell.formats.blob import Blob
 from recell.formats.content import Content
@@ -89,6 +89,7 @@ class CallBatch(msgspec.Struct, array_like=True):
     first_call_id: int
     calls: list[Call]
     is_proxied: bool = False
+    source: CallSource | None = None
 
 
 class SubmitRequest(msgspec.Struct, array_like=True):
@@ -270,7 +271,7 @@ class Lease(msgspec.Struct, array_like=True):
     has some of their inputs. The tasks `last_retry_ids` have used all but this one of their group's retries.
     If it `is_second_attempt`, the lease has one task, whose first attempt has stalled and may still finish.
     `task_cost` is the estimate by which the queue sized it, or 0. It is charged to `user`.
-    If it `is_extra`, it answers an ExtraSlotOffer.
+    If it `is_extra`, it answers an ExtraSlotOffer. `source` is that of its first call.
     """
 
     group_id: GroupId
@@ -288,6 +289,7 @@ class Lease(msgspec.Struct, array_like=True):
     user: str = ""
     is_extra: bool = False
     resources: Resources | None = None
+    source: CallSource | None = None
 
     def remove_tasks(self, task_ids: set[TaskId]) -> None:
         self.calls = [
@@ -357,6 +359,7 @@ class Completion(msgspec.Struct, omit_defaults=True):
 
     `task_cost` is the mean number of seconds for which each occupied a slot, or 0 if that is unknown.
     If `is_proxied`, the receiver stores `blobs`, which complete those contents, and forwards the results.
+    `report_time` is the present time on the clock of `usages`.
     """
 
     group_id: GroupId
@@ -368,6 +371,8 @@ class Completion(msgspec.Struct, omit_defaults=True):
     missing_inputs: list[MissingInput] = []
     is_proxied: bool = False
     blobs: Sequence[Blob] = ()
+    usages: dict[TaskId, Usage] = {}
+    report_time: float = 0.0
 
 
 Attempt: TypeAlias = TaskResult | VolatileResult | TaskFailure | MissingInput

@@ -10,7 +10,7 @@ from recell.cluster.embedded import is_embedded_cluster
 from recell.cluster.key_access import create_key_proof
 from recell.cluster.store_client import StoreClient
 from recell.execution import protocol
-from recell.execution.messages import Call, Outcomes, TaskGroup
+from recell.execution.messages import Call, CallSource, Outcomes, TaskGroup
 from recell.execution.submission import (
     CALLS_PER_MESSAGE,
     CALLS_PER_PROXY,
@@ -99,6 +99,7 @@ class QueueClient:
         on_outcomes: Callable[[Outcomes], object],
         on_error: Callable[[RecellError], object],
         on_notice: Callable[[str], object] | None = None,
+        source: CallSource | None = None,
     ) -> Submission:
         """Deliver one outcome per call to `on_outcomes`, unless `on_error` ends the submission first."""
         if self._last_group is None or self._last_group[0] is not group:
@@ -106,7 +107,14 @@ class QueueClient:
         for call_id, call in enumerate(calls, self._generator.getrandbits(62)):
             call.id = call_id
         submission = Submission(
-            self._last_group[1], calls, on_outcomes, on_error, on_notice, self._end_submission, len(calls)
+            self._last_group[1],
+            calls,
+            on_outcomes,
+            on_error,
+            on_notice,
+            self._end_submission,
+            len(calls),
+            source,
         )
         window = self._windows.setdefault(submission.group.id, Window(len(self._store.routes.addresses)))
         window.backlog.append(submission)
@@ -207,7 +215,9 @@ class QueueClient:
                 batch.connection, groups[group.id] = connection, group
                 selected = [calls[index] for index in indexes]
                 request.batches.append(
-                    protocol.CallBatch(batch.id, group.id, calls[0].id, selected, batch.is_proxied)
+                    protocol.CallBatch(
+                        batch.id, group.id, calls[0].id, selected, batch.is_proxied, batch.submission.source
+                    )
                 )
             request.groups = list(groups.values())
             await connection.call(protocol.SUBMIT, request)

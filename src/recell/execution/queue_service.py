@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import random
+import time
 from collections import Counter
 from collections.abc import Awaitable, Callable
 from typing import cast
@@ -17,6 +18,7 @@ from recell.execution.blob_tracker import BlobTracker
 from recell.execution.files.router import FileRequestRouter
 from recell.execution.held_results import HeldResult, HeldResults
 from recell.execution.messages import Call
+from recell.execution.profiling.service import ProfileService
 from recell.execution.proxy import LocalIndex, Proxy, publish_results
 from recell.execution.queue.records import Lookup
 from recell.execution.queue.shared_modules import SharedModules
@@ -51,11 +53,13 @@ class QueueService:
         max_call_count: int = MAX_CALL_COUNT,
         authorities: tuple[str, ...] = (),
         get_revoked_serials: Callable[[], frozenset[str]] = frozenset,
+        profiles: ProfileService | None = None,
     ) -> None:
         """`authorities` are the CA certificates against which a KeyProof is checked."""
         self._authorities = authorities
         self._get_revoked_serials = get_revoked_serials
         self._index = index
+        self._profiles = profiles
         self._queue = TaskQueue(generator or random.Random(), self._is_home, max_call_count)
         self._proxy = Proxy(index)
         self._held_results = HeldResults()
@@ -173,7 +177,11 @@ class QueueService:
             if batch.group_id not in groups:
                 raise ProtocolError(f"batch {batch.id} names an unknown group")
             group = groups[batch.group_id]
-            queue.submit_batch(peer, user, group, batch, request.gc_epoch, request.depth, can_read_keys)
+            queue.submit_batch(
+                peer, user, group, batch, request.gc_epoch, request.depth, can_read_keys, time.time()
+            )
+            if self._profiles and batch.source:
+                self._profiles.add_client(peer, batch.source)
 
     def _cancel_batches(self, request: protocol.CancelRequest, peer: Connection) -> None:
         self._edit_queue().cancel_batches(peer, request.batch_ids, interrupt=request.interrupt)
@@ -227,6 +235,8 @@ class QueueService:
         # The cost sizes the leases that are granted during the commit.
         task_count = len(completion.results) + len(completion.volatile) + len(completion.failures)
         self._queue.dispatcher.costs.record_cost(completion.group_id, completion.task_cost, task_count)
+        if self._profiles and completion.usages:
+            self._profiles.record_completion(completion, peer, self._queue)
         await self._drop_invalidated_results(completion, peer)
         saved_count = len(await self._commit_completion(completion, peer))
         self._queue.counters["saved_tasks_total"] += saved_count

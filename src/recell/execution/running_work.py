@@ -18,22 +18,22 @@ ORPHANED_GROUP_NAME = "(tasks of disconnected clients)"
 
 async def fetch_running_cells(store: StoreClient) -> list[CellStatus]:
     """Return the cells of all clients, oldest first."""
-    responses = await _query_store_nodes(store, LIST_CELLS, None)
+    responses = await query_store_nodes(store, LIST_CELLS, None)
     return sorted((cell for cells in responses for cell in cells), key=lambda cell: -cell.elapsed_s)
 
 
 async def fetch_running_tasks(store: StoreClient) -> list[GroupStatus]:
-    return count_running_tasks(await _query_store_nodes(store, GET_QUEUE_STATUS, None))
+    return count_running_tasks(await query_store_nodes(store, GET_QUEUE_STATUS, None))
 
 
 async def fetch_queue_status(store: StoreClient) -> tuple[list[GroupStatus], set[str]]:
     """Return the task groups, in which every claimed task counts as running, and the workers' ids."""
-    statuses = await _query_store_nodes(store, GET_QUEUE_STATUS, None)
+    statuses = await query_store_nodes(store, GET_QUEUE_STATUS, None)
     return _sum_groups(statuses), {worker.node_id for status in statuses for worker in status.workers}
 
 
 async def report_jobs(store: StoreClient, report: JobReport) -> None:
-    await _query_store_nodes(store, REPORT_JOBS, report)
+    await query_store_nodes(store, REPORT_JOBS, report)
 
 
 def count_running_tasks(statuses: list[QueueStatus]) -> list[GroupStatus]:
@@ -72,7 +72,7 @@ def _sum_groups(statuses: list[QueueStatus]) -> list[GroupStatus]:
     return list(totals.values())
 
 
-async def _query_store_nodes(
+async def query_store_nodes(
     store: StoreClient, method: Method[Request, Response], request: Request
 ) -> list[Response]:
     """Return the responses of the store nodes that answer. Raises ClusterUnavailableError if none does."""

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator, Sequence
 import msgspec
 
 from recell.execution.attachments import list_small_inputs
-from recell.execution.messages import Call, Outcomes, TaskGroup
+from recell.execution.messages import Call, CallSource, Outcomes, TaskGroup
 from recell.execution.protocol import FUNCTION_ID_SIZE, MAX_LEASE_INPUT_SIZE, MIN_CACHED_SIZE, EncodedGroup
 from recell.formats.arguments import list_stored_contents
 from recell.formats.content import get_size
@@ -93,6 +93,7 @@ class Submission(msgspec.Struct, eq=False):
     on_notice: Callable[[str], object] | None
     on_cancel: "Callable[[Submission], None]"
     pending_count: int
+    source: CallSource | None = None
     next_index: int = 0
     batches: dict[int, RoutedBatch] = {}
     failure_time: float | None = None

@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterator, Sequence
 
 import msgspec
 
-from recell.execution.messages import Ancestor, Outcomes
+from recell.execution.messages import Ancestor, CallSource, Outcomes
 from recell.formats.content import NO_CONTENT, Content
 from recell.formats.task_tree import TaskTable
 from recell.formats.trace import FileEffect, Observation, UpdatedFile, View
@@ -77,6 +77,7 @@ class TaskContext(msgspec.Struct):
 
 _context: TaskContext | None = None
 _task_depth = 0
+_task_source: CallSource | None = None
 _running_call: tuple[int, Sequence[Ancestor], str] = 0, (), ""
 
 
@@ -90,9 +91,14 @@ def get_call_depth() -> int:
     return _task_depth + 1 if _context else 0
 
 
-def set_task_depth(depth: int) -> None:
-    global _task_depth
-    _task_depth = depth
+def get_task_source() -> CallSource | None:
+    """Return the source of the running task, which its nested calls inherit."""
+    return _task_source
+
+
+def set_task_depth(depth: int, source: CallSource | None = None) -> None:
+    global _task_depth, _task_source
+    _task_depth, _task_source = depth, source
 
 
 def set_running_call(call_id: int, ancestors: Sequence[Ancestor], charged_user: str) -> None:

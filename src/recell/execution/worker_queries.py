@@ -14,6 +14,7 @@ from recell.execution.files.messages import (
     SELECT_PRESENT_PATHS,
     PathComparison,
 )
+from recell.execution.profiling.messages import READ_OUTPUT, READ_OWN_OUTPUT, OutputRequest, OutputResponse
 from recell.execution.queue.records import WorkerRecord
 from recell.execution.queue.task_queue import TaskQueue
 from recell.formats.errors import RecellError
@@ -25,6 +26,10 @@ from recell.rpc.method import Method, Request, Response
 MAX_WITNESS_COUNT = 5
 # A worker whose own mount hangs is left out of a comparison after this many seconds.
 WITNESS_TIMEOUT = 2.0
+# All workers together send at most three times this many bytes of output for one request.
+MAX_OUTPUT_SIZE = 16 << 20
+# A worker's answer is lost after this many seconds, and the other workers' output is delayed by as much.
+OUTPUT_TIMEOUT = 5.0
 
 
 class WorkerQueries:
@@ -37,6 +42,17 @@ class WorkerQueries:
     def register(self, server: HandlerTable) -> None:
         server.register(LIST_ABANDONED_WRITERS, self._list_abandoned_writers, is_forwarded=True)
         server.register(COMPARE_WORKER_PATHS, self._compare_paths, is_forwarded=True)
+        server.register(READ_OUTPUT, self._read_output, is_forwarded=True)
+
+    async def _read_output(self, request: OutputRequest, peer: Connection) -> OutputResponse:
+        workers, merged = list(self._queue.workers), OutputResponse()
+        request.max_size = MAX_OUTPUT_SIZE // max(len(workers), 1)
+        calls = (_call_worker(item, READ_OWN_OUTPUT, request, OUTPUT_TIMEOUT) for item in workers)
+        for response in filter(None, await asyncio.gather(*calls)):
+            merged.texts += response.texts
+            merged.running_count += response.running_count
+            merged.omitted_size += response.omitted_size
+        return merged
 
     async def _list_abandoned_writers(self, directory: str, peer: Connection) -> list[AbandonedWriter]:
         workers = [item for item in self._queue.workers if item.condition.written_directories]

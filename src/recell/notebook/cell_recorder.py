@@ -215,6 +215,7 @@ class CellRecorder:
             scopes.callback(execution.stop_observing)
             execution.tracker.read_variables(find_history_holders(self.interpreter, history_names))
             execution.tracker.read_variables(self._list_transformer_globals())
+            self._session.submitter.set_cell(self._sequence.name, index)
             tasks = scopes.enter_context(self._session.submitter.record_tasks())
             forced = None
             if (source.is_forced or markers or inherited.markers) and not view.sandbox:
@@ -440,6 +441,9 @@ class CellRecorder:
             record.volatile_reasons += summary.volatile_reasons
             add_task_options(record, capture.initial_state, observations)
             record.task_count = cell.tasks.get_counts().submitted
+            for batch in cell.tasks.batches:
+                if (resources := batch.definition.group.resources) and resources.cpus > 1:
+                    record.task_cpus[batch.name] = resources.cpus
             describe_change = self._session.file_view.create_validator().describe_change
             cell.task_groups = explain_task_groups(
                 summary.groups, self._sequence.list_earlier_records(), describe_change

@@ -34,7 +34,8 @@ class PlannedCell(msgspec.Struct):
     """A cell is `uncertain` if it executes only when an earlier cell produces a different value.
 
     `duration_s` is how long it took last time, if it has run. `missing_inputs` are the files that it then
-    read, if it may execute and they are absent.
+    read, if it may execute and they are absent. It then used `task_count` tasks, which took `core_hours`.
+    Those are None for a cell that will be restored, and if they are unknown.
     """
 
     index: int
@@ -42,9 +43,11 @@ class PlannedCell(msgspec.Struct):
     reason: str = ""
     duration_s: float | None = None
     missing_inputs: list[str] = []
+    task_count: int | None = None
+    core_hours: float | None = None
 
 
-def plan_cells(sequence: CellSequence, texts: list[str]) -> list[PlannedCell]:
+def plan_cells(sequence: CellSequence, texts: list[str], estimates_tasks: bool = False) -> list[PlannedCell]:
     """Return the plan for the code cells `texts`.
 
     A cell that will execute is assumed to bind what it bound in the last checkpoint, and what its
@@ -78,6 +81,13 @@ def plan_cells(sequence: CellSequence, texts: list[str]) -> list[PlannedCell]:
             planned.duration_s = cell.entry.duration
         if planned.status != "restore":
             planned.missing_inputs = _list_missing_inputs(sequence, cell)
+            if estimates_tasks and cell.entry.duration:
+                from recell.notebook.task_estimates import estimate_tasks
+
+                session = sequence.session
+                estimate = estimate_tasks(session.store, cell.entry, cell.record, session.namespace)
+                planned.task_count = estimate.task_count
+                planned.core_hours = estimate.core_time and estimate.core_time / 3600
         paths = {item.path for item in load_record(sequence.session.store, cell.entry.effects, Effects).files}
         sequence.index.pending_paths |= paths
         settings = (name.partition("/")[0] for name in cell.record.settings)

@@ -196,6 +196,7 @@ class CellRecord(msgspec.Struct, omit_defaults=True):
     imports: list[Import] = msgspec.field(default_factory=list, name="setup")
     outputs: Content = NO_CONTENT
     task_count: int = 0
+    task_cpus: dict[str, int] = {}  # By function, if it declares several.
     task_components: dict[str, dict[str, Digest]] = {}
     volatile_reasons: list[StoredReason] = []
     has_widgets: bool = False

@@ -72,6 +72,17 @@ class RunReport(msgspec.Struct):
         return sum(cell.status == status for cell in self.cells)
 
 
+def format_core_time(seconds: float) -> str:
+    hours = seconds / 3600
+    return (
+        f"{hours:,.0f} core-hours"
+        if hours >= 10
+        else f"{hours:.2g} core-hours"
+        if hours >= 0.01
+        else f"{seconds:.2g} core-seconds"
+    )
+
+
 def format_duration(seconds: float) -> str:
     if seconds < 60:
         return f"{seconds:.2f} s" if seconds < 10 else f"{seconds:.0f} s"

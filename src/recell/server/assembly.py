@@ -17,6 +17,7 @@ from recell.cluster.replication.holdings import claim_disk
 from recell.cluster.running_cells import RunningCellService
 from recell.cluster.store_client import StoreClient
 from recell.cluster.store_service import StoreService
+from recell.execution.profiling.service import ProfileService
 from recell.execution.queue_service import QueueService
 from recell.execution.worker.service import Worker, WorkerOptions
 from recell.formats.errors import ClusterUnavailableError
@@ -74,8 +75,14 @@ async def add_store_services(
         services.add(FailoverReserve(store, storage, Path(node.data_dir)))
     credentials = filter(None, (config.credential, config.coordinator.credential))
     authorities = tuple(item.authority for item in credentials)
+    profiles = services.add(ProfileService(Path(node.data_dir, "profiles.sqlite")))
     services.add(
-        QueueService(store, authorities=authorities, get_revoked_serials=revocations.get_revoked_serials)
+        QueueService(
+            store,
+            authorities=authorities,
+            get_revoked_serials=revocations.get_revoked_serials,
+            profiles=profiles,
+        )
     )
     services.add(ChangeLogService(store, coordinator, backups))
     services.add(CatalogService(coordinator, store.client, confirm_records=coordinator.confirm_records))

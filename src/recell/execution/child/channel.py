@@ -7,7 +7,7 @@ from typing import NamedTuple, TypeAlias
 import msgspec
 
 from recell.execution.child.content_files import FileSignature
-from recell.execution.messages import Ancestor, Failure
+from recell.execution.messages import Ancestor, CallSource, Failure, Usage
 from recell.formats.arguments import Argument
 from recell.formats.blob import Blob
 from recell.formats.content import NO_CONTENT, Content
@@ -125,6 +125,7 @@ class RunBatch(msgspec.Struct, array_like=True):
     depth: int = 0
     charged_user: str = ""
     devices: str | None = None  # The GPUs of tasks that declare some.
+    source: CallSource | None = None
 
 
 class TaskDetails(msgspec.Struct, omit_defaults=True):
@@ -160,6 +161,7 @@ class TaskRecord(msgspec.Struct, array_like=True, gc=False):
     flags: int
     details: TaskDetails | None
     frames: list[bytes] | None = None
+    usage: Usage | None = None  # It also covers the preceding records that have none.
 
 
 class Started(_Message):

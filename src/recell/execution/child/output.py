@@ -30,6 +30,8 @@ class OutputCapture:
         os.dup2(stderr, 2)
         self._descriptors = (stdout, stderr)
         self._streams = (sys.stdout, sys.stderr)
+        if isinstance(sys.stdout, io.TextIOWrapper):  # `recell logs` reads the files while a task runs.
+            sys.stdout.reconfigure(line_buffering=True)
 
     def take_output(self) -> tuple[str, str]:
         """Return and discard the standard output and standard error written since the last call."""

@@ -13,6 +13,7 @@ from recell.execution.child.batch_inputs import BatchInputs
 from recell.execution.child.task_runner import TaskRunner
 from recell.execution.child.termination import TerminationCheck
 from recell.execution.child.thread_pools import threaded_packages
+from recell.execution.child.usage_meter import UsageMeter
 from recell.execution.child.worker_store import WorkerStore
 from recell.execution.messages import TaskGroup
 from recell.execution.task_context import set_running_call, set_task_depth
@@ -35,12 +36,14 @@ def serve_batches(
     store = WorkerStore(connection)
     set_process_store_factory(lambda: store)
     missing_content_finders.append(store.find_missing)
+    meter = UsageMeter()
     runner = TaskRunner(descriptors, supervisor, store)
     module_count = len(sys.modules)
     store.send_message(channel.Started(os.getpid(), loaded_modules))
     while runner.is_reusable:
         batch = _BATCH_DECODER.decode(channel.receive_message(connection))
         start_time = time.perf_counter()
+        meter.start_batch()
         if batch.devices is not None:
             with suspend_tracing():
                 os.environ[channel.DEVICES_VARIABLE] = batch.devices
@@ -51,8 +54,9 @@ def serve_batches(
             runner.enter_directory()
         if packages := list_reconfigured_packages():
             runner.foreign_patches, runner.is_reusable = [*runner.foreign_patches, *sorted(packages)], False
-        set_task_depth(batch.depth)
+        set_task_depth(batch.depth, batch.source)
         inputs = BatchInputs(runner.group, batch, store)
+        last_index = len(batch.argument_lists) - 1
         for index, arguments in enumerate(batch.argument_lists):
             if not runner.is_reusable or not _take_token(descriptors.tokens):
                 break
@@ -61,8 +65,9 @@ def serve_batches(
             termination = TerminationCheck()
             record = runner.run_task(inputs, arguments)
             termination.exit_if_affected(has_failed=bool(record.details and record.details.failure))
-            data = channel.encode_message(record)
             runner.is_reusable &= not runner.group.needs_fresh_imports
+            record.usage = meter.finish_task(index == last_index or not runner.is_reusable)
+            data = channel.encode_message(record)
             if store.detect_modified_input():
                 # The process ends without a record, so the task runs again as after any crash.
                 raise CorruptDataError("A file in the worker's cache was modified while the task read it")

@@ -275,6 +275,7 @@ class Dispatcher:
         lease = _create_empty_lease(owner.batch.lane, worker)
         lease.task_ids, lease.calls = list(owner.calls), list(owner.calls.values())
         lease.gc_epoch, lease.is_second_attempt = owner.batch.gc_epoch, True
+        lease.source = owner.batch.source
         return [lease]
 
     def _create_lease(self, lane: Lane, worker: WorkerRecord, max_duration: float) -> Lease:
@@ -304,6 +305,7 @@ class Dispatcher:
             if 0 < group.retries <= owner.tasks.failure_count:
                 lease.last_retry_ids += owner.calls
             lease.calls += owner.calls.values()
+            lease.source = lease.source or owner.batch.source
             lease.gc_epoch = max(lease.gc_epoch, owner.batch.gc_epoch)
         if is_local:
             backlog.wait_time = 0.0

@@ -9,7 +9,7 @@ from typing import NamedTuple
 import msgspec
 
 from recell.execution.demand import count_concurrent_tasks
-from recell.execution.messages import Call
+from recell.execution.messages import Call, CallSource
 from recell.execution.protocol import EncodedGroup, TaskId, WorkerCondition, WorkerInfo
 
 
@@ -174,6 +174,8 @@ class Batch(msgspec.Struct, eq=False):
     waiters: "dict[Waiter, None]" = {}
     running_count: int = 0
     parent_attempt_id: bytes = b""
+    source: CallSource | None = None
+    submission_time: float = 0.0  # Unix time, for profiles.
 
 
 class Waiter(msgspec.Struct, eq=False):

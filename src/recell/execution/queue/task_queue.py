@@ -118,6 +118,7 @@ class TaskQueue:
         gc_epoch: int,
         depth: int = 0,
         can_read_keys: bool = False,
+        submission_time: float = 0.0,
     ) -> None:
         """Raises QueueFullError if the queue is full and `user` holds more than 1% of it."""
         if not request.calls or request.id in self.table.batches[client]:
@@ -127,6 +128,7 @@ class TaskQueue:
         charged_user = (ancestors[0].charged_user if ancestors else "") or user
         lane = self.lanes.open_lane(Lane(user, group, depth, request.is_proxied, can_read_keys, charged_user))
         batch = Batch(client, request.id, lane, gc_epoch, request.first_call_id)
+        batch.source, batch.submission_time = request.source, submission_time
         if ancestors:
             batch.parent_attempt_id = ancestors[-1].attempt_id
         self.table.add_batch(batch)

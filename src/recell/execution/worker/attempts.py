@@ -5,7 +5,7 @@ from collections.abc import Hashable, Iterable, Mapping
 
 import msgspec
 
-from recell.execution.messages import Call
+from recell.execution.messages import Call, Usage
 from recell.execution.protocol import Lease, Stall, TaskId
 from recell.execution.worker.attempt_lock import AttemptLock
 from recell.execution.worker.update_markers import UpdateMarker
@@ -49,6 +49,7 @@ class AttemptRecord(msgspec.Struct, eq=False, gc=False):
     is_regranted: bool = False
     lock: AttemptLock | None = None
     marker: UpdateMarker | None = None
+    usage: Usage | None = None  # It is reported with the outcome.
 
     @property
     def may_have_rival(self) -> bool:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import cast
 
@@ -198,8 +199,12 @@ class Claims:
                 completion = protocol.create_completion(group_id, gc_epoch, part, task_cost)
                 if is_proxied:
                     completion.is_proxied, completion.blobs = True, blobs
-                await connection.call(protocol.COMPLETE, completion)
                 task_ids = [attempt.task_id for attempt in part]
+                for task_id, record in zip(task_ids, map(self._records.get, task_ids), strict=True):
+                    if record and record.usage:
+                        completion.usages[task_id] = record.usage
+                completion.report_time = time.perf_counter()
+                await connection.call(protocol.COMPLETE, completion)
                 self.execute_instructions(self.table.confirm_report(task_ids, connection))
 
         async def send_batch(address: str, batch: list[Attempt]) -> list[None]:

@@ -8,6 +8,7 @@ from collections.abc import Callable
 import msgspec
 
 from recell.execution.child import channel
+from recell.execution.messages import Call
 from recell.execution.protocol import (
     LEASE_DURATION,
     MAX_LEASE_DURATION,
@@ -25,6 +26,8 @@ from recell.execution.worker.claims import Claims
 from recell.execution.worker.fork_client import ForkClient
 from recell.execution.worker.groups import GroupCache, KnownGroup
 from recell.execution.worker.input_cache import Input
+from recell.execution.worker.lease_usage import LeaseUsage
+from recell.execution.worker.live_output import LiveOutput, StreamTail
 from recell.execution.worker.process_pool import ProcessPool
 from recell.execution.worker.process_tree import count_oom_kills
 from recell.execution.worker.reporter import Report, Reporter, convert_error
@@ -74,6 +77,7 @@ class WorkerResources(msgspec.Struct):
     cancel_nested_calls: Callable[[bytes], None]
     require_regular_slots: Callable[[GroupId], None]
     slot_memory: int
+    live_output: LiveOutput
     oom_kill_count: int = msgspec.field(default_factory=count_oom_kills)
     """Those of the kernel that preceded the worker, or have been attributed to a task."""
     shared_inputs: list[Input] = []
@@ -93,6 +97,7 @@ class LeaseRun:
         self._resources = resources
         self._report = Report(lease.group_id, resources.store.client.gc_epoch)
         self._files = LeaseFiles(self._report.uploads)
+        self._usage = LeaseUsage(resources.claims.table.records)
         self.stall: Activity | None = None
         self._process: TaskProcess | None = None
         self._starting_process: TaskProcess | None = None
@@ -105,6 +110,10 @@ class LeaseRun:
         self._fork_clients: list[ForkClient] = []
         self._report_tasks: list[asyncio.Task[None]] = []
         self._loop = asyncio.get_running_loop()
+
+    @property
+    def lease(self) -> Lease:
+        return self._lease
 
     @property
     def has_nested_tasks(self) -> bool:
@@ -193,6 +202,13 @@ class LeaseRun:
         if self._starting_process:
             return self._find_running_task(), self._starting_process.fork_client.process.pid
         return None
+
+    def read_running_output(self, max_size: int) -> tuple[Call, list[StreamTail]] | None:
+        """Return the running call, and no output if another may have started during the read."""
+        if not ((process := self._process) and self._find_running_task()):
+            return None
+        call, tails = self._lease.calls[0], process.read_output_tails(max_size)
+        return call, [StreamTail(b"", 0)] * len(tails) if self._collect_records(process) else tails
 
     def release_waiting_tasks(self) -> None:
         """Release the tasks behind the stalled one. End a process that has stalled without a task."""
@@ -341,7 +357,9 @@ class LeaseRun:
                 depth,
                 self._lease.user,
                 self._devices,
+                self._lease.source,
             )
+            self._usage.start_batch()
             process.start_batch(self._group.id, batch, self)
             kill_reason = await self._supervise_batch(process, overrun_time) or self._kill_reason
             kill_reason, self._memory_kill_reason = kill_reason or self._memory_kill_reason, ""
@@ -357,6 +375,9 @@ class LeaseRun:
             )
             failure.used_memory = self._used_memory if kill_reason else self._detect_oom_kill(process)
             self._used_memory = 0
+            self._usage.add_death(failure.task_id, failure.used_memory)
+            outcome = failure.failure.stdout, failure.failure.stderr, failure.failure
+            self._resources.live_output.add_outcome(self._lease, self._lease.calls[0], *outcome)
             if self._kill_reason:
                 failure.crashed = True  # So it repeats if its call was only late after a failover.
             elif self.stall and kill_reason and self._resources.claims.table.is_repeatable(failure.task_id):
@@ -425,6 +446,9 @@ class LeaseRun:
     def _collect_records(self, process: TaskProcess) -> bool:
         records = process.read_records()
         self._resources.store.cache_results(records)
+        self._usage.add_records(self._lease.task_ids, records)
+        if self._resources.live_output.readers:
+            self._resources.live_output.add_records(self._lease, records)
         self._report.records.update(zip(self._take_tasks(len(records)), records, strict=False))
         self._finished_count += len(records)
         return bool(records)
@@ -446,6 +470,7 @@ class LeaseRun:
     def _send_report(self) -> None:
         report = self._report
         if report.records or report.attempts:
+            self._usage.flush_tasks()
             self._report = Report(report.group_id, report.gc_epoch, report.group, report.uploads)
             report.mapped_files = list(self._files.mapped)
             report.is_proxied = self._lease.is_proxied

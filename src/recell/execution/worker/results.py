@@ -56,6 +56,7 @@ from recell.tracing.outputs.private_files import find_credential_file
 from recell.tracing.recording.access_log import AccessLog, Write
 
 OFFER_LIFETIME = 300.0
+MAX_READ_PATH_COUNT = 4
 UNCACHED_REASON = VolatileReason("has cache=False")
 # The state of an input whose version is unknown. No file has it.
 _CHANGED_STATE = b"changed"
@@ -179,6 +180,7 @@ class ResultWriter:
                 stderr=details.stderr,
                 task_tree=details.task_tree,
                 searches=tuple(searches),
+                read_paths=_list_read_paths(details.log),
                 has_modified_in_place=has_modified_in_place,
                 may_have_external_effect=bool(
                     details.volatile_reasons
@@ -260,6 +262,11 @@ class ResultWriter:
             loop.call_soon_threadsafe(
                 loop.call_later, OFFER_LIFETIME, self._executor.submit, remove_entries, paths
             )
+
+
+def _list_read_paths(log: AccessLog | None) -> tuple[str, ...]:
+    paths = (item.subject for item in (log.inputs if log else ()) if item.kind is ObservationKind.FILE)
+    return tuple(sorted(paths)[:MAX_READ_PATH_COUNT])
 
 
 def _select_staged_writes(writes: list[Write], log: AccessLog) -> list[Write]:

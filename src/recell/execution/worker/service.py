@@ -15,6 +15,7 @@ from recell.cluster.deployment.machine import get_usable_memory
 from recell.cluster.key_access import can_read_keys
 from recell.cluster.store_client import StoreClient
 from recell.execution.files.server import register_file_server
+from recell.execution.profiling.messages import READ_OWN_OUTPUT
 from recell.execution.protocol import (
     GET_PEER_BLOBS,
     PRELOAD,
@@ -31,6 +32,7 @@ from recell.execution.worker.extra_slots import MEMORY_CHECK_INTERVAL, ExtraSlot
 from recell.execution.worker.fork_client import THREAD_VARIABLES
 from recell.execution.worker.groups import GroupCache
 from recell.execution.worker.lease_run import LeaseRun, WorkerResources
+from recell.execution.worker.live_output import LiveOutput
 from recell.execution.worker.memory_watch import MEMORY_WATCH_INTERVAL, enforce_memory_limit
 from recell.execution.worker.peer_blobs import PeerBlobs
 from recell.execution.worker.preload_history import save_modules, take_modules
@@ -135,6 +137,8 @@ class Worker:
         )
         pool = ConnectionPool(client.config.credential)
         pool.register(PRELOAD, lambda names, _: processes.preload_in_background(names))
+        live_output = LiveOutput(options.node_id)
+        pool.register(READ_OWN_OUTPUT, lambda request, _: live_output.read_output(request, self._runs))
         self._links = QueueLinks(client, pool, info, listener, random.Random())
         self._peers = PeerBlobs(client, options.address, self._counters)
         self._transients = TransientValues(client, options.address, self._disk, self._counters)
@@ -162,6 +166,7 @@ class Worker:
             self._links.cancel_nested_calls,
             self._links.require_regular_slots,
             info.memory // options.slot_count,
+            live_output,
         )
         self._extra_slots = ExtraSlots(self._runs, self._resources.slots, options.memory_limit)
 

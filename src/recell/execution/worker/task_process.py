@@ -15,6 +15,7 @@ from recell.execution.child.output import read_output
 from recell.execution.messages import Failure
 from recell.execution.protocol import MAX_LEASE_SIZE, GroupId, TaskFailure, TaskId
 from recell.execution.worker.fork_client import ForkClient
+from recell.execution.worker.live_output import StreamTail
 from recell.formats.system_calls import create_anonymous_file
 from recell.formats.task_tree import TaskTable
 from recell.rpc.background import BackgroundTasks
@@ -126,6 +127,15 @@ class TaskProcess:
             offset = end
         self.spool_offset += offset
         return records
+
+    def read_output_tails(self, max_size: int) -> list[StreamTail]:
+        """Return up to `max_size` bytes of the running task's standard output and standard error."""
+        tails = []
+        for descriptor in (self._stdout, self._stderr):
+            start = max((size := os.fstat(descriptor).st_size) - max_size, 0)
+            data = os.pread(descriptor, size - start, start)  # The task may have just ended and truncated it.
+            tails.append(StreamTail(data, size) if len(data) == size - start else StreamTail(b"", 0))
+        return tails
 
     def get_process_id(self) -> int:
         return self._process_id

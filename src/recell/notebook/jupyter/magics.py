@@ -46,6 +46,7 @@ class RecellMagic:
         %recell explain [N]       Say what cell [N], by default the last one, read and wrote, and why it ran.
         %recell cancel            Cancel the tasks of the cells that have already returned.
         %recell status            Say which cells and tasks are running, and what is saved.
+        %recell profile           Show where the time of this kernel's tasks went.
         %recell status on|off     Show or hide the line under each cell.
         %%recell force            As a cell's first line: discard its saved results and execute it.
         """
@@ -86,6 +87,8 @@ class RecellMagic:
             case ["cancel"]:
                 for cell in list(interactive.background_cells):
                     cell.tasks.cancel()
+            case ["profile"]:
+                _print_profile(interactive)
             case ["status"]:
                 _print_status(interactive)
             case ["status", "on" | "off" as choice]:
@@ -166,6 +169,18 @@ def _print_status(interactive: InteractiveEngine) -> None:
     else:
         print(f"{name} has no checkpoint")
     print("A cell that runs again reuses the tasks that were saved, also before a restart")
+
+
+def _print_profile(interactive: InteractiveEngine) -> None:
+    from recell.execution.profiling.client import fetch_profile, fetch_runs
+    from recell.notebook.reporting.profile_summary import summarize_profile
+    from recell.notebook.reporting.profile_tables import format_profile
+
+    store, source = interactive.sequence.session.store, interactive.sequence.session.submitter.source
+    runs = store.run(fetch_runs(store.client, interactive.sequence.name))
+    if not (run := next((run for run in runs if run.run_id == source.run_id), None)):
+        raise UsageError("No task of this kernel has been executed")
+    print(format_profile(summarize_profile(store.run(fetch_profile(store.client, run)))))
 
 
 def _undo_cell(interactive: InteractiveEngine) -> None:

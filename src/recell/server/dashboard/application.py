@@ -13,21 +13,32 @@ from tornado import web
 from recell.cluster.catalog_client import CatalogClient
 from recell.cluster.content_client import ContentClient
 from recell.cluster.store_client import StoreClient
+from recell.execution.profiling.client import fetch_profile, fetch_runs
+from recell.execution.profiling.messages import ProfiledRun
 from recell.execution.running_work import fetch_running_cells, fetch_running_tasks
 from recell.formats.digest import compute_short_id
 from recell.formats.errors import RecellError
-from recell.notebook.report import format_duration
+from recell.notebook.report import format_core_time, format_duration
+from recell.notebook.reporting import profile_tables
+from recell.notebook.reporting.profile_summary import summarize_profile
 from recell.server.cluster_status import STATUS_TIMEOUT, fetch_cluster_status
 from recell.server.dashboard.cell_graph import load_cell_graph
 from recell.server.metrics import render_metrics
 
 TOKEN_PARAMETER = "recell_token"  # JupyterHub interprets a parameter named "token" itself.
+_MAX_WORKER_COUNT = 32
+_MAX_PROFILE_COUNT = 20
 _QUERY_TIMEOUT = 3 * STATUS_TIMEOUT
 
 
 def create_application(store: StoreClient, token: str) -> web.Application:
     store.retry_timeout = 1.0
-    handlers = {"/": _OverviewHandler, "/notebook": _NotebookHandler, "/metrics": _MetricsHandler}
+    handlers = {
+        "/": _OverviewHandler,
+        "/notebook": _NotebookHandler,
+        "/profile": _ProfileHandler,
+        "/metrics": _MetricsHandler,
+    }
     return web.Application(
         [(path, handler, {"store": store, "token": token}) for path, handler in handlers.items()],
         template_path=str(Path(__file__).with_name("templates")),
@@ -49,7 +60,11 @@ class _AuthenticatedHandler(web.RequestHandler):
         self.set_header("Cache-Control", "no-store")
 
     def get_template_namespace(self) -> dict[str, Any]:
-        formatters = {"format_size": format_size, "format_duration": format_duration}
+        formatters = {
+            "format_size": format_size,
+            "format_duration": format_duration,
+            "format_core_time": format_core_time,
+        }
         return super().get_template_namespace() | formatters
 
     def prepare(self) -> None:
@@ -73,6 +88,12 @@ class _AuthenticatedHandler(web.RequestHandler):
         return hmac.compare_digest(token.encode(), self._token.encode())
 
 
+async def _fetch_latest_runs(store: StoreClient) -> list[ProfiledRun]:
+    """Return the last profiled run of each name that has had one recently."""
+    runs = {run.name: run for run in reversed(await fetch_runs(store))}
+    return sorted(runs.values(), key=lambda run: -run.start_time)[:_MAX_PROFILE_COUNT]
+
+
 class _OverviewHandler(_AuthenticatedHandler):
     async def get(self) -> None:
         """Each section is shown if its query succeeds, because the page matters most during an outage."""
@@ -81,6 +102,7 @@ class _OverviewHandler(_AuthenticatedHandler):
             "placement": self.store.fetch_placement(),
             "cells": fetch_running_cells(self.store),
             "queue": fetch_running_tasks(self.store),
+            "profiles": _fetch_latest_runs(self.store),
             "notebooks": CatalogClient(self.store).list_notebooks(),
         }
         sections: dict[str, Any] = dict.fromkeys(queries)
@@ -120,6 +142,41 @@ class _NotebookHandler(_AuthenticatedHandler):
             await self.render(
                 "notebook.html", errors=[], run=run, runs=runs, cells=cells, running_cells=running_cells
             )
+
+
+class _ProfileHandler(_AuthenticatedHandler):
+    async def get(self) -> None:
+        name, run_id = self.get_query_argument("name", "", strip=False), self.get_query_argument("run", None)
+        try:
+            async with asyncio.timeout(_QUERY_TIMEOUT):
+                runs = await fetch_runs(self.store, name) if name else []
+                run = next((run for run in runs if run_id in (None, run.run_id)), None)
+                profile = await fetch_profile(self.store, run) if run else None
+                cells = await fetch_running_cells(self.store)
+        except (RecellError, TimeoutError) as error:
+            self.set_status(503)
+            await self.render("page.html", errors=[f"Cannot load {name}: {str(error) or 'timeout'}"])
+            return
+        if profile is None:
+            self.set_status(404)
+            await self.render(
+                "page.html", errors=[f"No such run of {name} has executed a task in the last 30 days."]
+            )
+            return
+        summary = summarize_profile(profile)
+        await self.render(
+            "profile.html",
+            errors=[],
+            summary=summary,
+            runs=runs,
+            tables=profile_tables.list_tables(summary),
+            is_running=run is runs[0] and any(cell.notebook == name for cell in cells),
+            max_worker_count=_MAX_WORKER_COUNT,
+            describe_run=profile_tables.describe_run,
+            describe_last_worker=profile_tables.describe_last_worker,
+            format_cell=profile_tables.format_cell,
+            format_time=profile_tables.format_time,
+        )
 
 
 class _MetricsHandler(_AuthenticatedHandler):

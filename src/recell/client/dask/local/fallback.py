@@ -139,7 +139,12 @@ def _retry_locally(graph: Graph, refs: dict[Node, Ref], node: Node) -> None:
     _withdraw_task(refs[node], _TASK_ONLY_FAILURE_REASON)
     other_refs = {other: ref for other, ref in refs.items() if other is not node and not other.is_transient}
     # The operands are kept too, because the call may mutate them.
-    graph.local_values = evaluate_nodes(graph, other_refs, [*node.operands, node])
+    try:
+        graph.local_values = evaluate_nodes(graph, other_refs, [*node.operands, node])
+    except Exception as exception:
+        if isinstance(failure := refs[node].column.errors[refs[node].index], DeferredFailure):
+            failure.add_call_notes(exception)
+        raise
 
 
 def _check_published_files(refs: Iterable[Ref], reason: str) -> None:

@@ -23,6 +23,7 @@ class ProgramTask(Task[..., Any]):
         affinities: Sequence[tuple[int, int] | None],
         samples: SampleSequence,
         uses_transient_values: bool,
+        block_keys: Sequence[tuple[object, int]],
     ) -> RefList:
         """As `map`, with the same fingerprints. The blocks of a layer mostly share one code."""
         session = get_session()
@@ -59,7 +60,9 @@ class ProgramTask(Task[..., Any]):
         trees = definition.trees + capture.trees
         batch = Batch(definition.definition, len(codes), columns, {}, trees, session.namespace)
         batch.samples, batch.affinities = samples.add_batch(batch.fingerprints, batch.results), affinities
-        batch.uses_transient_values = uses_transient_values
+        batch.uses_transient_values, batch.block_keys = uses_transient_values, block_keys
+        if uses_transient_values:
+            batch.transient_indices = {index for index, item in enumerate(options) if item and item[2]}
         for index, item in enumerate(options if batch.has_legacy_fingerprints else ()):
             digests = map(inputs[index].__getitem__, item[0] if item else ())
             batch.repeated_calls[index] = [(ref.column, ref.index) for ref in digests]

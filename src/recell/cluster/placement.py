@@ -56,6 +56,10 @@ class Partition(msgspec.Struct, array_like=True, frozen=True):
     """Whether every replica holds every committed write."""
     are_records_recovered: bool = False
     """Whether the recovery of records has been finished ahead of that of blobs, for GC."""
+    base: tuple[NodeId, ...] = ()
+    """The last replicas that were clean, unless one has lost its disk. Their logs say where they differ."""
+    base_epoch: int = 0
+    """The epoch in which the partition was last clean."""
 
     @property
     def has_all_records(self) -> bool:

@@ -17,20 +17,25 @@ from recell.cluster.coordinator import Coordinator
 from recell.cluster.placement import Member, ObjectName, Placement, RoutingTable, create_placement
 from recell.cluster.replication.backfill import Backfill
 from recell.cluster.replication.backup import Backup
+from recell.cluster.replication.differences import DifferenceFinder
 from recell.cluster.replication.disk_generation import DiskGeneration
 from recell.cluster.replication.disk_marks import DiskMarks
 from recell.cluster.replication.election import Election
+from recell.cluster.replication.grace import GracePeriod
 from recell.cluster.replication.heartbeats import log_until_joined, send_heartbeats
 from recell.cluster.replication.holdings import claim_disk
+from recell.cluster.replication.log_trimming import LogTrimmer
 from recell.cluster.replication.loop_delay import LoopMonitor
 from recell.cluster.replication.maintenance import MaintenanceWindow
-from recell.cluster.replication.messages import PEER_ROLES, REPAIR_BLOBS, Latencies
+from recell.cluster.replication.messages import PEER_ROLES, REPAIR_BLOBS, Latencies, StreamKind
 from recell.cluster.replication.peers import Peers
 from recell.cluster.replication.planner import plan_member_change
 from recell.cluster.replication.primary import Primary
+from recell.cluster.replication.recent_writes import RecentWrites
 from recell.cluster.replication.reconciler import Reconciler
 from recell.cluster.replication.records import decode_joined_records
 from recell.cluster.replication.replicator import Replicator
+from recell.cluster.replication.stop_marks import StopMarks
 from recell.cluster.replication.tracker import PlacementTracker
 from recell.cluster.store_client import MAX_BATCH_SIZE, StoreClient
 from recell.formats.blob import Blob
@@ -75,15 +80,24 @@ class StoreService:
         self._tracker = tracker = PlacementTracker(node.id, member, initial, coordinator, engine)
         self._peers = peers = Peers(tracker, create_pool(), create_pool())
         self._marks = marks = DiskMarks(tracker, storage)
-        self._replicator = replicator = Replicator(tracker, storage, peers, marks)
+        self._recent_writes = recent_writes = RecentWrites(tracker, engine)
+        self._replicator = replicator = Replicator(tracker, storage, peers, marks, recent_writes)
+        self._trimmer = LogTrimmer(tracker, peers, replicator, recent_writes)
+        self._finder = DifferenceFinder(tracker, engine, peers, recent_writes)
         self._reconciler = Reconciler(tracker, storage, peers, replicator)
         self._primary = Primary(tracker, storage, replicator, self._reconciler)
         self._backfill = Backfill(
-            tracker, engine, peers, replicator, self._reconciler, lambda: self._primary.request_count
+            tracker,
+            self._finder,
+            GracePeriod(tracker, engine),
+            replicator,
+            self._reconciler,
+            lambda: self._primary.request_count,
         )
         self._election = Election(tracker, coordinator, peers, [seed.id for seed in config.store_nodes])
         self._generation = DiskGeneration(tracker, storage, peers, marks)
         self._generation.is_disk_salvaged |= accepts_any_disk
+        self._stop_marks = StopMarks(tracker, coordinator, marks)
         self._join_wait_reason = ""
         self._loop_monitor = LoopMonitor(get_cpu_time)
         self._routes = RoutingTable()
@@ -132,7 +146,7 @@ class StoreService:
         server.register(messages.CHANGE_MEMBER, self._change_member, ("admin", "store"))
         server.register(REPAIR_BLOBS, lambda digests, _: primary.repair_blobs(digests), PEER_ROLES)
         server.register(OPEN_RELAY, self._open_relay)
-        Backup(self._tracker, self.storage, self._marks).register(server)
+        Backup(self._tracker, self.storage, self._marks, self._recent_writes).register(server)
         self._election.register(server)
         self._generation.register(server)
 
@@ -153,14 +167,20 @@ class StoreService:
                     generation,
                     self._backfill,
                     self.maintenance,
+                    self._stop_marks,
                     self.storage.engine,
                     self._measure_latencies,
                 ),
+                self._stop_marks.load_mark(),
+                self._trimmer.run(),
                 self._loop_monitor.run(),
                 log_until_joined(self._tracker, self._set_join_wait_reason),
                 self._repair_corrupt_blobs(),
             ]
         )
+
+    async def drain(self) -> None:
+        await self._stop_marks.save_mark()
 
     def close(self) -> None:
         self.client.close()
@@ -186,6 +206,8 @@ class StoreService:
             "store_received_blob_bytes_total": self._received_blob_bytes,
             "store_recovered_records_total": self._reconciler.copied_record_count,
             "store_recovered_blobs_total": self._reconciler.copied_blob_count,
+            "store_recovery_examined_names_total": self._finder.examined_name_count,
+            "store_write_log_bytes": self._recent_writes.size,
         }
 
     def get_degradation(self) -> tuple[Literal["slow"] | None, str]:
@@ -243,7 +265,10 @@ class StoreService:
             return [None] * len(batch)
 
         await self.client.route_items(digests, digests, send_batch)
-        self.storage.engine.clear_corrupt_digests(digests)
+        if dropped_digests := sorted(self.storage.engine.corrupt_digests.intersection(digests)):
+            # A node that is no replica at present has received no copy.
+            self._recent_writes.add_names(StreamKind.BLOBS, dropped_digests, (self.placement.version, 0))
+            self.storage.engine.clear_corrupt_digests(dropped_digests)
 
     def _set_join_wait_reason(self, reason: str) -> None:
         self._join_wait_reason = reason

@@ -62,6 +62,13 @@ class SimulatedNode:
                 if connection.host == self.host and not is_silent:
                     connection.close()
 
+    async def stop(self) -> None:
+        """Stop gracefully, as on SIGTERM."""
+        if (process := self.process).is_alive:
+            await asyncio.wait([process.spawn(self.store.drain())])
+            if process is self.process:
+                self.crash()
+
     def isolate(self) -> None:
         """Block all links to other store nodes and the coordinator. Clients still reach the node."""
         self.cluster.network.partition_hosts([self.host], [*self.cluster.nodes, COORDINATOR_HOST])
@@ -139,7 +146,9 @@ class SimulatedCluster:
         replica_count: int = 2,
         partition_count: int = 6,
         add_services: Callable[[SimulatedNode], Iterable[object]] = lambda node: (),
+        nodes_per_machine: int = 1,
     ) -> None:
+        self._nodes_per_machine = nodes_per_machine
         self.random = random.Random(seed)
         self.network = Network(self.random)
         self.coordinator_state = CoordinatorState()
@@ -177,8 +186,13 @@ class SimulatedCluster:
     def add_node(self) -> SimulatedNode:
         """Return a new node, which is not started."""
         node_id = f"store-{len(self.nodes)}"
-        self.nodes[node_id] = SimulatedNode(self, node_id, machine=node_id)
+        machine = f"store-{len(self.nodes) // self._nodes_per_machine}"
+        self.nodes[node_id] = SimulatedNode(self, node_id, machine)
         return self.nodes[node_id]
+
+    def list_siblings(self, node: SimulatedNode) -> list[SimulatedNode]:
+        """Return the nodes on the machine of `node`, including itself."""
+        return [other for other in self.nodes.values() if other.config.machine == node.config.machine]
 
     def create_disk(self) -> SimulatedDisk:
         return SimulatedDisk(f"disk-{next(self._disk_numbers)}")

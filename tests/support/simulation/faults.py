@@ -17,9 +17,10 @@ class FaultInjector:
         self._network = cluster.network
         self._random = cluster.random
         self._disk_copies = {}
+        self._restarts: list[asyncio.Task] = []
         self._node_with_lost_disk: SimulatedNode | None = None
 
-    async def run(self, duration: float, *, has_slow_nodes: bool = False) -> None:
+    async def run(self, duration: float, *, has_slow_nodes: bool = False, has_restarts: bool = False) -> None:
         """Inject faults for `duration` seconds. Call `cluster.recover()` afterwards."""
         weights = {
             self.crash_node: 4,
@@ -39,6 +40,8 @@ class FaultInjector:
         }
         if has_slow_nodes:  # They must last for several seconds, so the other faults are rarer.
             weights |= {self.slow_disk: 12, self.slow_cpu: 12, self.slow_links: 12, self.end_slowness: 12}
+        if has_restarts:
+            weights |= {self.restart_gracefully: 4, self.restart_machine: 2, self.end_all_faults: 10}
         deadline = get_time() + duration
         while get_time() < deadline:
             await asyncio.sleep(self._random.random() * self._random.choice([0.05, 1.0, 4.0]))
@@ -46,6 +49,8 @@ class FaultInjector:
             node = self._random.choice(list(self._cluster.nodes.values()))
             self.log.append(f"{get_time():.3f} {inject_fault.__name__} {node.id}")
             inject_fault(node)
+        for restart in self._restarts:
+            restart.cancel()
 
     def crash_node(self, node: SimulatedNode) -> None:
         node.crash(is_silent=self._random.random() < 0.5)
@@ -53,6 +58,17 @@ class FaultInjector:
     def restart_node(self, node: SimulatedNode) -> None:
         self.crash_node(node)
         node.start()
+
+    def restart_gracefully(self, node: SimulatedNode) -> None:
+        async def stop_and_start() -> None:
+            await node.stop()
+            node.start()
+
+        self._restarts.append(asyncio.create_task(stop_and_start()))
+
+    def restart_machine(self, node: SimulatedNode) -> None:
+        for sibling in self._cluster.list_siblings(node):
+            self.restart_node(sibling)
 
     def crash_all_nodes(self, absent_node: SimulatedNode) -> None:
         for node in self._cluster.nodes.values():

@@ -7,7 +7,9 @@ import asyncio
 import collections
 import contextlib
 import sys
+from unittest import mock
 
+from recell.cluster.replication import grace, recent_writes
 from recell.cluster.store_client import StoreClient
 from recell.formats.blob import Blob, create_node, decode_blob, encode_blob
 from recell.formats.entry import Entry, EntryKind, make_key
@@ -184,12 +186,34 @@ class StoreWorkload:
             self._deleted_keys.append(key)
 
 
-async def simulate_faults(seed: int, *, has_slow_nodes: bool = False) -> StoreWorkload:
+@contextlib.contextmanager
+def simulate_large_store(max_log_bytes: int = recent_writes.MAX_LOG_BYTES):
+    """Give substitutes the longest grace period, so that returning nodes catch up from the logs."""
+    with (
+        mock.patch.object(grace, "BYTES_PER_GRACE_SECOND", 1),
+        mock.patch.object(recent_writes, "MAX_LOG_BYTES", max_log_bytes),
+    ):
+        yield
+
+
+async def simulate_catch_up(seed: int) -> StoreWorkload:
+    """As `simulate_faults` for a large store. Some seeds overflow the logs, or have two nodes per machine."""
+    with simulate_large_store(3000 if seed % 4 == 3 else recent_writes.MAX_LOG_BYTES):
+        return await simulate_faults(seed, has_restarts=True, nodes_per_machine=2 if seed % 6 == 5 else 1)
+
+
+async def simulate_faults(
+    seed: int, *, has_slow_nodes: bool = False, has_restarts: bool = False, nodes_per_machine: int = 1
+) -> StoreWorkload:
     """Run one seed. Raises AssertionError on a violation, or TimeoutError if the cluster does not recover."""
     store_count, replica_count = [(3, 2), (4, 2), (3, 2), (5, 3), (2, 2), (6, 2)][seed % 6]
     monitor = EpochMonitor()
     async with SimulatedCluster(
-        seed, store_count, replica_count, add_services=monitor.monitor_node
+        seed,
+        store_count,
+        replica_count,
+        add_services=monitor.monitor_node,
+        nodes_per_machine=nodes_per_machine,
     ) as cluster:
         workload, injector = StoreWorkload(cluster), FaultInjector(cluster)
         # Two clients share the partitions of a store node's host, and one never updates its routing table.
@@ -200,7 +224,7 @@ async def simulate_faults(seed: int, *, has_slow_nodes: bool = False) -> StoreWo
             async with asyncio.TaskGroup() as group:
                 tasks = [group.create_task(workload.run_client(client)) for client in clients]
                 tasks.append(group.create_task(workload.change_membership(admin)))
-                await injector.run(FAULT_DURATION, has_slow_nodes=has_slow_nodes)
+                await injector.run(FAULT_DURATION, has_slow_nodes=has_slow_nodes, has_restarts=has_restarts)
                 await cluster.recover()
                 for task in tasks:
                     task.cancel()
@@ -218,8 +242,10 @@ if __name__ == "__main__":
     first_seed, last_seed = map(int, sys.argv[1:3])
     operation_count = 0
     for seed in range(first_seed, last_seed + 1):
-        histories = run_simulation(
-            simulate_faults(seed, has_slow_nodes="--slow" in sys.argv)
-        ).histories.values()
+        if "--large" in sys.argv:
+            simulation = simulate_catch_up(seed)
+        else:
+            simulation = simulate_faults(seed, has_slow_nodes="--slow" in sys.argv)
+        histories = run_simulation(simulation).histories.values()
         operation_count += sum(op.result is not None for history in histories for op in history)
     print(f"seeds {first_seed} to {last_seed}: {operation_count} completed index operations, no violation")

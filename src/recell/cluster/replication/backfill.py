@@ -4,16 +4,14 @@ import asyncio
 import logging
 from collections.abc import Callable
 
-from recell.cluster.concurrency import run_concurrently
 from recell.cluster.placement import ObjectName
-from recell.cluster.replication.backup import scan_versions
-from recell.cluster.replication.messages import SCAN, ScanRequest, StreamKind
-from recell.cluster.replication.peers import Peers
+from recell.cluster.replication.differences import DifferenceFinder
+from recell.cluster.replication.grace import GracePeriod
+from recell.cluster.replication.messages import ScanRequest, StreamKind
 from recell.cluster.replication.reconciler import BlobUnreachableError, Reconciler
 from recell.cluster.replication.replicator import Replicator
 from recell.cluster.replication.tracker import PlacementTracker
 from recell.formats.errors import RecellError, StorageFullError
-from recell.storage.engine import StorageEngine
 
 PAGE_SIZE = 1024
 # A commit takes two rounds of fsyncs, so one covers up to this many names.
@@ -31,8 +29,8 @@ class Backfill:
     def __init__(
         self,
         tracker: PlacementTracker,
-        engine: StorageEngine,
-        peers: Peers,
+        finder: DifferenceFinder,
+        grace_period: GracePeriod,
         replicator: Replicator,
         reconciler: Reconciler,
         get_request_count: Callable[[], int],
@@ -41,9 +39,9 @@ class Backfill:
         """By partition index, the finished backfills that the placement map does not show yet."""
         self.record_epochs: dict[int, int] = {}
         """The same for the backfills of records, which all precede those of blobs."""
+        self.grace_period = grace_period
         self._tracker = tracker
-        self._engine = engine
-        self._peers = peers
+        self._finder = finder
         self._replicator = replicator
         self._reconciler = reconciler
         self._get_request_count = get_request_count
@@ -69,6 +67,9 @@ class Backfill:
             steps += [
                 (index, StreamKind.BLOBS) for index in sorted(epochs.keys() - self.recovered_epochs.keys())
             ]
+            steps = self.grace_period.select_due_steps(steps)
+            if not steps:
+                await self._tracker.changed.wait(_RETRY_DELAY)
             for index, kind in steps:
                 try:
                     if kind == StreamKind.RECORDS:
@@ -92,44 +93,27 @@ class Backfill:
     async def _recover_partition(self, index: int, kind: StreamKind, version: int) -> None:
         get_time = asyncio.get_running_loop().time
         errors: list[BlobUnreachableError] = []
-        after: ObjectName | None = b""
         uncommitted_names: list[ObjectName] = []
-        while after is not None:
-            start_time, request_count = get_time(), self._get_request_count()
-            request = ScanRequest(version, index, kind, after, PAGE_SIZE)
-            names, after = await self._reconcile_page(request, errors)
-            uncommitted_names += names
-            if after is None or len(uncommitted_names) >= NAMES_PER_COMMIT:
+        start_time, request_count = get_time(), self._get_request_count()
+        async for names in self._finder.iterate_pages(ScanRequest(version, index, kind, b"", PAGE_SIZE)):
+            if len(uncommitted_names) >= NAMES_PER_COMMIT:
                 await self._replicator.commit(kind, [index], uncommitted_names)
                 uncommitted_names = []
-            elif names:
+            elif uncommitted_names and names:
                 await self._replicator.sync_replicas(kind, [index])
+            self._tracker.check_primary([index], version)
+            if kind == StreamKind.RECORDS:
+                await self._reconciler.reconcile_records(names, will_reveal=False)
+            else:
+                try:
+                    await self._reconciler.reconcile_blobs(names, may_use_reserve=False)
+                except BlobUnreachableError as error:
+                    errors.append(error)
+            uncommitted_names += names
             if self._get_request_count() != request_count:
                 await asyncio.sleep((get_time() - start_time) * PAUSE_RATIO)
+            start_time, request_count = get_time(), self._get_request_count()
+        await self._replicator.commit(kind, [index], uncommitted_names)
         self._tracker.check_primary([index], version)
         if errors:
             raise errors[0]  # The partition keeps recovering, so that the absent node remains a holder.
-
-    async def _reconcile_page(
-        self, request: ScanRequest, errors: list[BlobUnreachableError]
-    ) -> tuple[list[ObjectName], ObjectName | None]:
-        """Reconcile the next page. Return its differing names, and its last name unless no page follows."""
-        index, placement = request.partition_index, self._tracker.placement
-        self._tracker.check_primary([index], request.version)
-        partition = placement.partitions[index]
-        peers = partition.record_peers if request.kind == StreamKind.RECORDS else partition.peers
-        pages = await run_concurrently(self._peers.call(node_id, SCAN, request) for node_id in peers)
-        local_page = scan_versions(self._engine, placement.get_prefixes(index), request)
-        last_name = min(
-            (max(page) for page in [local_page, *pages] if len(page) == request.limit), default=None
-        )
-        differing = {name for page in pages for name, _ in page.items() ^ local_page.items()}
-        names = sorted(name for name in differing if last_name is None or name <= last_name)
-        if request.kind == StreamKind.RECORDS:
-            await self._reconciler.reconcile_records(names, will_reveal=False)
-        else:
-            try:
-                await self._reconciler.reconcile_blobs(names, may_use_reserve=False)
-            except BlobUnreachableError as error:
-                errors.append(error)
-        return names, last_name

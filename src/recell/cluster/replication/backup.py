@@ -4,6 +4,7 @@ import asyncio
 import collections
 import dataclasses
 import itertools
+import sys
 from collections.abc import Mapping
 from typing import TypeVar
 
@@ -11,6 +12,7 @@ from recell.cluster.placement import NodeId, ObjectName
 from recell.cluster.replication import messages
 from recell.cluster.replication.disk_marks import DiskMarks
 from recell.cluster.replication.messages import ReadRequest, ScanRequest, StreamKind, WriteBatch, WriteReceipt
+from recell.cluster.replication.recent_writes import RecentWrites
 from recell.cluster.replication.records import Record, get_version
 from recell.cluster.replication.replica_io import apply_blobs, apply_records, verify_blobs
 from recell.cluster.replication.tracker import PlacementTracker
@@ -47,8 +49,21 @@ def scan_versions(engine: StorageEngine, prefixes: range, request: ScanRequest) 
     }
 
 
+def list_written_names(
+    engine: StorageEngine, recent_writes: RecentWrites, prefixes: range, request: ScanRequest
+) -> bytes | None:
+    """Answer LIST_WRITES. Dropping a corrupt blob counts as a write."""
+    names = recent_writes.list_names(request.partition_index, request.kind)
+    if names is not None and request.kind == StreamKind.BLOBS:
+        names += b"".join(engine.scan_corrupt_digests(prefixes, limit=sys.maxsize))
+    return names
+
+
 class Backup:
-    def __init__(self, tracker: PlacementTracker, storage: AsyncStorage, marks: DiskMarks) -> None:
+    def __init__(
+        self, tracker: PlacementTracker, storage: AsyncStorage, marks: DiskMarks, recent_writes: RecentWrites
+    ) -> None:
+        self._recent_writes = recent_writes
         self._marks = marks
         self._tracker = tracker
         self._storage = storage
@@ -67,6 +82,12 @@ class Backup:
             messages.PEER_ROLES,
         )
         server.register(messages.SCAN, self._scan_partition, messages.PEER_ROLES)
+        server.register(messages.LIST_WRITES, self._list_writes, messages.PEER_ROLES)
+        server.register(
+            messages.TRIM_WRITES,
+            lambda request, _: self._recent_writes.trim_names(*request),
+            messages.PEER_ROLES,
+        )
 
     async def _receive_batch(self, batch: WriteBatch, peer: Connection) -> WriteReceipt:
         if batch.kind == StreamKind.DISK_MARKS:
@@ -80,7 +101,7 @@ class Backup:
         has_reserve = not (space_error and self._get_space_error(may_use_reserve=True))
         found_keys = list(itertools.compress(batch.missed_keys, self._engine.get_records(batch.missed_keys)))
         return WriteReceipt(
-            self._tracker.placement.version, space_error, has_reserve, found_keys, self._marks.own_mark
+            self._tracker.placement.version, space_error, has_reserve, found_keys, self._marks.get_own_mark()
         )
 
     def _get_space_error(self, *, may_use_reserve: bool) -> str:
@@ -110,10 +131,15 @@ class Backup:
                 )
             if batch.sequence > stream.applied_sequence:
                 stream.applied_sequence = batch.sequence
-                if batch.records:
-                    apply_records(self._engine, self._select_unfenced(batch.records, batch.version))
-                if batch.blobs:
-                    apply_blobs(self._engine, self._select_unfenced(batch.blobs, batch.version))
+                records = self._select_unfenced(batch.records, batch.version)
+                blobs = self._select_unfenced(batch.blobs, batch.version)
+                self._recent_writes.add_names(
+                    batch.kind, records or blobs, (batch.version, batch.write_number)
+                )
+                if records:
+                    apply_records(self._engine, records)
+                if blobs:
+                    apply_blobs(self._engine, blobs)
                 self._engine.touch_blobs(batch.used_digests)
 
     def _select_unfenced(self, changes: Mapping[ObjectName, T], version: int) -> Mapping[ObjectName, T]:
@@ -153,8 +179,14 @@ class Backup:
         await self._fence_partitions(request)  # The partition may have been released during the read.
         return blobs
 
-    async def _scan_partition(self, request: ScanRequest, peer: Connection) -> dict[ObjectName, bytes]:
+    async def _fence_scan(self, request: ScanRequest) -> range:
+        """Return the prefixes of the partition of `request`."""
         await self._tracker.require_version(request.version)
         self._tracker.check_holder([request.partition_index], request.version)
-        prefixes = self._tracker.placement.get_prefixes(request.partition_index)
-        return scan_versions(self._engine, prefixes, request)
+        return self._tracker.placement.get_prefixes(request.partition_index)
+
+    async def _scan_partition(self, request: ScanRequest, peer: Connection) -> dict[ObjectName, bytes]:
+        return scan_versions(self._engine, await self._fence_scan(request), request)
+
+    async def _list_writes(self, request: ScanRequest, peer: Connection) -> bytes | None:
+        return list_written_names(self._engine, self._recent_writes, await self._fence_scan(request), request)

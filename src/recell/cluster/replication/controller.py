@@ -67,6 +67,7 @@ class Controller:
         self._connections: dict[NodeId, Connection] = {}
         self._node_joined = Notifier()
         self._publication_time = 0.0
+        self._is_traversal_waiting = False
 
     async def write_lease(self, expected_revision: int) -> None:
         """Raises ClusterUnavailableError unless this node holds the lease afterwards."""
@@ -93,7 +94,9 @@ class Controller:
             self._node_joined.notify_all()
         if heartbeat.version == tracker.placement.version:
             await tracker.changed.wait(HEARTBEAT_INTERVAL)
-        return HeartbeatReply(tracker.placement.version, self._probations.should_probe_disks)
+        return HeartbeatReply(
+            tracker.placement.version, self._probations.should_probe_disks, self._is_traversal_waiting
+        )
 
     async def _renew_lease(self) -> None:
         was_evicted = self._tracker.is_evicted
@@ -140,6 +143,7 @@ class Controller:
             for item in heartbeats
             if item.deferred_node_ids is not None and item.node_id in members and members[item.node_id].is_up
         ]
+        self._is_traversal_waiting = bool(requests)
         is_due = self._detector.time - self._publication_time >= _RECOVERY_DELAY_PER_MEMBER * len(members)
         recovered_epochs = _merge_epochs(item.recovered_epochs for item in heartbeats if is_due)
         # Only GC needs this step, which makes a node that is down briefly copy its records again.

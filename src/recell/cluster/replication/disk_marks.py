@@ -7,6 +7,7 @@ import msgspec
 from recell.cluster.placement import NodeId
 from recell.cluster.replication.messages import DiskMark, FinalMark
 from recell.cluster.replication.tracker import PlacementTracker
+from recell.cluster.store_messages import NotPrimaryError
 from recell.storage.node_storage import AsyncStorage
 
 GENERATION_METADATA_NAME = "generation"
@@ -26,6 +27,7 @@ class DiskMarks:
         self.partner_marks = msgspec.msgpack.decode(encoded, type=dict[NodeId, DiskMark]) if encoded else {}
         self.own_final_marks: list[FinalMark] = []
         """The marks of the partners that are down. The adopted map has fenced their further writes."""
+        self._is_frozen = False
         self._sender_ids: set[NodeId] = set()
         self._relayed_marks: dict[tuple[NodeId, NodeId], FinalMark] = {}
         self._tracker = tracker
@@ -33,15 +35,21 @@ class DiskMarks:
         self._register = storage.durable_register
         tracker.callbacks.append(self._apply_placement)
 
-    @property
-    def own_mark(self) -> DiskMark:
+    def get_own_mark(self) -> DiskMark:
+        if self._is_frozen:
+            raise NotPrimaryError(f"{self._tracker.node_id} is stopping")
         return self.durable_generation, self._engine.durable_commit_count
+
+    def freeze_mark(self) -> DiskMark:
+        """Return the last mark of this process. Every commit needs a mark from each of its replicas."""
+        mark, self._is_frozen = self.get_own_mark(), True
+        return mark
 
     def list_outgoing_marks(self) -> dict[NodeId, DiskMark]:
         """Return the marks for a WriteBatch. Several backups learn each other's from their primary."""
         relayed_ids = sorted(self._sender_ids) if self._tracker.placement.replica_count > 2 else []
         marks = {node_id: self.partner_marks[node_id] for node_id in relayed_ids}
-        return marks | {self._tracker.node_id: self.own_mark}
+        return marks | {self._tracker.node_id: self.get_own_mark()}
 
     def record_marks(self, sender_id: NodeId, marks: Mapping[NodeId, DiskMark]) -> None:
         self._sender_ids.add(sender_id)

@@ -83,6 +83,8 @@ class FailureDetector:
 
     def _record_marks(self, heartbeat: Heartbeat) -> None:
         marks = list(heartbeat.partner_marks.items())
+        if heartbeat.stop_mark:
+            marks.append((heartbeat.node_id, heartbeat.stop_mark.mark))
         for item in heartbeat.final_marks:
             marks.append((item.node_id, item.mark))
             known = self._final_marks[item.node_id].get(item.partner_id, item)
@@ -113,6 +115,9 @@ class FailureDetector:
             if is_disk_changed[node_id]:
                 intact_ids = [other for other in running_ids if not is_disk_changed.get(other)]
                 return can_replace_disk(placement, node_id, heartbeats, intact_ids)
+            stop_mark = heartbeats[node_id].stop_mark
+            if stop_mark and stop_mark.boot_id == members[node_id].boot_id:
+                return True
             # A partner that waits with an intact disk corrects nothing. A partner's first heartbeat after
             # this node's may have been delayed, and have marks from before the node's last write.
             partner_ids = [

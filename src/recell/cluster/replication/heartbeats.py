@@ -14,6 +14,7 @@ from recell.cluster.replication.election import Election
 from recell.cluster.replication.maintenance import MaintenanceWindow
 from recell.cluster.replication.messages import Heartbeat, Latencies
 from recell.cluster.replication.peers import Peers
+from recell.cluster.replication.stop_marks import StopMarks
 from recell.cluster.replication.tracker import PlacementTracker
 from recell.formats.errors import ClusterError, ClusterUnavailableError, RecellError
 from recell.storage.engine import RESERVED_BYTES, StorageEngine
@@ -35,6 +36,7 @@ async def send_heartbeats(
     generation: DiskGeneration,
     backfill: Backfill,
     maintenance: MaintenanceWindow,
+    stop_marks: StopMarks,
     engine: StorageEngine,
     measure_latencies: Callable[[], Latencies],
 ) -> None:
@@ -67,10 +69,12 @@ async def send_heartbeats(
             engine.durable_commit_count,
             dict(generation.marks.partner_marks),
             generation.marks.list_final_marks(),
+            stop_marks.last_mark,
         )
         try:
             reply = await election.send_heartbeat(heartbeat)
             generation.should_probe_disk = reply.should_probe_disk
+            backfill.grace_period.is_traversal_waiting = reply.is_traversal_waiting
             if reply.version > tracker.placement.version:
                 tracker.request_refresh()  # A slow refresh must not interrupt the heartbeats.
                 await tracker.changed.wait(HEARTBEAT_INTERVAL)

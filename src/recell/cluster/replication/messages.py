@@ -8,8 +8,8 @@ import msgspec
 from recell.cluster.placement import Member, NodeId, ObjectName
 from recell.cluster.replication.records import Record
 from recell.formats.blob import Blob
-from recell.formats.digest import Digest
-from recell.formats.entry import Key
+from recell.formats.digest import DIGEST_SIZE, Digest
+from recell.formats.entry import KEY_SIZE, Key
 from recell.formats.pack import SealedBlob
 from recell.rpc.method import Method
 
@@ -29,6 +29,13 @@ class FinalMark(msgspec.Struct, array_like=True, frozen=True):
     mark: DiskMark
 
 
+class StopMark(msgspec.Struct, array_like=True, frozen=True):
+    """A disk that has reached `mark` has all that the process `boot_id` committed."""
+
+    boot_id: str
+    mark: DiskMark
+
+
 class StreamKind(enum.IntEnum):
     """A primary has one stream of each kind to each backup, so that bulk data delays nothing else."""
 
@@ -38,6 +45,9 @@ class StreamKind(enum.IntEnum):
     EPOCH_CHECKS = 2
     # Carries no writes. The backup saves the disk marks of the other replicas.
     DISK_MARKS = 3
+
+
+NAME_SIZES = {StreamKind.RECORDS: KEY_SIZE, StreamKind.BLOBS: DIGEST_SIZE}
 
 
 class WriteBatch(msgspec.Struct, array_like=True):
@@ -56,6 +66,8 @@ class WriteBatch(msgspec.Struct, array_like=True):
     """Blobs whose last-use time the backup sets."""
     disk_marks: dict[NodeId, DiskMark] = {}
     """In the stream of DISK_MARKS, the marks of the other replicas when the batch was sent."""
+    write_number: int = 0
+    """The primary's number of the last of these writes."""
 
 
 class WriteReceipt(msgspec.Struct, array_like=True):
@@ -133,6 +145,8 @@ class Heartbeat(msgspec.Struct):
     partner_marks: dict[NodeId, DiskMark] = {}
     """The highest mark that the sender has received from each of its partners."""
     final_marks: list[FinalMark] = []
+    stop_mark: StopMark | None = None
+    """The mark of the sender's last graceful stop."""
 
 
 class HeartbeatReply(msgspec.Struct, array_like=True):
@@ -140,6 +154,8 @@ class HeartbeatReply(msgspec.Struct, array_like=True):
     """The controller's placement version."""
     should_probe_disk: bool
     """Whether the node must measure its disk even while it is idle."""
+    is_traversal_waiting: bool = False
+    """Whether GC, fsck or usage accounting needs every partition's records on all of its replicas."""
 
 
 WRITE = Method("replica.write", WriteBatch, WriteReceipt)
@@ -153,6 +169,10 @@ READ_BLOBS = Method("replica.read_blobs", ReadRequest, list[Blob | None])
 READ_RETAINED_BLOBS = Method("replica.read_retained_blobs", list[Digest], list[Blob | None])
 # Returns sorted names, each with its record version. Intact blobs have an empty version.
 SCAN = Method("replica.scan", ScanRequest, dict[ObjectName, bytes])
+# Returns the concatenated names on which the receiver may differ from `Partition.base`, or None if unknown.
+LIST_WRITES: Method[ScanRequest, bytes | None] = Method("replica.list_writes", ScanRequest, bytes | None)
+# Says that the writes to these partitions before this position are on every node of their `base`.
+TRIM_WRITES = Method("replica.trim_writes", tuple[list[int], tuple[int, int]], None)
 # Asks a primary to copy blobs to the replicas that lack them.
 REPAIR_BLOBS = Method("replica.repair_blobs", list[Digest], None)
 # Has the receiver keep the DiskGeneration of a node on its own disk, and its final marks in memory.

@@ -111,6 +111,7 @@ class _EpochPlanner:
         epoch: int,
     ) -> None:
         self._epoch = epoch
+        self._is_restored = previous.is_restored
         self._replica_count = previous.replica_count
         self._members = members
         self._lost_disks = lost_disks
@@ -125,6 +126,8 @@ class _EpochPlanner:
         }
 
     def plan_partition(self, partition: Partition, index: int) -> Partition:
+        if self._has_lost_base(partition):
+            partition = replace(partition, base=())
         history = tuple(filter(None, map(self._remove_lost_disks, partition.history)))
         # A new epoch must read one node of every earlier replica set. That also fences those sets.
         is_covered = all(any(node in self._live for node in nodes) for nodes in history)
@@ -135,12 +138,28 @@ class _EpochPlanner:
             return partition
         holders = {node: partition.holders[node] for nodes in history for node in nodes}
         holders |= {node: self._epoch for node in replicas if holders.get(node, BLOBS_ONLY) == BLOBS_ONLY}
+        successor = Partition(
+            self._epoch,
+            (),
+            (),
+            partition.target,
+            history,
+            holders,
+            base=partition.base,
+            base_epoch=partition.base_epoch,
+        )
         if not replicas:
-            return Partition(self._epoch, (), (), partition.target, history, holders)
+            return successor
         sources = tuple(node for node in holders if node in self._live and node not in replicas)
         is_clean = not history or len(self._members) == 1
         history = tuple(dict.fromkeys([*history, tuple(sorted(replicas))]))
-        return Partition(self._epoch, replicas, sources, partition.target, history, holders, is_clean)
+        successor = replace(successor, replicas=replicas, sources=sources, history=history)
+        return _finish_recovery(successor) if is_clean else successor
+
+    def _has_lost_base(self, partition: Partition) -> bool:
+        return self._is_restored or any(
+            node in self._lost_disks or node not in self._members for node in partition.base
+        )
 
     def _remove_lost_disks(self, nodes: tuple[NodeId, ...]) -> tuple[NodeId, ...]:
         """A set that lost every disk continues with what remains. See `admission.can_replace_disk`."""
@@ -170,4 +189,6 @@ def _finish_recovery(partition: Partition) -> Partition:
         history=(tuple(sorted(partition.replicas)),),
         holders={node: partition.holders[node] for node in partition.replicas},
         is_clean=True,
+        base=partition.replicas if partition.backups else (),  # A single copy keeps no log.
+        base_epoch=partition.epoch,
     )

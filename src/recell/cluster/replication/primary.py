@@ -18,7 +18,7 @@ from recell.cluster.gc.guard import NO_SESSION_EPOCH
 from recell.cluster.gc.use_times import select_outdated
 from recell.cluster.placement import ObjectName
 from recell.cluster.replication.entry_lists import EntryLists, make_receiving_key
-from recell.cluster.replication.messages import StreamKind
+from recell.cluster.replication.messages import NAME_SIZES, StreamKind
 from recell.cluster.replication.reconciler import Reconciler
 from recell.cluster.replication.records import (
     decode_joined_records,
@@ -31,8 +31,8 @@ from recell.cluster.replication.replicator import Replicator
 from recell.cluster.replication.tracker import PlacementTracker
 from recell.cluster.store_messages import BLOB_BATCH_BYTES, Swap
 from recell.formats.blob import Blob
-from recell.formats.digest import DIGEST_SIZE, Digest
-from recell.formats.entry import KEY_SIZE, Entry, EntryKind, Key
+from recell.formats.digest import Digest
+from recell.formats.entry import Entry, EntryKind, Key
 from recell.formats.errors import (
     ClusterUnavailableError,
     InvalidInputError,
@@ -53,7 +53,6 @@ SMALL_REQUEST_SIZE = 64
 SMALL_UPLOAD_SIZE = 1 << 20
 
 _SIZE_SAMPLE_COUNT = 16
-_NAME_SIZES = {StreamKind.RECORDS: KEY_SIZE, StreamKind.BLOBS: DIGEST_SIZE}
 _ENTRY_KINDS = frozenset(EntryKind)
 
 
@@ -414,9 +413,9 @@ class Primary:
 
 
 def _validate_names(kind: StreamKind, names: Sequence[ObjectName]) -> None:
-    if invalid_sizes := set(map(len, names)) - {_NAME_SIZES[kind]}:
+    if invalid_sizes := set(map(len, names)) - {NAME_SIZES[kind]}:
         raise InvalidInputError(
-            f"A key or digest has {min(invalid_sizes)} bytes; expected {_NAME_SIZES[kind]}"
+            f"A key or digest has {min(invalid_sizes)} bytes; expected {NAME_SIZES[kind]}"
         )
     if kind == StreamKind.RECORDS and (unknown_kinds := {key[0] for key in names} - _ENTRY_KINDS):
         raise InvalidInputError(f"An index key has the unknown kind {min(unknown_kinds)}")

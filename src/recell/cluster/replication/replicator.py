@@ -9,6 +9,7 @@ from recell.cluster.placement import NodeId, ObjectName
 from recell.cluster.replication.disk_marks import DiskMarks
 from recell.cluster.replication.messages import WRITE, StreamKind, WriteBatch, WriteReceipt
 from recell.cluster.replication.peers import Peers
+from recell.cluster.replication.recent_writes import RecentWrites, WritePosition
 from recell.cluster.replication.records import VERSION, Record, replace_version
 from recell.cluster.replication.replica_io import apply_blobs, apply_records
 from recell.cluster.replication.stream import PendingBatch, WriteStream
@@ -28,8 +29,16 @@ class Replicator:
     """Callers check that this node is the primary, in the same synchronous step as each write."""
 
     def __init__(
-        self, tracker: PlacementTracker, storage: AsyncStorage, peers: Peers, marks: DiskMarks
+        self,
+        tracker: PlacementTracker,
+        storage: AsyncStorage,
+        peers: Peers,
+        marks: DiskMarks,
+        recent_writes: RecentWrites,
     ) -> None:
+        self.last_write_numbers: dict[tuple[NodeId, ...], int] = {}
+        """The number of the last write to each tuple of backups."""
+        self._recent_writes = recent_writes
         self._marks = marks
         self._tracker = tracker
         self._storage = storage
@@ -46,26 +55,32 @@ class Replicator:
         for stream in self._streams.values():
             stream.close()
 
+    @property
+    def next_position(self) -> WritePosition:
+        return self._tracker.placement.version, self._write_number + 1
+
     def create_version(self) -> bytes:
         """Return a record version above all that this node's partitions have ever had."""
-        return VERSION.pack(self._tracker.placement.version, self._write_number + 1)
+        return VERSION.pack(*self.next_position)
 
     def write_records(self, records: Mapping[Key, Record | None]) -> None:
         apply_records(self._storage.engine, records)
-        for backups, changes in self._register_writes(records).items():
+        for backups, changes in self._register_writes(StreamKind.RECORDS, records).items():
             byte_count = KEY_SIZE * len(changes) + sum(map(len, filter(None, changes.values())))
             for node_id in backups:
                 pending = self._open_batch(node_id, StreamKind.RECORDS)
                 pending.batch.records.update(changes)
+                pending.batch.write_number = self._write_number
                 pending.byte_count += byte_count
 
     def write_blobs(self, blobs: Mapping[Digest, Blob | None]) -> None:
         apply_blobs(self._storage.engine, blobs)
-        for backups, changes in self._register_writes(blobs).items():
+        for backups, changes in self._register_writes(StreamKind.BLOBS, blobs).items():
             byte_count = DIGEST_SIZE * len(changes) + sum(map(measure_blob, filter(None, changes.values())))
             for node_id in backups:
                 pending = self._open_batch(node_id, StreamKind.BLOBS)
                 pending.batch.blobs.update(cast("Mapping[Digest, SealedBlob | None]", changes))
+                pending.batch.write_number = self._write_number
                 pending.byte_count += byte_count
 
     def write_use_times(self, kind: StreamKind, names: Sequence[ObjectName]) -> None:
@@ -172,9 +187,9 @@ class Replicator:
             await self.verify_epochs(indexes)
 
     def _register_writes(
-        self, changes: Mapping[ObjectName, T]
+        self, kind: StreamKind, changes: Mapping[ObjectName, T]
     ) -> Mapping[tuple[NodeId, ...], Mapping[ObjectName, T]]:
-        """Mark `changes` as uncommitted, and return them grouped by their backups."""
+        """Log `changes`, mark them as uncommitted, and return them grouped by their backups."""
         self.mark_uncommitted(changes)
         placement = self._tracker.placement
         indexes = placement.get_indexes(changes)
@@ -182,6 +197,9 @@ class Replicator:
         groups_by_index = {index: groups[placement.partitions[index].backups] for index in set(indexes)}
         for index, (name, value) in zip(indexes, changes.items(), strict=True):
             groups_by_index[index][name] = value
+        for backups, group in groups.items():
+            self._recent_writes.add_names(kind, group, (placement.version, self._write_number))
+            self.last_write_numbers[backups] = self._write_number
         return groups
 
     def _list_backups(self, indexes: Iterable[int]) -> list[NodeId]:

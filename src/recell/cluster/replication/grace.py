@@ -1,0 +1,53 @@
+"""Delays the copying of old data to a substitute, because the absent node will probably return."""
+
+import asyncio
+
+from recell.cluster.placement import Partition
+from recell.cluster.replication.messages import StreamKind
+from recell.cluster.replication.tracker import PlacementTracker
+from recell.storage.engine import StorageEngine
+
+# The period is a second for this many stored bytes, so a small store soon has all of its copies again.
+BYTES_PER_GRACE_SECOND = 2_000_000
+MAX_GRACE_PERIOD = 600.0
+# Records wait for this fraction of the period while GC, fsck or usage accounting needs them.
+TRAVERSAL_FRACTION = 0.05
+
+
+class GracePeriod:
+    """New writes and whatever clients read go to the substitute at once."""
+
+    def __init__(self, tracker: PlacementTracker, engine: StorageEngine) -> None:
+        self.is_traversal_waiting = False
+        self._tracker = tracker
+        self._engine = engine
+        # By partition index, when this process saw its recovery begin. Further epochs do not extend it.
+        self._start_times: dict[int, float] = {}
+        tracker.callbacks.append(self._apply_placement)
+
+    def select_due_steps(self, steps: list[tuple[int, StreamKind]]) -> list[tuple[int, StreamKind]]:
+        """Return the `steps`, each a partition index and a kind of data, that the backfill may begin."""
+        now, partitions = asyncio.get_running_loop().time(), self._tracker.placement.partitions
+        duration = min(self._engine.files.get_used_bytes() / BYTES_PER_GRACE_SECOND, MAX_GRACE_PERIOD)
+        durations = {
+            StreamKind.RECORDS: duration * (TRAVERSAL_FRACTION if self.is_traversal_waiting else 1),
+            StreamKind.BLOBS: duration,
+        }
+        return [
+            (index, kind)
+            for index, kind in steps
+            if not _is_awaiting_base(partitions[index]) or now >= self._start_times[index] + durations[kind]
+        ]
+
+    def _apply_placement(self) -> None:
+        now = asyncio.get_running_loop().time()
+        self._start_times = {
+            index: self._start_times.get(index, now)
+            for index, partition in enumerate(self._tracker.placement.partitions)
+            if not partition.is_clean
+        }
+
+
+def _is_awaiting_base(partition: Partition) -> bool:
+    """Return whether the partition moves back to its `base` when the absent nodes return."""
+    return set(partition.target) == set(partition.base) != set(partition.replicas)

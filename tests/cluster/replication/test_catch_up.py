@@ -1,0 +1,257 @@
+"""A returning node of a large store catches up by what it missed. All times are virtual."""
+
+import asyncio
+
+import pytest
+
+from recell.cluster.replication import grace
+from tests.cluster.replication.test_changed_disks import publish_after_replica_copy, restart_with_disk
+from tests.cluster.replication.test_failover import StoredData
+from tests.cluster.replication.test_interleavings import connect_replicas
+from tests.support.simulation.cluster import SimulatedCluster
+from tests.support.simulation.loop import simulated, wait_until
+from tests.support.simulation.scenarios import (
+    FIRST_ENTRY,
+    KEY,
+    expect_unavailable,
+    hold_writes,
+    read_local_entries,
+    release_writes,
+    send_publish,
+)
+from tests.support.simulation.store_workload import (
+    check_replicas_equal,
+    create_blob,
+    simulate_large_store,
+)
+
+OUTAGES = {
+    "pause": lambda node: node.process.pause(),
+    "crash": lambda node: node.crash(),
+    "eviction": lambda node: setattr(node, "disk_delay", 1.0),
+}
+
+
+@pytest.fixture(autouse=True)
+def large_store():
+    with simulate_large_store():
+        yield
+
+
+def sum_metric(cluster, name):
+    return sum(node.store.get_metrics()[name] for node in cluster.nodes.values())
+
+
+async def write_old_data(cluster, client):
+    data = await StoredData(cluster, client).write()
+    await wait_until(lambda: not sum_metric(cluster, "store_write_log_bytes"))
+    return data
+
+
+@pytest.mark.parametrize(("store_count", "replica_count"), [(3, 2), (5, 3)])
+@pytest.mark.parametrize("outage", OUTAGES)
+@simulated
+async def test_only_missed_writes_are_examined_and_copied(outage, store_count, replica_count):
+    async with SimulatedCluster(store_count=store_count, replica_count=replica_count) as cluster:
+        client = await cluster.connect_client()
+        data = await write_old_data(cluster, client)
+        node, blob = cluster.get_replicas(KEY)[0], create_blob(cluster.random)
+        while node not in cluster.get_replicas(blob.digest):
+            blob = create_blob(cluster.random)
+        await client.publish([(KEY[:-1] + b"\1", FIRST_ENTRY)])  # Removes the trimmed rows from the disks.
+        OUTAGES[outage](node)
+        while cluster.placement.members[node.id].is_up:
+            node.storage.engine.set_metadata("probe", b"1")
+            await asyncio.sleep(0.1)
+        await client.publish([(KEY, FIRST_ENTRY)])
+        await client.put_blobs([blob])
+        await asyncio.sleep(30)
+        assert not cluster.placement.is_clean
+        await cluster.recover()
+        assert sum_metric(cluster, "store_recovery_examined_names_total") <= 6
+        assert 1 <= sum_metric(cluster, "store_recovered_records_total") <= 3
+        assert sum_metric(cluster, "store_recovered_blobs_total") == 1
+        check_replicas_equal(cluster)
+        await data.verify()
+        await wait_until(lambda: not sum_metric(cluster, "store_write_log_bytes"))
+
+
+@simulated
+async def test_rolling_restart_examines_nothing_old():
+    async with SimulatedCluster(store_count=4) as cluster:
+        data = await StoredData(cluster, await cluster.connect_client()).write()
+        await asyncio.sleep(2)
+        for node in cluster.nodes.values():
+            await node.stop()
+            await asyncio.sleep(5)
+            await cluster.recover()
+            assert sum_metric(cluster, "store_recovered_records_total") == 0
+            assert sum_metric(cluster, "store_recovered_blobs_total") == 0
+        await data.verify()
+
+
+@simulated
+async def test_substitute_receives_old_data_after_the_grace_period():
+    async with SimulatedCluster() as cluster:
+        data = await write_old_data(cluster, await cluster.connect_client())
+        with pytest.MonkeyPatch.context() as monkeypatch:
+            monkeypatch.setattr(grace, "MAX_GRACE_PERIOD", 20)
+            cluster.nodes["store-1"].crash()
+            await asyncio.sleep(19)
+            assert sum_metric(cluster, "store_recovered_records_total") == 0
+            await wait_until(lambda: cluster.placement.is_clean, timeout=5)
+        check_replicas_equal(cluster)
+        await data.verify()
+
+
+@pytest.mark.parametrize("change", ["removal", "empty disk", "old disk"])
+@simulated
+async def test_lost_disk_is_refilled_without_a_grace_period(change):
+    async with SimulatedCluster() as cluster:
+        client, node = await cluster.connect_client(), cluster.nodes["store-1"]
+        await asyncio.sleep(1)
+        old_disk = node.copy_disk()
+        data = await write_old_data(cluster, client)
+        node.crash()
+        await asyncio.sleep(5)
+        if change == "removal":
+            await client.change_member(node.id, "remove")
+        else:
+            restart_with_disk(node, old_disk if change == "old disk" else cluster.create_disk())
+        await cluster.wait_until_stable()
+        check_replicas_equal(cluster)
+        await data.verify()
+
+
+@simulated
+async def test_overflowing_log_falls_back_to_a_scan():
+    with simulate_large_store(max_log_bytes=1000):
+        async with SimulatedCluster(store_count=4) as cluster:
+            client = await cluster.connect_client()
+            node, partner = cluster.get_replicas(KEY)
+            node.crash()
+            data = await StoredData(cluster, client).write()
+            assert partner.store.get_metrics()["store_write_log_bytes"] <= 1000
+            substitute = cluster.get_replicas(KEY)[1]
+            substitute.crash()  # Only the log of `partner` could say what is missing.
+            await asyncio.sleep(5)
+            await partner.stop()
+            partner.start()
+            node.start()
+            await wait_until(lambda: cluster.get_partition(KEY).is_clean)
+            await cluster.recover()
+            check_replicas_equal(cluster)
+            await data.verify()
+
+
+@pytest.mark.parametrize("is_deletion", [False, True])
+@simulated
+async def test_write_that_reached_one_replica_is_found_after_a_power_loss(is_deletion):
+    async with SimulatedCluster() as cluster:
+        client, primary, backup = await connect_replicas(cluster)
+        if is_deletion:
+            await client.publish([(KEY, FIRST_ENTRY)])
+        await asyncio.sleep(2)
+        hold_writes(primary, backup)
+        if is_deletion:
+            request = primary.process.spawn(primary.store.delete([KEY], []))
+        else:
+            request = send_publish(primary, FIRST_ENTRY)
+        await asyncio.sleep(1.5)
+        assert read_local_entries(primary) != read_local_entries(backup)
+        for node in cluster.nodes.values():
+            node.crash()
+        await asyncio.gather(request, return_exceptions=True)
+        release_writes(primary)
+        await cluster.recover()
+        check_replicas_equal(cluster)
+
+
+@simulated
+async def test_committed_deletion_stays_deleted():
+    async with SimulatedCluster(partition_count=1) as cluster:
+        client, primary, backup = await connect_replicas(cluster)
+        await client.publish([(KEY, FIRST_ENTRY)])
+        backup.crash()
+        assert await client.lookup([KEY]) == [[FIRST_ENTRY]]
+        substitute = cluster.get_replicas(KEY)[1]
+        substitute.process.pause()  # It keeps its copy of the record.
+        backup.start()
+        await cluster.wait_until_stable()
+        await primary.process.spawn(primary.store.delete([KEY], []))
+        backup.crash()
+        substitute.process.resume()
+        await wait_until(lambda: substitute.id in cluster.get_partition(KEY).replicas)
+        await cluster.recover()
+        assert await client.lookup([KEY]) == [[]]
+
+
+@simulated
+async def test_blob_that_only_substitutes_confirmed_reaches_the_returning_nodes():
+    async with SimulatedCluster(store_count=4, partition_count=1) as cluster:
+        client, blob = await cluster.connect_client(), create_blob(cluster.random)
+        absent, partner = cluster.get_replicas(KEY)
+        absent.crash()
+        await wait_until(lambda: absent.id not in cluster.get_partition(KEY).replicas)
+        await client.change_member(partner.id, "drain")
+        with pytest.MonkeyPatch.context() as monkeypatch:
+            monkeypatch.setattr(grace.GracePeriod, "select_due_steps", lambda *_: [])
+            await asyncio.sleep(1)
+            for node in cluster.get_replicas(KEY):
+                node.storage.engine.put_blobs([blob])  # As if it remained from an earlier assignment.
+            assert await client.confirm_blobs([blob.digest]) == []
+            await client.change_member(partner.id, "resume")
+            absent.start()
+            await wait_until(lambda: absent.id in cluster.get_partition(KEY).replicas)
+        await cluster.wait_until_stable()
+        assert await client.confirm_blobs([blob.digest]) == []
+
+
+@simulated
+async def test_corrupt_blob_is_repaired_before_the_partition_is_clean(monkeypatch):
+    monkeypatch.setattr("recell.cluster.store_service.REPAIR_INTERVAL", 1e6)
+    async with SimulatedCluster() as cluster:
+        blob = (await write_old_data(cluster, await cluster.connect_client())).blobs[0]
+        node = cluster.get_replicas(blob.digest)[1]
+        engine = node.storage.engine
+        engine.drop_corrupt_blobs(engine.locate_blobs([blob.digest])[1])
+        await asyncio.sleep(1)
+        restart_with_disk(node, node.disk)
+        await cluster.wait_until_stable()
+        assert node.storage.engine.get_blobs([blob.digest]) == [blob]
+
+
+@pytest.mark.parametrize("replica_index", [0, 1])
+@simulated
+async def test_gracefully_restarted_node_serves_although_its_partner_has_just_failed(replica_index):
+    async with SimulatedCluster(store_count=4) as cluster:
+        client, (node, partner), _ = await publish_after_replica_copy(cluster, replica_index)
+        await node.stop()
+        partner.crash()
+        node.start()
+        assert await client.lookup([KEY]) == [[FIRST_ENTRY]]
+
+
+@simulated
+async def test_old_disk_after_a_graceful_stop_waits_for_its_partner():
+    async with SimulatedCluster(store_count=4) as cluster:
+        client, (node, partner), old_disk = await publish_after_replica_copy(cluster, 0)
+        partner.crash()
+        await node.stop()
+        restart_with_disk(node, old_disk)
+        client.retry_timeout = 15
+        await expect_unavailable(client.lookup([KEY]))
+        await cluster.recover()
+        assert await client.lookup([KEY]) == [[FIRST_ENTRY]]
+
+
+@pytest.mark.parametrize("replica_index", [0, 1])
+@simulated
+async def test_nothing_commits_after_the_stop_mark(replica_index):
+    async with SimulatedCluster() as cluster:
+        _, *replicas = await connect_replicas(cluster)
+        await replicas[replica_index].process.spawn(replicas[replica_index].store.drain())
+        request = send_publish(replicas[0], FIRST_ENTRY)
+        await asyncio.sleep(1)
+        assert not request.done()
+        request.cancel()

@@ -77,8 +77,8 @@ def test_directory_can_move(directory, tmp_path):
 
 def test_host_list_syntax():
     assert parse_hosts("# storage\r\n a  data=/ssd \r\n\r\nb\tSTORE, worker=8 # both\r\nc worker") == [
-        HostSpec("a", store=True, data="/ssd"),
-        HostSpec("b", store=True, worker=8),
+        HostSpec("a", store=None, data="/ssd"),
+        HostSpec("b", store=None, worker=8),
         HostSpec("c", worker=1),
     ]
     for line in ("a wroker", "a worker=many", "a worker=-1", "-v store", "a:22 store", "a data"):

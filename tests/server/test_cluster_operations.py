@@ -99,14 +99,14 @@ def test_lost_coordinator_is_detected_and_restored(create_cluster, tmp_path, opt
 @pytest.mark.skipif(shutil.which("sshd") is None, reason="sshd is not installed")
 def test_host_list_starts_nodes_through_ssh(tmp_path):
     remote_shell, hosts = configure_ssh(tmp_path), tmp_path / "hosts.txt"
-    hosts.write_text("127.0.0.2\n127.0.0.3\n127.0.0.4 store worker=2\n")
+    hosts.write_text("127.0.0.2 store=1\n127.0.0.3 store=1\n127.0.0.4 store=1 worker=2\n")
     cluster = LocalCluster(tmp_path / "cluster directory")
     base_port = reserve_port()
     try:
         cluster.start("--hosts", hosts, "--base-port", base_port, "--remote-shell", remote_shell)
         assert len(cluster.config.etcd_nodes) == 3 and not cluster.config.is_single_machine
         with run_task_load(cluster, tmp_path):
-            hosts.write_text(f"{hosts.read_text()}127.0.0.5 store data={tmp_path}/disk\n")
+            hosts.write_text(f"{hosts.read_text()}127.0.0.5 store=2 data={tmp_path}/disk\n")
             cluster.start("--hosts", hosts)
         assert cluster.get_statuses()["store-3"]["data_dir"] == f"{tmp_path}/disk/store-3"
         cluster.stop()

@@ -1,4 +1,4 @@
-"""Starts and stops nodes on their hosts. The remote shell runs this module on each host."""
+"""Measures hosts, and starts and stops their nodes. The remote shell runs this module on each host."""
 
 import shlex
 import subprocess
@@ -11,6 +11,7 @@ import msgspec
 
 from recell.cluster.config import LauncherConfig, NodeConfig
 from recell.cluster.deployment.directory import ClusterDirectory
+from recell.cluster.deployment.machine import count_usable_cpus, get_usable_memory
 from recell.cluster.deployment.processes import START_TIMEOUT, start_nodes, stop_nodes
 from recell.cluster.private_files import write_private_file
 from recell.formats.errors import ClusterError, RecellError
@@ -21,7 +22,7 @@ Action = Literal["start", "stop"]
 
 
 class _HostRequest(msgspec.Struct):
-    action: Action
+    action: Action | Literal["measure"]
     directory: str
     node_files: dict[str, str]
     """File contents by node id. A host receives only the keys of its own nodes."""
@@ -52,7 +53,25 @@ def control_nodes(
         return [message for message in executor.map(send_request, requests) if message]
 
 
-def _run_remote_shell(launcher: LauncherConfig, host: str, request: _HostRequest) -> None:
+def measure_hosts(launcher: LauncherConfig, hosts: list[str]) -> dict[str, tuple[int, int]]:
+    """Return the usable CPUs and bytes of memory of each host. Raises ClusterError if one does not answer."""
+
+    def measure_host(host: str) -> tuple[int, int]:
+        try:
+            output = _run_remote_shell(launcher, host, _HostRequest("measure", "", {}))
+            # The remote shell's startup files may print before it.
+            return msgspec.json.decode(output.strip().rpartition(b"\n")[2], type=tuple[int, int])
+        except (OSError, RecellError, subprocess.TimeoutExpired, msgspec.DecodeError) as error:
+            raise ClusterError(
+                f"cannot measure {host} to choose its number of store processes ({error}); "
+                "make it reachable, or write store=N in the host list"
+            ) from None
+
+    with ThreadPoolExecutor(_MAX_PARALLEL_HOSTS) as executor:
+        return dict(zip(hosts, executor.map(measure_host, hosts), strict=True))
+
+
+def _run_remote_shell(launcher: LauncherConfig, host: str, request: _HostRequest) -> bytes:
     remote_command = shlex.join([launcher.python or sys.executable, "-P", "-m", "recell.server.hosts"])
     result = subprocess.run(
         [*shlex.split(launcher.remote_shell), host, remote_command],
@@ -63,9 +82,13 @@ def _run_remote_shell(launcher: LauncherConfig, host: str, request: _HostRequest
     if result.returncode != 0:
         lines = result.stderr.decode(errors="replace").strip().splitlines()
         raise ClusterError(lines[-1] if lines else f"remote shell exited with status {result.returncode}")
+    return result.stdout
 
 
 def _apply_request(request: _HostRequest) -> None:
+    if request.action == "measure":
+        print(f"\n[{count_usable_cpus()}, {get_usable_memory()}]")
+        return
     directory = ClusterDirectory(request.directory)
     if request.action == "stop":
         stop_nodes(directory, list(request.node_files))

@@ -64,9 +64,11 @@ def stop_cluster(directory: ClusterDirectory, config: ClusterConfig) -> None:
 def restart_cluster(
     directory: ClusterDirectory, config: ClusterConfig, timeout: float, report: Callable[[str], None]
 ) -> None:
-    """Restart etcd members and store nodes one at a time, then the workers a quarter at a time."""
+    """Restart each etcd member and each machine's store nodes in turn, then the workers by quarters."""
     etcd_nodes, stores, workers = _split_by_role(config)
-    groups = [[node] for node in etcd_nodes + stores]
+    groups = [[node] for node in etcd_nodes]
+    machines = dict.fromkeys(node.machine for node in stores)
+    groups += [[node for node in stores if node.machine == machine] for machine in machines]
     groups += [workers[index::_WORKER_RESTART_GROUPS] for index in range(_WORKER_RESTART_GROUPS)]
     try:
         wait_until_ready(directory, config, etcd_nodes + stores, timeout)

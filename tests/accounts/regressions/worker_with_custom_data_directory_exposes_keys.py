@@ -23,7 +23,7 @@ from tests.support.scenarios.workspace import run_in
 def get_results(cluster):
     is_unit = "--unit" in sys.argv
     suffix = "" if IS_CONTROL else f" data={cluster.root}/ssd/recell"
-    lines = [f"127.0.0.{index} store{suffix}" for index in (1, 2, 3)]
+    lines = [f"127.0.0.{index} store=1{suffix}" for index in (1, 2, 3)]
     if is_unit:
         lines[0] += " worker=1"
     cluster.start_cluster(*cluster.write_host_options(lines))

@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from recell.cluster.replication import grace
+from recell.formats.errors import ClusterUnavailableError
 from tests.cluster.replication.test_changed_disks import publish_after_replica_copy, restart_with_disk
 from tests.cluster.replication.test_failover import StoredData
 from tests.cluster.replication.test_interleavings import connect_replicas
@@ -221,12 +222,31 @@ async def test_corrupt_blob_is_repaired_before_the_partition_is_clean(monkeypatc
         assert node.storage.engine.get_blobs([blob.digest]) == [blob]
 
 
-@pytest.mark.parametrize("replica_index", [0, 1])
+@pytest.mark.parametrize(
+    ("replica_index", "is_crash"),
+    [
+        (0, False),
+        (1, False),
+        pytest.param(
+            0,
+            True,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=ClusterUnavailableError,
+                reason="only the partner knows whether the disk is current",
+            ),
+        ),
+    ],
+)
 @simulated
-async def test_gracefully_restarted_node_serves_although_its_partner_has_just_failed(replica_index):
+async def test_restarted_node_serves_although_its_partner_has_just_failed(replica_index, is_crash):
     async with SimulatedCluster(store_count=4) as cluster:
         client, (node, partner), _ = await publish_after_replica_copy(cluster, replica_index)
-        await node.stop()
+        client.retry_timeout = 15
+        if is_crash:
+            node.crash()
+        else:
+            await node.stop()
         partner.crash()
         node.start()
         assert await client.lookup([KEY]) == [[FIRST_ENTRY]]

@@ -2,13 +2,16 @@
 
 import pytest
 
-from recell.cluster.replication import entry_lists, planner
+from recell.cluster.replication import differences, entry_lists, planner
 from recell.cluster.replication.backup import Backup
 from recell.cluster.replication.holdings import Holdings
+from recell.cluster.replication.log_trimming import LogTrimmer
+from recell.cluster.replication.recent_writes import RecentWrites
 from recell.cluster.replication.replicator import Replicator
+from recell.storage.engine import StorageEngine
 from recell.storage.node_storage import AsyncStorage
 from tests.support.simulation.loop import run_simulation
-from tests.support.simulation.store_workload import simulate_faults
+from tests.support.simulation.store_workload import simulate_catch_up, simulate_faults
 
 
 async def skip_step(*arguments):
@@ -25,6 +28,13 @@ DEFECTS = {
     "empty disks trusted": (planner._EpochPlanner, "_remove_lost_disks", lambda self, nodes: nodes),
     "stale records merged": (Holdings, "_erase_record_pages", lambda *arguments: iter(())),
 }
+CATCH_UP_DEFECTS = {
+    "log lost in a restart": (StorageEngine, "scan_metadata", lambda *arguments: {}),
+    "log trimmed before the commit": (LogTrimmer, "_commit_writes", skip_step),
+    "overflow forgotten": (RecentWrites, "_save_gaps", lambda self: self._gaps.clear()),
+    "logs used for a substitute": (differences, "_has_continuous_base", lambda *arguments: True),
+    "logs used for a lost disk": (planner._EpochPlanner, "_has_lost_base", lambda *arguments: False),
+}
 
 
 @pytest.mark.parametrize("seed", range(24))
@@ -37,18 +47,24 @@ def test_slow_nodes_cost_no_right_answer(seed):
     run_simulation(simulate_faults(seed, has_slow_nodes=True))
 
 
+@pytest.mark.parametrize("seed", range(6))
+def test_catching_up_from_logs_loses_nothing(seed):
+    run_simulation(simulate_catch_up(seed))
+
+
 def test_seed_determines_the_history():
     first, second = (run_simulation(simulate_faults(1)).histories for _ in range(2))
     assert first == second
 
 
-@pytest.mark.parametrize("defect", DEFECTS)
+@pytest.mark.parametrize("defect", [*DEFECTS, *CATCH_UP_DEFECTS])
 def test_simulation_detects_a_seeded_defect(monkeypatch, defect):
-    monkeypatch.setattr(*DEFECTS[defect])
+    monkeypatch.setattr(*(DEFECTS | CATCH_UP_DEFECTS)[defect])
+    simulate = simulate_faults if defect in DEFECTS else simulate_catch_up
     violations = []
-    for seed in range(60):
+    for seed in range(3 if defect == "overflow forgotten" else 0, 60):  # Seeds 0 to 2 never overflow.
         try:
-            run_simulation(simulate_faults(seed))
+            run_simulation(simulate(seed))
         except* AssertionError as group:
             violations += group.exceptions
         if violations:

@@ -153,7 +153,7 @@ async def test_node_that_is_slow_through_its_own_work_stays():
 @pytest.mark.parametrize(("latency", "is_slow"), [(0.5, False), (2, True)])
 def test_index_update_explains_a_moderate_disk_latency(latency, is_slow):
     reports = {"flushing": Latencies(latency, is_updating_index=True), "other": Latencies(0.002)}
-    assert bool(find_slow_disks(reports, ())) == is_slow
+    assert bool(find_slow_disks(reports, {node_id: node_id for node_id in reports}, ())) == is_slow
 
 
 @pytest.mark.parametrize("update_share", [0.4, 1])

@@ -12,7 +12,7 @@ import click
 from recell.cli.cluster_options import directory_option
 from recell.cli.options import cluster_option, json_option
 from recell.cli.output import print_json, print_table
-from recell.cluster.config import load_config
+from recell.cluster.config import LauncherConfig, load_config
 from recell.cluster.coordinator_factory import open_coordinator
 from recell.cluster.deployment.directory import ClusterDirectory
 from recell.cluster.deployment.locks import hold_lock
@@ -22,12 +22,13 @@ from recell.cluster.deployment.planning import (
     configure_cluster,
     replace_occupied_addresses,
 )
-from recell.cluster.deployment.topology import DEFAULT_BASE_PORT, HostSpec, parse_hosts
+from recell.cluster.deployment.topology import DEFAULT_BASE_PORT, HOST_LINE_SYNTAX, HostSpec, parse_hosts
 from recell.cluster.embedded import find_cluster_directory, load_default_config
 from recell.formats.errors import InvalidInputError
 from recell.server import coordinator_backup, launcher
 from recell.server.cluster_status import get_cluster_status, get_placement
 from recell.server.etcd_member import is_member_healthy
+from recell.server.hosts import measure_hosts
 from recell.server.revocation import authorize_recovery
 
 _timeout_option = click.option(
@@ -77,14 +78,14 @@ def _add_request_options(function: Callable[..., None]) -> Callable[..., None]:
             "--hosts",
             type=click.File(encoding="utf-8-sig", errors="replace"),
             callback=_read_hosts,
-            help="Host list, with lines of HOST [store] [worker[=SLOTS]] [etcd] [data=DIRECTORY].",
+            help=f"Host list, with lines of {HOST_LINE_SYNTAX}.",
         ),
         click.option(
             "--base-port",
             type=click.IntRange(1, 65532),
             default=DEFAULT_BASE_PORT,
             show_default=True,
-            help="First of the four ports used on each host.",
+            help="First of the ports used on each host: four, and one for each further store process.",
         ),
         click.option("--remote-shell", help=f"Runs a command on a host. Default: {DEFAULT_REMOTE_SHELL}."),
         click.option("--python", help="Interpreter on the hosts. Default: the path of this one."),
@@ -93,7 +94,7 @@ def _add_request_options(function: Callable[..., None]) -> Callable[..., None]:
             "--partitions",
             "partition_count",
             type=click.IntRange(1, 4096),
-            help="Fixed at creation. Default: 16 per store node, at least 64.",
+            help="Fixed at creation. Default: 16 per machine or 4 per store process, at least 64.",
         ),
     ]
     for option in reversed(options):
@@ -112,7 +113,7 @@ def command() -> None:
 def start_cluster(directory: ClusterDirectory, timeout: float, **options: Any) -> None:
     """Start a cluster, or its new and stopped nodes."""
     with hold_lock(directory.lock_file):
-        config = configure_cluster(directory, ClusterRequest(**options))
+        config = configure_cluster(directory, ClusterRequest(**options), measure_hosts)
         config = replace_occupied_addresses(directory, config, click.echo)
         launcher.start_cluster(directory, config, timeout)
     slot_count = sum(node.slots for node in config.nodes if "worker" in node.roles)
@@ -126,8 +127,17 @@ def start_cluster(directory: ClusterDirectory, timeout: float, **options: Any) -
 @_add_request_options
 def initialize_cluster(directory: ClusterDirectory, **options: Any) -> None:
     """Write a cluster's files, and print the command for each node."""
+
+    def report_unmeasured_hosts(_: LauncherConfig, hosts: list[str]) -> dict[str, tuple[int, int]]:
+        click.echo(
+            f"`init` contacts no host, so each plain `store` line of {', '.join(hosts)} gets one process. "
+            "Write store=N, with one process per 2 CPUs and 4 GiB, to use the whole machine.",
+            err=True,
+        )
+        return {}
+
     with hold_lock(directory.lock_file):
-        config = configure_cluster(directory, ClusterRequest(**options))
+        config = configure_cluster(directory, ClusterRequest(**options), report_unmeasured_hosts)
     for node in config.nodes:
         click.echo(f"{node.host}: recell node {shlex.quote(str(directory.get_node_file(node.id)))}")
 

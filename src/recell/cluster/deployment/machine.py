@@ -10,6 +10,11 @@ import psutil
 
 _MAX_DEFAULT_SLOTS = 8
 _MEMORY_PER_SLOT = 2 << 30
+_MAX_DEFAULT_STORES = 8
+# One for the event loop, and one for the disk threads and the kernel's network code.
+_CPUS_PER_STORE = 2
+# Its budgets, logs and index take about a quarter of this, and the rest is left to the page cache.
+_MEMORY_PER_STORE = 4 << 30
 _NETWORK_FILE_SYSTEMS = re.compile(
     r"nfs4?|cifs|smb3|smbfs|lustre|gpfs|beegfs|panfs|ceph|afs|wekafs|9p"
     r"|fuse\.(sshfs|glusterfs|ceph.*|s3fs|rclone)"
@@ -20,6 +25,13 @@ def choose_slot_count() -> int:
     """Return a task concurrency that leaves a shared login node usable."""
     memory_slots = get_usable_memory() // _MEMORY_PER_SLOT
     return max(1, min(count_usable_cpus(), memory_slots, _MAX_DEFAULT_SLOTS))
+
+
+def choose_store_count(cpu_count: int, memory_bytes: int, slot_count: int) -> int:
+    """Return how many store processes a machine can use beside a worker with `slot_count` slots."""
+    cpu_limit = (cpu_count - slot_count) // _CPUS_PER_STORE
+    memory_limit = (memory_bytes - slot_count * _MEMORY_PER_SLOT) // _MEMORY_PER_STORE
+    return max(1, min(cpu_limit, memory_limit, _MAX_DEFAULT_STORES))
 
 
 def count_usable_cpus(root: Path = Path("/")) -> int:

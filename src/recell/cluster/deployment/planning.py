@@ -1,7 +1,8 @@
 """Creates or extends a cluster directory to match what an administrator asks for."""
 
 import os
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
+from typing import TypeAlias
 
 import msgspec
 from msgspec.structs import replace
@@ -9,13 +10,16 @@ from msgspec.structs import replace
 from recell.cluster.config import ClusterConfig, LauncherConfig, NodeConfig, NodeRole, load_config
 from recell.cluster.deployment import ledger, ports, provision, topology
 from recell.cluster.deployment.directory import ClusterDirectory
-from recell.cluster.deployment.machine import choose_slot_count
+from recell.cluster.deployment.machine import choose_slot_count, choose_store_count
 from recell.cluster.deployment.processes import get_node_pid
 from recell.formats.errors import InvalidInputError
 from recell.rpc.address import join_address, split_address
 
 DEFAULT_STORE_COUNT = 3
 DEFAULT_REMOTE_SHELL = "ssh -o BatchMode=yes -o ConnectTimeout=10"
+
+# Returns the usable CPUs and bytes of memory of the hosts that it can measure.
+HostProbe: TypeAlias = Callable[[LauncherConfig, list[str]], Mapping[str, tuple[int, int]]]
 
 
 class ClusterRequest(msgspec.Struct, frozen=True, kw_only=True):
@@ -32,19 +36,23 @@ class ClusterRequest(msgspec.Struct, frozen=True, kw_only=True):
     python: str | None = None
 
 
-def configure_cluster(directory: ClusterDirectory, request: ClusterRequest) -> ClusterConfig:
+def configure_cluster(
+    directory: ClusterDirectory, request: ClusterRequest, probe_hosts: HostProbe = lambda *_: {}
+) -> ClusterConfig:
     """Write the files for `request`, without starting nodes. Existing nodes are never removed."""
     if request.hosts is not None and (request.store_count or request.worker_count or request.use_etcd):
         raise InvalidInputError("--hosts cannot be combined with --stores, --workers or --etcd")
     if directory.cluster_file.exists():
-        return _extend_cluster(directory, load_config(directory.cluster_file), request)
+        return _extend_cluster(directory, load_config(directory.cluster_file), request, probe_hosts)
     if (directory.path / "nodes").exists():
         raise InvalidInputError(f"{directory.path} has node files but no cluster.toml; restore that file")
     nodes: list[NodeConfig] = []
     launcher = LauncherConfig()
     if request.hosts is not None:
-        topology.add_host_nodes(nodes, topology.assign_etcd_members(request.hosts), request.base_port)
+        specs = topology.assign_etcd_members(request.hosts)
         launcher = _update_launcher(LauncherConfig(remote_shell=DEFAULT_REMOTE_SHELL), request)
+        store_counts = _choose_store_counts(nodes, specs, launcher, probe_hosts)
+        topology.add_host_nodes(nodes, specs, request.base_port, store_counts)
     else:
         worker_count = choose_slot_count() if request.worker_count is None else request.worker_count
         topology.add_local_nodes(nodes, "store", request.store_count or DEFAULT_STORE_COUNT)
@@ -93,7 +101,7 @@ def replace_occupied_addresses(
 
 
 def _extend_cluster(
-    directory: ClusterDirectory, config: ClusterConfig, request: ClusterRequest
+    directory: ClusterDirectory, config: ClusterConfig, request: ClusterRequest, probe_hosts: HostProbe
 ) -> ClusterConfig:
     has_hosts = bool(config.launcher.remote_shell)
     conflicts = {
@@ -112,19 +120,32 @@ def _extend_cluster(
             )
     nodes = list(config.nodes)
     former_ids = {credential.user for credential in ledger.list_credentials(directory)}
-    topology.add_host_nodes(nodes, request.hosts or (), request.base_port, former_ids)
+    launcher = _update_launcher(config.launcher, request) if has_hosts else config.launcher
+    store_counts = _choose_store_counts(nodes, request.hosts or (), launcher, probe_hosts)
+    topology.add_host_nodes(nodes, request.hosts or (), request.base_port, store_counts, former_ids)
     if sum("etcd" in node.roles for node in nodes) > len(config.etcd_nodes):
         raise InvalidInputError("the etcd members of an existing cluster cannot be changed")
     counts: dict[NodeRole, int | None] = {"store": request.store_count, "worker": request.worker_count}
     for role, count in counts.items():
         topology.add_local_nodes(nodes, role, count or 0)
-    updated = replace(config, nodes=tuple(nodes))
-    if has_hosts:
-        updated = replace(updated, launcher=_update_launcher(config.launcher, request))
+    updated = replace(config, nodes=tuple(nodes), launcher=launcher)
     if updated != config:
         return provision.save_cluster(directory, updated)
     provision.write_node_files(directory, config)  # Propagates manual edits, and keeps the file's comments.
     return config
+
+
+def _choose_store_counts(
+    nodes: Sequence[NodeConfig],
+    specs: Sequence[topology.HostSpec],
+    launcher: LauncherConfig,
+    probe_hosts: HostProbe,
+) -> dict[str, int]:
+    hosts = topology.list_unsized_hosts(nodes, specs)
+    return {
+        host: choose_store_count(*resources, sum(spec.worker for spec in specs if spec.host == host))
+        for host, resources in (probe_hosts(launcher, hosts) if hosts else {}).items()
+    }
 
 
 def _update_launcher(launcher: LauncherConfig, request: ClusterRequest) -> LauncherConfig:

@@ -55,13 +55,13 @@ def create_cluster(
         launcher=launcher or LauncherConfig(),
         credential=authorities.cluster.issue_credential(_get_login_name(), "admin"),
     )
-    if len(config.store_nodes) < replicas:
+    machine_count = len({node.machine or node.host.lower() for node in config.store_nodes})
+    if machine_count < replicas:
         raise InvalidInputError(
-            f"{replicas} replicas need {replicas} store nodes, not {len(config.store_nodes)}"
+            f"{replicas} replicas need {replicas} store nodes on different machines, not {machine_count}"
         )
-    partition_count = partition_count or min(
-        max(64, 1 << (16 * len(config.store_nodes) - 1).bit_length()), 4096
-    )
+    min_partition_count = max(64, 16 * machine_count, 4 * len(config.store_nodes))
+    partition_count = partition_count or min(1 << (min_partition_count - 1).bit_length(), 4096)
     write_private_file(directory.authority_file, msgspec.json.encode(authorities).decode())
     return save_cluster(directory, replace(config, partition_count=partition_count), renew=True)
 

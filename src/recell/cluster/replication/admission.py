@@ -4,6 +4,7 @@ from collections.abc import Collection, Mapping
 
 from recell.cluster.placement import NodeId, Placement
 from recell.cluster.replication.messages import Heartbeat
+from recell.cluster.replication.targets import Ring
 
 WITNESS_COUNT = 4
 # The bits of a disk generation above these are a placement version.
@@ -11,9 +12,12 @@ GENERATION_COUNTER_BITS = 28
 
 
 def list_witnesses(placement: Placement, node_id: NodeId) -> list[NodeId]:
-    """Return the members that keep a copy of the disk generation of `node_id`."""
-    others = placement.members.keys() - {node_id}
-    return sorted(others, key=lambda other: (other < node_id, other))[:WITNESS_COUNT]
+    """Return the members, on other machines if there are any, that keep the disk generation of `node_id`."""
+    if node_id not in placement.members:
+        return []
+    ring = Ring(placement.members)
+    others = ring.list_partners(node_id, 0) or [other for other in ring.nodes if other != node_id]
+    return others[:WITNESS_COUNT]
 
 
 def can_trust_disk(

@@ -4,6 +4,7 @@ Every new map is a conditional write, so two controllers at once cost time but n
 """
 
 import asyncio
+import collections
 import itertools
 import logging
 from collections.abc import Callable, Collection, Iterable
@@ -27,8 +28,8 @@ RENEWAL_INTERVAL = 0.35
 HEARTBEAT_INTERVAL = 0.25
 # How long the first placement waits for all configured nodes.
 BOOTSTRAP_TIMEOUT = 5.0
-# At most one of this many members is evicted as slow at a time. A smaller cluster evicts one.
-MEMBERS_PER_EVICTION = 4
+# At most one of this many machines has nodes evicted as slow at a time. A smaller cluster evicts from one.
+MACHINES_PER_EVICTION = 4
 
 _TICK_INTERVAL = 0.1
 # Every member reads each new map from the coordinator, so finished recoveries are published in batches.
@@ -177,39 +178,44 @@ class Controller:
             }
             return plan_placement(placement, planned, lost_disks, recovered_epochs, record_epochs, probations)
 
-        def can_evict(node_id: NodeId) -> bool:
+        def can_evict(node_ids: list[NodeId]) -> bool:
             # A node that is listed as down has been replaced already.
-            return node_id in placement.down_versions or has_space_for_eviction(
-                placement, plan_without([node_id]), node_id, self._detector.heartbeats
+            new_ids = [node_id for node_id in node_ids if node_id not in placement.down_versions]
+            return not new_ids or has_space_for_eviction(
+                placement, plan_without(node_ids), new_ids, self._detector.heartbeats
             )
 
-        slow_ids = [node_id for node_id in probations if members[node_id].is_up and node_id not in needed_ids]
-        slow_ids = list(filter(can_evict, slow_ids))
-        slow_ids.sort(key=lambda node_id: (node_id not in placement.down_versions, node_id))
+        slow_ids_by_machine = collections.defaultdict(list)
+        for node_id in sorted(probations):
+            if members[node_id].is_up and node_id not in needed_ids:
+                slow_ids_by_machine[members[node_id].machine].append(node_id)
+        slow_groups = list(filter(can_evict, slow_ids_by_machine.values()))
+        slow_groups.sort(key=placement.down_versions.keys().isdisjoint)
+        machine_count = len({member.machine for member in members.values()})
         return _plan_exclusions(
-            plan_without, deferred_ids, slow_ids, max(1, len(members) // MEMBERS_PER_EVICTION)
+            plan_without, deferred_ids, slow_groups, max(1, machine_count // MACHINES_PER_EVICTION)
         )
 
 
 def _plan_exclusions(
     plan_without: Callable[[Collection[NodeId]], Placement],
     deferred_ids: set[NodeId],
-    slow_ids: list[NodeId],
+    slow_groups: list[list[NodeId]],
     max_eviction_count: int,
 ) -> Placement:
-    """Leave out `deferred_ids` and the first of `slow_ids`, as far as that makes no partition unavailable."""
-    successor = plan_without(deferred_ids.union(slow_ids[:max_eviction_count]))
-    if not (deferred_ids or slow_ids) or not successor.unavailable_count:
+    """Leave out `deferred_ids` and the first `slow_groups`, as far as that makes no partition unavailable."""
+    successor = plan_without(deferred_ids.union(*slow_groups[:max_eviction_count]))
+    if not (deferred_ids or slow_groups) or not successor.unavailable_count:
         return successor
-    successor, evicted_ids = plan_without(deferred_ids), set[NodeId]()
+    successor, evicted_groups = plan_without(deferred_ids), list[list[NodeId]]()
     if deferred_ids and successor.unavailable_count:
         successor, deferred_ids = plan_without(()), set()
-    for node_id in slow_ids:
-        if len(evicted_ids) < max_eviction_count:
-            candidate = plan_without({*deferred_ids, *evicted_ids, node_id})
+    for group in slow_groups:
+        if len(evicted_groups) < max_eviction_count:
+            candidate = plan_without(deferred_ids.union(group, *evicted_groups))
             if candidate.unavailable_count == successor.unavailable_count:
                 successor = candidate
-                evicted_ids.add(node_id)
+                evicted_groups.append(group)
     return successor
 
 

@@ -42,8 +42,8 @@ class DiskMarks:
 
     def freeze_mark(self) -> DiskMark:
         """Return the last mark of this process. Every commit needs a mark from each of its replicas."""
-        mark, self._is_frozen = self.get_own_mark(), True
-        return mark
+        self._is_frozen = True
+        return self.durable_generation, self._engine.durable_commit_count
 
     def list_outgoing_marks(self) -> dict[NodeId, DiskMark]:
         """Return the marks for a WriteBatch. Several backups learn each other's from their primary."""

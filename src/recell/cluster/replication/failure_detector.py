@@ -151,11 +151,23 @@ class FailureDetector:
             for boot_id in heartbeat.unreachable_boot_ids
             if boot_id in live and heartbeat.member.boot_id in live
         }
-        disconnected = set()
+        disconnected: set[NodeId] = set()
+        machines = {node_id: heartbeat.member.machine for node_id, heartbeat in self.heartbeats.items()}
+        machines |= {node_id: member.machine for node_id, member in members.items()}
         while broken_links:
             link_counts = collections.Counter(node for link in broken_links for node in link)
+            machine_counts = collections.Counter(map(machines.get, link_counts.elements()))
+            # Nodes of both ends of one broken link between machines could be a whole replica set.
+            disconnected_machines = set(map(machines.get, disconnected))
             *_, node_id = max(
-                (node not in members or not members[node].is_up, count, node != self._controller_id, node)
+                (
+                    node not in members or not members[node].is_up,
+                    machines[node] in disconnected_machines,
+                    machine_counts[machines[node]],
+                    count,
+                    machines[node] != machines.get(self._controller_id),
+                    node,
+                )
                 for node, count in link_counts.items()
             )
             disconnected.add(node_id)

@@ -1,4 +1,4 @@
-"""Finds the store nodes that are much slower than their peers. It performs no I/O."""
+"""Finds the store nodes that are much slower than those of other machines. It performs no I/O."""
 
 import collections
 import statistics
@@ -16,13 +16,20 @@ INDEX_UPDATE_ALLOWANCE = 1.0
 
 def find_slow_disks(
     reports: Mapping[NodeId, Latencies],
+    machines: Mapping[NodeId, str],
     probation_ids: Collection[NodeId],
     index_update_allowance: float = INDEX_UPDATE_ALLOWANCE,
 ) -> dict[NodeId, str]:
     """Return a description of each disk that is an outlier. Nodes on probation are nobody's peers."""
     reasons = {}
     for node_id, report in reports.items():
-        if report.disk > MIN_SLOW_LATENCY and (peer_ids := reports.keys() - {node_id, *probation_ids}):
+        if report.disk <= MIN_SLOW_LATENCY:
+            continue
+        if peer_ids := [
+            peer_id
+            for peer_id in reports
+            if machines[peer_id] != machines[node_id] and peer_id not in probation_ids
+        ]:
             baseline = statistics.median_high(reports[peer_id].disk for peer_id in peer_ids)
             allowance = index_update_allowance if report.is_updating_index else 0.0
             if report.disk > SLOW_RATIO * (baseline + report.load_delay) + allowance:
@@ -31,11 +38,11 @@ def find_slow_disks(
 
 
 def find_slow_responders(
-    reports: Mapping[NodeId, Latencies], probation_ids: Collection[NodeId]
+    reports: Mapping[NodeId, Latencies], machines: Mapping[NodeId, str], probation_ids: Collection[NodeId]
 ) -> dict[NodeId, str]:
     """Return a description of each of a few nodes without which no round trip is an outlier.
 
-    A round trip is slow if either end is, so the node with the most slow links is the cause.
+    A round trip is slow if either end is, so the machine with the most slow links has the cause.
     """
     round_trips = {
         (node_id, peer_id): latency
@@ -44,10 +51,14 @@ def find_slow_responders(
         if peer_id in reports
     }
     reasons: dict[NodeId, str] = {}
-    while slow_links := _list_slow_links(round_trips, reports):
+    while slow_links := _list_slow_links(round_trips, reports, machines):
+        link_counts: collections.Counter[str] = collections.Counter()
+        for node_id, (_, latencies) in slow_links.items():
+            link_counts[machines[node_id]] += len(latencies)
         node_id = max(
             slow_links,
             key=lambda node: (
+                link_counts[machines[node]],
                 len(slow_links[node][1]),
                 node in probation_ids,
                 reports[node].loop_delay,
@@ -64,16 +75,22 @@ def find_slow_responders(
 
 
 def _list_slow_links(
-    round_trips: Mapping[tuple[NodeId, NodeId], float], reports: Mapping[NodeId, Latencies]
+    round_trips: Mapping[tuple[NodeId, NodeId], float],
+    reports: Mapping[NodeId, Latencies],
+    machines: Mapping[NodeId, str],
 ) -> dict[NodeId, tuple[float, dict[NodeId, float]]]:
-    """For each node with outliers, return the median of the other nodes' links, and the outliers by peer."""
+    """For each node with outliers, return the median of other machines' links, and the outliers by peer."""
     candidates: dict[NodeId, dict[NodeId, float]] = collections.defaultdict(dict)
     for link, latency in round_trips.items():
         for node_id, peer_id in (link, link[::-1]) if latency > MIN_SLOW_LATENCY else ():
             candidates[node_id][peer_id] = max(latency, candidates[node_id].get(peer_id, 0.0))
     slow_links = {}
     for node_id, latencies in candidates.items():
-        if others := [latency for link, latency in round_trips.items() if node_id not in link]:
+        if others := [
+            latency
+            for link, latency in round_trips.items()
+            if machines[node_id] not in map(machines.get, link)
+        ]:
             baseline = statistics.median_high(others)
             expected = baseline + reports[node_id].load_delay
             if outliers := {

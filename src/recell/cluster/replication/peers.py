@@ -69,12 +69,19 @@ class Peers:
         }
 
     async def poll_lost_contact(self, controller_id: NodeId) -> bool:
-        """Return whether most of this node and its next few live members have no controller."""
+        """Return whether most of this node and one on each of the next few machines have no controller."""
         members, node_id = self._tracker.placement.members, self._tracker.node_id
         others = sorted(
             members.keys() - {controller_id, node_id}, key=lambda n: (not members[n].is_up, n < node_id, n)
         )
-        voters = [members[other] for other in others[:MAX_VOTER_COUNT]]
+        excluded_machines = {self._tracker.member.machine}
+        if controller_id in members:
+            excluded_machines.add(members[controller_id].machine)
+        voters: list[Member] = []
+        for member in map(members.__getitem__, others):
+            if member.machine not in excluded_machines and len(voters) < MAX_VOTER_COUNT:
+                excluded_machines.add(member.machine)
+                voters.append(member)
         missing_votes = (len(voters) + 1) // 2
         probes = [asyncio.create_task(self._probe_member(member)) for member in voters]
         try:

@@ -3,7 +3,7 @@
 import collections
 import dataclasses
 import math
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 
 from recell.cluster.placement import Member, NodeId, Placement, Probation
 from recell.cluster.replication.messages import Heartbeat
@@ -17,7 +17,7 @@ INDEX_UPDATE_CONFIRMATION_DURATION = 10.0
 MIN_PROBATION_DURATION = 10.0
 MAX_PROBATION_DURATION = 1800.0
 RELAPSE_INTERVAL = 3600.0
-# A process is slow too if it is declared down this often in FAILURE_INTERVAL, and no other more than once.
+# A process is slow too if it is declared down this often in FAILURE_INTERVAL, and no other machine's twice.
 MAX_FAILURE_COUNT = 3
 FAILURE_INTERVAL = 60.0
 # The copies that replace an evicted node's may take this share of each receiver's available space.
@@ -32,6 +32,7 @@ class _NodeRecord:
     """The times are those of `ProbationTracker._time`."""
 
     boot_id: str = ""
+    machine: str = ""
     was_up: bool = False
     failure_times: list[float] = dataclasses.field(default_factory=list)
     confirmed_share: float = 0.0
@@ -67,11 +68,12 @@ class ProbationTracker:
             for node_id, member in members.items()
             if member.is_up and node_id in heartbeats
         }
-        slow_disks = find_slow_disks(reports, placement.probations)
-        suspect_disks = find_slow_disks(reports, placement.probations, index_update_allowance=0.0)
+        machines = {node_id: member.machine for node_id, member in members.items()}
+        slow_disks = find_slow_disks(reports, machines, placement.probations)
+        suspect_disks = find_slow_disks(reports, machines, placement.probations, index_update_allowance=0.0)
         self.should_probe_disks = not suspect_disks.keys() <= placement.probations.keys()
         # A node that is denied the CPU also measures slow writes.
-        outliers = slow_disks | find_slow_responders(reports, placement.probations)
+        outliers = slow_disks | find_slow_responders(reports, machines, placement.probations)
         probations = {}
         for node_id, record in self._records.items():
             probation = placement.probations.get(node_id)
@@ -95,7 +97,7 @@ class ProbationTracker:
                 record.confirmed_share, is_up = 0.0, False
             elif record.was_up and not is_up and node_id not in placement.probations:
                 record.failure_times.append(self._time)
-            record.was_up = is_up
+            record.was_up, record.machine = is_up, members[node_id].machine
             record.failure_times = [
                 item for item in record.failure_times if item > self._time - FAILURE_INTERVAL
             ]
@@ -121,27 +123,41 @@ class ProbationTracker:
 
     def _is_unsteady(self, record: _NodeRecord) -> bool:
         return len(record.failure_times) >= MAX_FAILURE_COUNT and all(
-            len(other.failure_times) <= 1 for other in self._records.values() if other is not record
+            len(other.failure_times) <= 1
+            for other in self._records.values()
+            if other.machine != record.machine
         )
 
 
 def has_space_for_eviction(
-    placement: Placement, successor: Placement, node_id: NodeId, heartbeats: Mapping[NodeId, Heartbeat]
+    placement: Placement,
+    successor: Placement,
+    node_ids: Collection[NodeId],
+    heartbeats: Mapping[NodeId, Heartbeat],
 ) -> bool:
-    """Return whether the nodes that replace `node_id` in `successor` can store their new partitions.
+    """Return whether the machines that replace `node_ids` in `successor` can store their new partitions.
 
-    A full disk refuses writes until GC compacts it, while a slow one only delays them.
+    A full disk refuses writes until GC compacts it, while a slow one only delays them. The nodes of a machine
+    may share one disk.
     """
-    indexes = [index for index, partition in enumerate(successor.partitions) if node_id in partition.target]
-    new_partition_counts = collections.Counter(
-        replica_id
-        for index in indexes
-        for replica_id in successor.partitions[index].replicas
-        if replica_id not in placement.partitions[index].holders
-    )
+    added_bytes: dict[str, float] = collections.defaultdict(float)
+    receiver_ids = set()
+    for node_id in node_ids:
+        indexes = [
+            index for index, partition in enumerate(successor.partitions) if node_id in partition.target
+        ]
+        for index in indexes:
+            for receiver_id in (
+                set(successor.partitions[index].replicas) - placement.partitions[index].holders.keys()
+            ):
+                if not heartbeats.keys() >= {node_id, receiver_id}:
+                    return False
+                added_bytes[successor.members[receiver_id].machine] += heartbeats[node_id].used_bytes / len(
+                    indexes
+                )
+                receiver_ids.add(receiver_id)
     return all(
-        heartbeats.keys() >= {node_id, replica_id}
-        and count * heartbeats[node_id].used_bytes / len(indexes)
-        <= MAX_EVICTION_SPACE_SHARE * heartbeats[replica_id].available_bytes
-        for replica_id, count in new_partition_counts.items()
+        added_bytes[successor.members[receiver_id].machine]
+        <= MAX_EVICTION_SPACE_SHARE * heartbeats[receiver_id].available_bytes
+        for receiver_id in receiver_ids
     )

@@ -1,0 +1,84 @@
+# Catching up by what was missed
+
+## Problem
+
+After a pause of 5 s, a store of 12 million entries took 47 s to be clean again, against 2.7 s at 0.3 million, and copied over 300,000 entries for
+560 missed ones. There were two causes. Every new epoch compared all names of the partition on all holders. And the substitute's full
+backfill began at once; where it finished, the returning node had to erase its records and receive them again.
+
+The limit is the work of the outage itself: one heartbeat to rejoin (up to 0.25 s), two commits for each partition, one heartbeat to report them,
+and about 20 µs for each missed name. That is about 0.6 s.
+
+## Options
+
+Only the last was built.
+
+| Option | Objection |
+| --- | --- |
+| A digest for each key range, updated on every write | Each write must first read the old row, and the digests must be durable with it. The cost still follows the store: with 65,536 ranges, 560 missed writes mean 100,000 scanned rows at 12 million entries, and 8 million at a billion. |
+| Reading the storage log from a position | Compaction removes old packs, and their groups mix all partitions with the blob data. |
+| A sequence number for each partition, with a log of operations that a returning node replays | Records and blobs travel in separate streams, and with replicas {A, B}, then {B, C}, no node has all operations. It needs a second recovery path, and a rule for undoing a deposed primary's writes. |
+| The partner alone remembers what the absent node misses | The absent node may have writes that nobody else received, and after a power loss nobody was absent. |
+| Chosen: every node logs the names that it writes, until they are known to be on all of `base` | 33 bytes and about 0.7 µs for each write on each replica |
+
+The log holds no values and orders nothing. It only replaces the scan's list of names, and the unchanged per-key recovery decides each of them. So a
+name too many is harmless, and the proofs' change logs, deletions and versions need no new rule. Deletions are refused until a partition has all its
+records, so a committed one is on all of `base`, and a former substitute erases its records before it holds the partition again.
+
+Range digests were planned as a second level for an overflowing log. A log of 2 million names lasts through the grace period at 3,300 writes a
+second on a node, and the full comparison remains behind it, so they were left out.
+
+## Decisions
+
+**A substitute is listed whole, and its log is not used.** A counterexample from reasoning, which is now a test: two substitutes both still have a blob from an earlier
+assignment, and confirm it without writing. No log has its name, and the returning nodes would lose a confirmed blob. A substitute holds little
+else than the outage's writes, so listing it costs about the same.
+
+**The grace period follows the size.** With a fixed 10 minutes, a store that can be copied in a second would have one copy for 600 times as long as
+necessary. One second per 2 MB is several times the duration of the copy for small entries, and more for blobs. The cost is availability and risk: until the
+period ends, old data has one running copy. A waiting GC shortens the period for records to a twentieth, because it cannot delete in a partition whose
+absent holder could bring the record back.
+
+**Trimming is a background commit.** The set of uncommitted names cannot give a watermark, because a cancelled request leaves its names in it. The
+primary commits both streams once a second, and then sends the position from before that commit.
+
+**Trimmed rows are deleted with the next write.** The first version deleted them at once. Each deletion took a 4 KiB block, and raised the disk
+generation, which took another; `test_eviction_fills_no_disk` then filled its disks. Up to 64 KiB of obsolete rows now stay on an idle node's disk, and cost
+some needless comparisons after a crash.
+
+**A graceful stop records its disk mark.** A restarted node waited for a partner's word that its disk is no old copy, so a partner's failure in the
+second after a planned restart stopped their partitions. The stopping node now freezes its mark, after which nothing can commit with it, and writes the mark
+to the coordinator. A marker on the disk itself would be restored with an old copy. After a crash the wait remains: if both replicas fail within one
+failover, only the partner knows whether the disk is current.
+
+## Results
+
+`python -m benchmarks.store_catch_up`: 4 store nodes, one blob for every four entries, with a loop of maps and one of `recell run` edits. One run, on a
+shared machine at a load average of about 40, with the LMDB index.
+
+| Outage | Entries | Joined, s | Clean, s | Entries written | Entries copied | Blobs copied | Names examined |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Pause of 5 s | 0.3 million | 0.07 | 1.08 | 895 | 324 | 311 | 1,423 |
+| | 3 million | 0.23 | 1.27 | 946 | 339 | 324 | 1,411 |
+| Crash, 5 s down | 0.3 million | 0.89 | 1.60 | 1,395 | 602 | 539 | 2,400 |
+| | 3 million | 3.17 | 4.00 | 1,784 | 781 | 818 | 3,293 |
+| Eviction | 0.3 million | | 1.19 | 2,528 | 1,115 | 1,037 | 4,395 |
+| | 3 million | | 0.86 | 4,965 | 2,294 | 2,271 | 9,096 |
+
+The node holds half of the partitions, so it misses half of what is written while it is out. The time to join after a crash was the index's check at start.
+
+Logging costs store CPU. Microseconds per published entry on both replicas, in three alternating runs of `store_throughput --count 400000 --clients 2 --batch 2000`:
+15.5, 12.9 and 14.0 without it, and 18.5, 14.7 and 15.4 with it.
+
+## Simulation
+
+`store_workload --large` uses the longest grace period, adds graceful restarts and machines with two nodes, and limits the log to 3,000 bytes in every fourth seed.
+Seeds 0 to 35 gave 38,124 completed index operations and no violation.
+
+| Seeded defect | First seed that detects it |
+| --- | --- |
+| The log is lost in a restart | 0 |
+| It is trimmed before the commit | 0 |
+| Logs are used although a replica is a substitute | 1 |
+| Logs are used after a disk was lost | 1 |
+| An overflow is forgotten | 3 |

@@ -1,0 +1,44 @@
+# Several store processes on a machine
+
+## Problem
+
+One store process wrote 538 MB/s and read 720 MB/s on a disk of 3,200 and 3,400, and used one core. Several processes on a machine worked only after
+editing the cluster file by hand, and a host list with 12 `store` lines for 3 hosts silently gave 3 nodes.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| More threads in one process | Not built. Hashing and disk I/O already run on threads, and the rest needs the GIL. |
+| One node in the cluster file, which starts child processes as its machine allows | Not built. It would size itself under systemd too, but ids, credentials, status and `drain` would all need a second level. And a machine that came back with fewer CPUs would abandon data directories. |
+| Chosen: each process is an ordinary node, and `up` measures a new host once | `init` cannot measure, so it creates one process and says so. |
+
+An existing host keeps its count under a plain `store`, because adding processes moves data and needs free space.
+
+## What assumed one node per machine
+
+Copies were already kept on different machines. These rules were not ready, and were found by reading them for three machines of three nodes.
+
+| Rule | With several nodes per machine | Now |
+| --- | --- | --- |
+| Equal shares for all nodes | A machine with more CPUs would get more data on the same disk | Equal shares for machines, then for their nodes |
+| Partners are the next nodes in one ring | With unequal machines, the surplus nodes all chose the same partners | A ring of machines, in which nodes of equal rank are partners |
+| A link is slow against the median of the others | One slow machine of three makes two thirds of the links slow, so none is an outlier | The median leaves out the node's machine |
+| A node is unsteady if no other has failed twice | Its siblings pause with it | Only other machines count |
+| A quarter of the members may be evicted | That is less than one machine of three | A quarter of the machines, each with all its slow nodes or none |
+| Each receiver has room for the evicted node's share | The receivers share one disk | Summed for each machine |
+| The next four ids witness a node's disk and vote on a lost controller | They are its siblings | One node on each of the next machines |
+| Of each broken link, either end is left out | Ends on both machines can form a replica set | The machine that already has a node left out |
+| `restart` takes one node at a time | Eight times the steps | One machine at a time |
+
+With one node per machine all of them give the same result as before, so an upgrade moves no data.
+
+## Results
+
+`python -m benchmarks.store_machine --processes 1 4 --clients 4 --size-gb 5`: one copy, encrypted connections, clients on the same machine. One run, on a shared
+machine at a load average of 27 to 38, where the disk's own rate varied between 610 and 1,544 MB/s for writes and between 1,007 and 1,848 for reads.
+
+| Processes | Write, MB/s | Read, MB/s | Store CPU seconds per GB, written; read | Memory of all, MB |
+| --- | --- | --- | --- | --- |
+| 1 | 290 | 270 | 2.95; 2.6 | 416 |
+| 4 | 985 | 1,003 | 3.05; 3.1 | 1,230 |

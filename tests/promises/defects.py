@@ -155,7 +155,7 @@ def acknowledge_one_copy() -> None:
     from recell.cluster.replication.replicator import Replicator
 
     register_writes = Replicator._register_writes
-    Replicator._register_writes = lambda self, changes: register_writes(self, changes) and {}
+    Replicator._register_writes = lambda *arguments: register_writes(*arguments) and {}
 
 
 def skip_fsync() -> None:

@@ -6,7 +6,7 @@ its requests are those that the client would make, and others may intervene (jou
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Callable, Iterable
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable
 from typing import Any
 
 import msgspec
@@ -62,7 +62,7 @@ class Findings(msgspec.Struct, omit_defaults=True):
 
 
 class Exchange(msgspec.Struct, omit_defaults=True):
-    """Each step, and finally the `search`, begins once all earlier steps have held."""
+    """Each step begins once the earlier ones have held. The `search` accompanies the last one."""
 
     steps: list[Step] = []
     search: Search | None = None
@@ -104,14 +104,20 @@ async def run_exchange(
     before_step: Callable[[], object] = lambda: None,
 ) -> Outcome:
     """`gc_epoch` replaces that of `client`."""
-    outcome = Outcome()
-    for step in exchange.steps:
+    outcome, steps = Outcome(), exchange.steps
+    for step in steps[:-1]:
         before_step()
         if not await _run_step(client, step, gc_epoch, outcome.leaves):
             return outcome
         outcome.held_count += 1
-    if exchange.search:
-        outcome.findings = await _run_search(client, exchange.search, gc_epoch)
+    before_step()
+    requests: list[Coroutine[Any, Any, Any]] = [
+        _run_step(client, step, gc_epoch, outcome.leaves) for step in steps[-1:]
+    ]
+    requests += [_run_search(client, search, gc_epoch) for search in filter(None, [exchange.search])]
+    responses = await run_concurrently(requests)
+    if not steps or responses[0]:
+        outcome.held_count, outcome.findings = len(steps), responses[-1] if exchange.search else None
     return outcome
 
 

@@ -397,9 +397,13 @@ class CellIndex:
 
     def find_latest_record(self, code: bytes, state: State) -> CellRecord | None:
         """Return the latest saved execution of `code` that can follow `state`, without checking its files."""
-        session, read_sets = self._session, self.resolve_read_sets(code, state)
+        session = self._session
+        examples = self._examples[code] if code in self._examples else self._fetch_examples([code])[0]
+        read_sets = [_resolve_example(code, state, example) for example in examples]
         keys = [make_key(EntryKind.CELL, item.fingerprint, session.namespace) for item in read_sets]
-        entry_lists = session.store.lookup(keys) if keys else []
+        listing = self._listings[-1] if self._listings else {}
+        is_listed = all(key in listing for key in keys)
+        entry_lists = [listing[key] for key in keys] if is_listed else session.store.lookup(keys)
         entries = [item for items in entry_lists for item in items if not item.flags & (SELECTOR | LINK)]
         return load_record(session.store, entries[-1].result, CellRecord) if entries else None
 

@@ -134,9 +134,18 @@ def _substitute_atoms(pickle: Buffer, substitutions: dict[bytes, bytes]) -> byte
     return b"".join([*parts, data[position:]])
 
 
+# The names of the imported modules, and the results of `_list_submodules` for them.
+_submodules: tuple[list[str], dict[frozenset[str], list[str]]] = ([], {})
+
+
 def _list_submodules(package_names: set[str]) -> list[str]:
     """Return the imported public submodules, which `import a.b` makes attributes of the variable `a`."""
-    prefixes = tuple(f"{name}." for name in package_names)
-    if not prefixes:
+    if not package_names:
         return []
-    return sorted(name for name in list(sys.modules) if name.startswith(prefixes) and "._" not in name)
+    global _submodules
+    if (module_names := list(sys.modules)) != _submodules[0]:
+        _submodules = module_names, {}
+    if (key := frozenset(package_names)) not in (lists := _submodules[1]):
+        prefixes = tuple(f"{name}." for name in package_names)
+        lists[key] = sorted(name for name in module_names if name.startswith(prefixes) and "._" not in name)
+    return lists[key]

@@ -13,6 +13,7 @@ import msgspec
 import numpy
 
 from recell.fingerprint.adapters.process_memory import copy_to_shared_mapping, is_process_shared
+from recell.fingerprint.addresses import iterate_ids
 from recell.fingerprint.context import Findings
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.registry import Reduction, Sharing, make_call, register_reducer
@@ -102,7 +103,11 @@ def has_foreign_owner(array: Array) -> bool:
 
 def find_source_arrays(ranges: Iterable[Bounds], arrays: list[Array]) -> Iterator[tuple[Bounds, list[Array]]]:
     """Yield each of the address `ranges` that is in the memory of writable `arrays`, with those arrays."""
-    if not (uses := [ArrayUse(array, False) for array in arrays if array.size and is_writable_array(array)]):
+    ranges = list(ranges)
+    distinct_arrays = dict(zip(iterate_ids(arrays), arrays, strict=True)).values() if ranges else ()
+    if not (
+        uses := [ArrayUse(item, False) for item in distinct_arrays if item.size and is_writable_array(item)]
+    ):
         return
     groups, starts, stops = zip(*_group_by_bounds(uses), strict=True)
     for start, stop in ranges:
@@ -192,6 +197,8 @@ def _reduce_shared_memory(memory: SharedMemory, encoder: Encoder) -> Reduction:
 
 
 def get_bounds(array: Array) -> tuple[int, int]:
+    if array.flags.forc and array.size:
+        return (address := get_address(array)), address + array.nbytes
     extents = [(length - 1) * stride for length, stride in zip(array.shape, array.strides, strict=True)]
     address = get_address(array)
     start = address + sum(extent for extent in extents if extent < 0)

@@ -38,6 +38,14 @@ class Snapshot(msgspec.Struct, frozen=True):
         return {key[len(prefix) :]: record for key, record in self.records.items() if key.startswith(prefix)}
 
 
+class Space(msgspec.Struct, frozen=True):
+    """Writes fail once `file_bytes`, which include free pages, reach `quota_bytes`."""
+
+    used_bytes: int
+    file_bytes: int
+    quota_bytes: int
+
+
 class Coordinator(ABC):
     """Snapshot reads and conditional transactions. There are no leases or watches: poll a small key.
 
@@ -67,6 +75,10 @@ class Coordinator(ABC):
         if sum(len(key) + len(value or b"") for key, value in writes.items()) > MAX_TRANSACTION_BYTES:
             raise LimitExceededError(f"coordinator transaction exceeds {MAX_TRANSACTION_BYTES} bytes")
         return await self._execute_transaction(dict(conditions), dict(writes), tuple(read_prefixes))
+
+    async def measure_space(self) -> Space | None:
+        """Return None if the coordinator has no quota."""
+        return None
 
     @abstractmethod
     async def _execute_transaction(

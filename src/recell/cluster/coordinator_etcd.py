@@ -4,6 +4,7 @@ import asyncio
 import base64
 import contextlib
 import http.client
+import re
 import select
 import threading
 import time
@@ -14,7 +15,7 @@ from typing import Any
 
 import msgspec
 
-from recell.cluster.coordinator import Coordinator, Record, Snapshot
+from recell.cluster.coordinator import Coordinator, Record, Snapshot, Space
 from recell.formats.errors import ClusterUnavailableError
 from recell.rpc.credential import Credential, create_tls_context
 
@@ -26,6 +27,12 @@ _READ_TIMEOUT = 1.0
 _WRITE_TIMEOUT = 3.0
 _RETRY_DURATION = 4.0
 _RETRY_INTERVAL = 0.05
+# In the order of the fields of Space.
+_SPACE_METRICS = (
+    b"etcd_mvcc_db_total_size_in_use_in_bytes",
+    b"etcd_mvcc_db_total_size_in_bytes",
+    b"etcd_server_quota_backend_bytes",
+)
 _NO_SPACE_MESSAGE = "database space exceeded"
 _NO_SPACE_ADVICE = (
     "restart the etcd members with a larger ETCD_QUOTA_BACKEND_BYTES, then drop old runs with `recell prune`"
@@ -50,6 +57,27 @@ class EtcdCoordinator(Coordinator):
             for connections in self._idle_connections:
                 while connections:
                     connections.pop().close()
+
+    async def measure_space(self) -> Space | None:
+        """Return that of the fullest member that answers, because any one of them can stop all writes."""
+        loop, indexes = asyncio.get_running_loop(), range(len(self._endpoints))
+        spaces = await asyncio.gather(
+            *(loop.run_in_executor(self._executor, self._read_space, item) for item in indexes)
+        )
+        return max(filter(None, spaces), key=lambda item: item.file_bytes / item.quota_bytes, default=None)
+
+    def _read_space(self, index: int) -> Space | None:
+        with (
+            contextlib.suppress(*GATEWAY_ERRORS),
+            contextlib.closing(self._acquire_connection(index)) as connection,
+        ):
+            connection.request("GET", "/metrics")
+            values = dict(
+                re.findall(rb"^(etcd_\w+_bytes) (\S+)$", connection.getresponse().read(), re.MULTILINE)
+            )
+            space = Space(*(int(float(values.get(name, 0))) for name in _SPACE_METRICS))
+            return space if space.quota_bytes > 0 else None
+        return None
 
     async def _execute_transaction(
         self, conditions: Mapping[str, int], writes: Mapping[str, bytes | None], read_prefixes: Sequence[str]

@@ -151,6 +151,10 @@ class QueueService:
         ]
         return protocol.QueueStatus(groups, workers, dict(self._queue.counters))
 
+    def get_core_seconds(self) -> dict[str, float]:
+        """Return what this queue has charged to each user since it started."""
+        return self._queue.lanes.usage.core_seconds
+
     def get_metrics(self) -> dict[str, float]:
         queue = self._queue
         gauges = {

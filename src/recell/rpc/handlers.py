@@ -21,6 +21,7 @@ class HandlerTable:
         self.check_request: Callable[[str, Connection], None] | None = None
         """If set, it is called with the method name and peer of each request, and raises to refuse it."""
         self.forwarded_method_names: set[bytes] = set()
+        self._preconditions: dict[bytes, Callable[[Any, Connection], None]] = {}
         self._handlers: dict[bytes, tuple[Method[Any, Any], Callable[..., Any], Collection[str] | None]] = {}
 
     def register(
@@ -44,6 +45,12 @@ class HandlerTable:
             self.forwarded_method_names.add(method.encoded_name)
         self._handlers[method.encoded_name] = (method, handler, roles)
 
+    def set_precondition(
+        self, method: Method[Request, Response], check: "Callable[[Request, Connection], None]"
+    ) -> None:
+        """Call `check(request, peer)` before the handler of `method`. It raises to refuse the request."""
+        self._preconditions[method.encoded_name] = check
+
     def invoke_handler(self, method_name: bytes, body: memoryview, peer: "Connection") -> Any:
         """Authorize and decode a request, and return its handler's result or awaitable."""
         if method_name not in self._handlers:
@@ -57,4 +64,7 @@ class HandlerTable:
             )
         if self.check_request is not None:
             self.check_request(method.name, peer)
-        return handler(method.decode_request(body), peer)
+        request = method.decode_request(body)
+        if check := self._preconditions.get(method_name):
+            check(request, peer)
+        return handler(request, peer)

@@ -12,6 +12,7 @@ from recell.cluster.catalog_service import CatalogService
 from recell.cluster.config import ClusterConfig, NodeConfig
 from recell.cluster.coordinator_factory import open_coordinator
 from recell.cluster.exchange_service import ExchangeService
+from recell.cluster.gc.client import COLLECTOR_NAME
 from recell.cluster.gc.services import create_maintenance_services
 from recell.cluster.replication.holdings import claim_disk
 from recell.cluster.running_cells import RunningCellService
@@ -25,7 +26,10 @@ from recell.formats.resources import parse_named_resources
 from recell.server.change_log import ChangeLogService
 from recell.server.coordinator_backup import BACKUP_FILE_NAME, BackupService, load_node_backup
 from recell.server.coordinator_guard import GuardedCoordinator
+from recell.server.coordinator_space import CoordinatorSpaceMonitor
+from recell.server.core_time import CoreTimeRecorder
 from recell.server.failover_reserve import FailoverReserve
+from recell.server.quotas import QuotaService
 from recell.server.revocation import RevocationService
 from recell.server.service_group import ServiceGroup
 from recell.server.status import NodeStatus, StatusReporter, StatusService
@@ -76,7 +80,7 @@ async def add_store_services(
     credentials = filter(None, (config.credential, config.coordinator.credential))
     authorities = tuple(item.authority for item in credentials)
     profiles = services.add(ProfileService(Path(node.data_dir, "profiles.sqlite")))
-    services.add(
+    queue = services.add(
         QueueService(
             store,
             authorities=authorities,
@@ -84,6 +88,9 @@ async def add_store_services(
             profiles=profiles,
         )
     )
+    services.add(CoreTimeRecorder(coordinator, node.id, queue.get_core_seconds))
+    services.add(QuotaService(store, coordinator, backups.update_backup))
+    services.add(CoordinatorSpaceMonitor(unguarded_coordinator, lambda: store.is_primary(COLLECTOR_NAME)))
     services.add(ChangeLogService(store, coordinator, backups))
     services.add(CatalogService(coordinator, store.client, confirm_records=coordinator.confirm_records))
     services.add(ExchangeService(store.client))

@@ -30,6 +30,8 @@ class Usage:
 
     def __init__(self) -> None:
         self.long_lease_counts: Counter[str] = Counter()
+        self.core_seconds: dict[str, float] = {}
+        """Each user's charges since this queue started, without decay."""
         self._slot_seconds: dict[str, float] = {}
         self._charges: dict[LeaseCharge, None] = {}
 
@@ -80,6 +82,7 @@ class Usage:
         user, increase = charge.lane.charged_user, duration - charge.charged_duration
         increase *= max(resources.cpus, 1) if (resources := charge.lane.group.resources) else 1
         self._slot_seconds[user] = max(self.get_slot_seconds(user) + increase, 0.0)
+        self.core_seconds[user] = self.core_seconds.get(user, 0.0) + increase
         charge.charged_duration = duration
 
 

@@ -188,7 +188,9 @@ class CatalogService:
             if keys:
                 action = "prune" if request.keep_count else "delete"
                 writes = self._make_audit_write(peer, action, request.name, f"runs dropped: {len(keys)}")
-                writes |= dict.fromkeys([*keys, ref_key] if keys == run_keys else keys)
+                writes |= dict.fromkeys(keys)
+                # An unchanged ref is written again, which shows a CatalogCache that the runs have changed.
+                writes[ref_key] = None if keys == run_keys else snapshot.get_value(ref_key)
             finished_number = _SINGLE_REQUEST_NUMBER if keys == excess_keys else None
             if await self._write_in_session(
                 snapshot, request.session, [ref_key], writes, finished_number, dropped_count + len(keys)

@@ -39,6 +39,8 @@ RUNS = CatalogTable("runs", Run)
 PINS = CatalogTable("pins", Pin)
 IMPORTS = CatalogTable("imports", ImportRecord)
 AUDIT_EVENTS = CatalogTable("audit", AuditEvent)
+# A restore writes this key with each run that it adds, so that no concurrent one acts on an outdated order.
+MERGE_KEY = "cluster/merge"
 
 
 def make_audit_write(event: AuditEvent) -> dict[str, bytes | None]:

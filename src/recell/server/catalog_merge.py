@@ -8,14 +8,13 @@ from msgspec.msgpack import decode, encode
 from msgspec.structs import replace
 
 from recell.cluster.catalog_messages import NotebookRef, Pin, Run, order_run_after
-from recell.cluster.catalog_tables import AUDIT_EVENTS, IMPORTS, NOTEBOOKS, PINS, RUNS
+from recell.cluster.catalog_tables import AUDIT_EVENTS, IMPORTS, MERGE_KEY, NOTEBOOKS, PINS, RUNS
 from recell.cluster.coordinator import MAX_OPERATIONS, Coordinator
+from recell.cluster.limits import CORE_TIME_PREFIX, LIMITS_KEY
 from recell.server.coordinator_guard import REVOCATION_PREFIX
 
-_INDEPENDENT_PREFIXES = (REVOCATION_PREFIX, AUDIT_EVENTS.prefix, IMPORTS.prefix)
+_INDEPENDENT_PREFIXES = (REVOCATION_PREFIX, AUDIT_EVENTS.prefix, IMPORTS.prefix, LIMITS_KEY, CORE_TIME_PREFIX)
 CATALOG_PREFIXES = (*_INDEPENDENT_PREFIXES, PINS.prefix, NOTEBOOKS.prefix, RUNS.prefix)
-# Each write of a run also writes this key, so that no concurrent merge acts on an outdated order.
-_MERGE_KEY = "cluster/merge"
 
 _get_sort_key = operator.attrgetter("logical_time", "run_id")
 
@@ -68,7 +67,7 @@ async def _merge_history(coordinator: Coordinator, owner: str, runs: list[Run]) 
     name = runs[0].name
     ref_key = NOTEBOOKS.make_key(name)
     while True:
-        snapshot = await coordinator.read(_MERGE_KEY, ref_key, RUNS.make_key(name))
+        snapshot = await coordinator.read(MERGE_KEY, ref_key, RUNS.make_key(name))
         current = list(RUNS.get_records(snapshot).values())
         merged = _merge_runs(current, runs)
         if merged == current:
@@ -79,13 +78,13 @@ async def _merge_history(coordinator: Coordinator, owner: str, runs: list[Run]) 
             if ref == new_ref or await coordinator.transact(conditions, {ref_key: encode(new_ref)}):
                 return
             continue
-        revision, remaining = snapshot.get_revision(_MERGE_KEY), iter(current)
+        revision, remaining = snapshot.get_revision(MERGE_KEY), iter(current)
         # Skip the longest prefix of `merged` that is a subsequence of `current`. Each write extends it.
         start = next(index for index, run in enumerate(merged) if run not in remaining)
         for run in merged[start:]:
             key = RUNS.make_key(name, run.run_id)
-            conditions = {_MERGE_KEY: revision, key: snapshot.get_revision(key)}
-            if not (result := await coordinator.transact(conditions, {_MERGE_KEY: b"", key: encode(run)})):
+            conditions = {MERGE_KEY: revision, key: snapshot.get_revision(key)}
+            if not (result := await coordinator.transact(conditions, {MERGE_KEY: b"", key: encode(run)})):
                 break
             revision = result.revision
 

@@ -12,6 +12,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
+from recell.cluster.catalog_cache import CatalogCache
 from recell.cluster.catalog_tables import PINS, RUNS
 from recell.cluster.coordinator import Coordinator, Snapshot
 from recell.formats.errors import ClusterError, ClusterUnavailableError, StorageFullError
@@ -69,7 +70,7 @@ class GuardedCoordinator(Coordinator):
         backup_path: Path,
         backup_records: Mapping[str, bytes],
     ) -> None:
-        self._coordinator = coordinator
+        self._coordinator = CatalogCache(coordinator, INSTANCE_KEY)
         self._storage = storage
         self._node_id = node_id
         self._backup_path = backup_path

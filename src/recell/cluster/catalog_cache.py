@@ -1,0 +1,101 @@
+"""Reads all runs from the coordinator at the cost of the notebooks that changed since the last such read."""
+
+import asyncio
+import itertools
+from collections.abc import Iterable, Mapping, Sequence
+from typing import NamedTuple
+
+import msgspec
+import zstandard
+
+from recell.cluster.catalog_tables import MERGE_KEY, NOTEBOOKS, RUNS
+from recell.cluster.coordinator import MAX_OPERATIONS, Coordinator, Record, Snapshot
+
+# If other notebooks keep changing for this many reads, one more reads all runs.
+MAX_PARTIAL_READS = 8
+NOTEBOOKS_PER_STEP = 32
+
+_decode_records = msgspec.msgpack.Decoder(dict[str, Record]).decode
+
+
+class _History(NamedTuple):
+    """The runs that a notebook had while its ref was `ref`. They compress well, being much alike."""
+
+    ref: Record | None
+    compressed_runs: bytes
+
+
+class CatalogCache(Coordinator):
+    """Returns the snapshots of `coordinator`. Each change of a run also writes its ref or MERGE_KEY.
+
+    The cache is discarded if a record under `identity_prefix` changes.
+    """
+
+    def __init__(self, coordinator: Coordinator, identity_prefix: str) -> None:
+        self._coordinator = coordinator
+        self._identity_prefixes = (identity_prefix, MERGE_KEY)
+        self._identity: dict[str, Record] | None = None
+        # By the part of the keys that names the notebook.
+        self._histories: dict[str, _History] = {}
+        self._lock = asyncio.Lock()
+
+    def close(self) -> None:
+        """The caller closes the wrapped coordinator."""
+
+    async def _execute_transaction(
+        self, conditions: Mapping[str, int], writes: Mapping[str, bytes | None], read_prefixes: Sequence[str]
+    ) -> Snapshot | None:
+        if conditions or writes or RUNS.prefix not in read_prefixes:
+            return await self._coordinator.transact(conditions, writes, read_prefixes)
+        other_prefixes = tuple(prefix for prefix in read_prefixes if prefix != RUNS.prefix)
+        async with self._lock:
+            snapshot = await self._update_histories(other_prefixes)
+            records = {key: item for key, item in snapshot.records.items() if key.startswith(other_prefixes)}
+            for count, history in enumerate(self._histories.values(), 1):
+                records |= _decode_records(zstandard.decompress(history.compressed_runs))
+                if count % NOTEBOOKS_PER_STEP == 0:
+                    await asyncio.sleep(0)
+        return Snapshot(snapshot.revision, dict(sorted(records.items())))
+
+    async def _update_histories(self, other_prefixes: Sequence[str]) -> Snapshot:
+        """Return a snapshot of `other_prefixes`, at whose revision every cached history is current."""
+        prefixes = list(dict.fromkeys([*other_prefixes, *self._identity_prefixes, NOTEBOOKS.prefix]))
+        names: list[str] = []
+        for _ in range(MAX_PARTIAL_READS if self._identity is not None else 0):
+            snapshot = await self._coordinator.read(*prefixes, *(RUNS.prefix + name for name in names))
+            if self._select_identity(snapshot) != self._identity:
+                break
+            await self._store_histories(snapshot, names)
+            refs = snapshot.select_prefix(NOTEBOOKS.prefix)
+            cached_refs = {name: history.ref for name, history in self._histories.items()}
+            changed = [name for name in refs | cached_refs if refs.get(name) != cached_refs.get(name)]
+            if not changed:
+                return snapshot
+            # A notebook that changed once is likely to change again before the next read.
+            names = list(dict.fromkeys(changed + names))[: MAX_OPERATIONS - len(prefixes)]
+        snapshot = await self._coordinator.read(*prefixes, RUNS.prefix)
+        self._identity, self._histories = None, {}
+        await self._store_histories(snapshot, snapshot.select_prefix(NOTEBOOKS.prefix))
+        self._identity = self._select_identity(snapshot)
+        return snapshot
+
+    def _select_identity(self, snapshot: Snapshot) -> dict[str, Record]:
+        return {
+            key: item for key, item in snapshot.records.items() if key.startswith(self._identity_prefixes)
+        }
+
+    async def _store_histories(self, snapshot: Snapshot, names: Iterable[str]) -> None:
+        """`snapshot` has all runs of `names`, and of each notebook of which it has any."""
+        runs_by_name: dict[str, dict[str, Record]] = {name: {} for name in names}
+        run_keys = (key for key in snapshot.records if key.startswith(RUNS.prefix))
+        for name, keys in itertools.groupby(
+            run_keys, lambda key: key[len(RUNS.prefix) : key.index("/", len(RUNS.prefix)) + 1]
+        ):
+            runs_by_name[name] = {key: snapshot.records[key] for key in keys}
+        for count, (name, runs) in enumerate(runs_by_name.items(), 1):
+            if (ref := snapshot.records.get(NOTEBOOKS.prefix + name)) or runs:
+                self._histories[name] = _History(ref, zstandard.compress(msgspec.msgpack.encode(runs), 1))
+            else:
+                self._histories.pop(name, None)
+            if count % NOTEBOOKS_PER_STEP == 0:
+                await asyncio.sleep(0)

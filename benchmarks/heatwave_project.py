@@ -84,6 +84,24 @@ class HeatwaveProject:
         options = ("--dir", self._cluster_directory, "-o", self.root / f"{user}.toml")
         run_timed([*RECELL_COMMAND, "credential", "issue", user, *options], {})
 
+    def write_notebook(self, user: str, threshold: float, comment: str = "") -> list[str]:
+        """Return the sources of its cells."""
+        sources = [re.sub("@recell.task\n", r"\g<0>@log_execution\n", source) for source in self._sources]
+        sources[0] += _LOGGING_DECORATOR.format(log_path=str(self._log_path))
+        sources[EDITED_CELL - 1] = f"threshold = {threshold}"
+        sources = [comment + source for source in sources]
+        write_notebook(self.root / user / "heatwaves.ipynb", sources)
+        return sources
+
+    def create_environment(self, user: str, preload_mode: str) -> dict[str, object]:
+        """Return the variables of a client with a new, empty cache."""
+        return {
+            "RECELL_CLUSTER": self.root / f"{user}.toml",
+            "RECELL_HOME": tempfile.mkdtemp(dir=self._log_path.parent),
+            "RECELL_IGNORE_PATHS": self._log_path.parent,
+            "RECELL_PRELOAD": preload_mode,
+        }
+
     def run_notebook(
         self,
         user: str,
@@ -93,17 +111,8 @@ class HeatwaveProject:
         preload_mode: str = "libraries",
     ) -> Run:
         """Run with an empty client cache. `comment` is added to every cell."""
-        sources = [re.sub("@recell.task\n", r"\g<0>@log_execution\n", source) for source in self._sources]
-        sources[0] += _LOGGING_DECORATOR.format(log_path=str(self._log_path))
-        sources[EDITED_CELL - 1] = f"threshold = {threshold}"
-        directory = self.root / user
-        write_notebook(directory / "heatwaves.ipynb", [comment + source for source in sources])
-        environment = {
-            "RECELL_CLUSTER": self.root / f"{user}.toml",
-            "RECELL_HOME": tempfile.mkdtemp(dir=self._log_path.parent),
-            "RECELL_IGNORE_PATHS": self._log_path.parent,
-            "RECELL_PRELOAD": preload_mode,
-        }
+        self.write_notebook(user, threshold, comment)
+        directory, environment = self.root / user, self.create_environment(user, preload_mode)
         report_path = self._log_path.with_name(f"{user}.json")
         command = [*program, "run", "heatwaves.ipynb", "--report", report_path]
         seconds, output = run_timed(command, environment, directory)

@@ -115,7 +115,12 @@ def test_kernel_imports_libraries_during_a_slow_check(create_mount, cluster, tmp
             kernel.execute_cell(cell)
     with start_kernel(tmp_path, {}) as kernel, ThreadPoolExecutor(1) as pool:
         kernel.execute_cell(cells[0])
-        memory_map = Path(f"/proc/{kernel.manager.provisioner.pid}/maps")
+        process_id = kernel.client.execute(
+            "", silent=True, user_expressions={"id": "__import__('os').getpid()"}, reply=True
+        )
+        memory_map = Path(
+            f"/proc/{process_id['content']['user_expressions']['id']['data']['text/plain']}/maps"
+        )
         assert "_multiarray_umath" not in memory_map.read_text()
         with mount.pause_requests("input"):
             restoration = pool.submit(kernel.execute_cell, cells[1])

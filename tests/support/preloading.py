@@ -1,4 +1,4 @@
-"""Observing and stopping the preload servers of this session."""
+"""Observing and stopping the preload servers of this session, or of the Jupyter server `jupyter_id`."""
 
 import contextlib
 import glob
@@ -11,10 +11,10 @@ from recell.notebook.controller import servers
 from tests.support.cluster import wait_until
 
 
-def list_ready_servers() -> dict[bytes, int]:
+def list_ready_servers(jupyter_id: int = 0) -> dict[bytes, int]:
     """Return the process id of each server that listens, by address."""
     process_ids = {}
-    for address in servers.list_addresses():
+    for address in servers.list_addresses(jupyter_id):
         if connection := servers.connect_to_server(address):
             with contextlib.closing(connection):
                 process_ids[address] = servers.get_peer(connection)[0]
@@ -43,14 +43,14 @@ def _list_pipes(process_id: int) -> set[str]:
     return {target for target in targets if target.startswith("pipe:")}
 
 
-def wait_for_servers() -> None:
+def wait_for_servers(jupyter_id: int = 0) -> None:
     """Wait until each server that is starting listens or has exited."""
-    wait_until(lambda: servers.list_addresses() <= list_ready_servers().keys())
+    wait_until(lambda: servers.list_addresses(jupyter_id) <= list_ready_servers(jupyter_id).keys())
 
 
-def stop_servers() -> None:
-    wait_for_servers()
-    for address in servers.list_addresses():
+def stop_servers(jupyter_id: int = 0) -> None:
+    wait_for_servers(jupyter_id)
+    for address in servers.list_addresses(jupyter_id):
         with contextlib.suppress(OSError):
             if connection := servers.connect_to_server(address):
                 with contextlib.closing(connection):

@@ -126,8 +126,6 @@ class InterpreterState:
         self.background_work = BackgroundWork()
         self.variables.thread_names = self.background_work.thread_names
         self.libraries = LibraryTracker(self.modules.record_initial_data)
-        self.libraries.watch.add_probe("IPython", functools.partial(read_shell_settings, shell))
-        self.libraries.watch.add_probe("IPython", read_interpreter_settings)
         self.accumulated_states.append(PlotBackend(self.libraries.watch))
         self.library_caches = LibraryCaches(self.libraries.watch)
         self._prepared_origins: set[Origin] = set()
@@ -150,6 +148,8 @@ class InterpreterState:
         self._isolate_files: Callable[[Origin], contextlib.AbstractContextManager[None]] = isolate_files
         self._isolate_imports = isolate_imports
         self._emit: EventSink = emit
+        self.libraries.watch.add_probe("IPython", functools.partial(read_shell_settings, self.shell))
+        self.libraries.watch.add_probe("IPython", read_interpreter_settings)
         self.background_work.record_engine_threads()
 
     def preload_modules(

@@ -18,18 +18,20 @@ class CellProcess:
 
     It is a fork of one of `servers`, or else a new interpreter. It may have the libraries of a notebook among
     `arguments`, which are not parsed yet. Its attributes are final after `wait_for_start`.
+    With `notebook_key`, only that notebook's server is asked, and `process_id` is 0 if it makes no fork.
 
     It reads one request from `request_writer`, and writes events to `event_reader`. After its last event, it
     waits for the end of the request pipe. It is killed when `lifeline_writer` is closed, by the kernel at
     the latest.
     """
 
-    def __init__(self, servers: Servers | None, arguments: list[str]) -> None:
+    def __init__(self, servers: Servers | None, arguments: list[str], notebook_key: str = "") -> None:
         _open_standard_descriptors()
         self.servers = servers
         self._connection: _socket.socket | None = None
         paths = filter(os.path.isfile, arguments if servers and get_mode() == "libraries" else ())
-        self._notebook_paths = [*map(get_notebook_key, paths), ""]
+        self._notebook_paths = [*map(get_notebook_key, paths), notebook_key]
+        self._may_spawn = not notebook_key
         self._start_process()
 
     def wait_for_start(self) -> None:
@@ -39,14 +41,12 @@ class CellProcess:
                 self._connection.settimeout(None)
                 return
             self._connection.close()
-            for descriptor in (
-                self.request_writer,
-                self.event_reader,
-                self.event_writer,
-                self.lifeline_writer,
-            ):
-                os.close(descriptor)
+            self.close_pipes()
             self._start_process()
+
+    def close_pipes(self) -> None:
+        for descriptor in (self.request_writer, self.event_reader, self.event_writer, self.lifeline_writer):
+            os.close(descriptor)
 
     def wait_for_exit(self) -> tuple[int, int]:
         """Return the exit status, or minus the fatal signal, and the peak resident size in bytes."""
@@ -69,7 +69,7 @@ class CellProcess:
         while self.servers and self._notebook_paths and not self._connection:
             self._connection = self.servers.request_fork(self._notebook_paths.pop(0), descriptors)
         if self._connection is None:
-            self.process_id = _spawn_interpreter(descriptors)
+            self.process_id = _spawn_interpreter(descriptors) if self._may_spawn else 0
         for descriptor in descriptors:
             os.close(descriptor)
 
@@ -89,8 +89,8 @@ def _spawn_interpreter(descriptors: list[int]) -> int:
     return os.posix_spawn(sys.executable, [sys.executable, *sys.orig_argv[1:]], environment)
 
 
-def exit_with_controller(lifeline_reader: int) -> None:
-    """In a cell process, have the kernel kill it when the last writer of the pipe is closed.
+def exit_with_controller(lifeline_reader: int, includes_group: bool = False) -> None:
+    """In a cell process, have the kernel kill it, or its group, when the last writer of the pipe is closed.
 
     A thread could not act while native code holds the GIL, and PR_SET_PDEATHSIG would need the controller as
     the parent. Only Linux lets the reader choose the signal.
@@ -104,7 +104,7 @@ def exit_with_controller(lifeline_reader: int) -> None:
         fcntl.fcntl(lifeline_reader, fcntl.F_SETSIG, signal.SIGKILL)
     else:
         signal.signal(signal.SIGIO, lambda number, frame: os._exit(1))
-    fcntl.fcntl(lifeline_reader, fcntl.F_SETOWN, os.getpid())
+    fcntl.fcntl(lifeline_reader, fcntl.F_SETOWN, -os.getpgrp() if includes_group else os.getpid())
     fcntl.fcntl(lifeline_reader, fcntl.F_SETFL, os.O_ASYNC)
     poller = select.poll()
     poller.register(lifeline_reader, select.POLLIN)

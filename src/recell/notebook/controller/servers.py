@@ -2,7 +2,9 @@
 
 A fork inherits its server's credentials, limits, control group and variables, and it can join the command's
 process group and terminal only within one session. A server is therefore named by a digest of all those,
-and serves only commands that have the same. This module is on the path of every run, so it imports little.
+and serves only commands that have the same. Each Jupyter kernel has a session of its own, so the servers of
+kernels belong to the Jupyter server instead, whose process id is `jupyter_id` here.
+This module is on the path of every run, so it imports little.
 """
 
 import _socket
@@ -20,13 +22,15 @@ REQUEST_VARIABLES = (
     *(b"RECELL_CLUSTER", b"RECELL_HOME", b"RECELL_IGNORE_PATHS", b"RECELL_NAME", b"RECELL_PRELOAD"),
     *(b"OLDPWD", b"PWD", b"_"),
 )
+# A server of kernels has no initialized shell, which would keep these.
+KERNEL_REQUEST_VARIABLES = (*REQUEST_VARIABLES, b"IPYTHONDIR", b"JPY_SESSION_NAME")
 MAX_DESCRIPTOR_COUNT = 253  # SCM_MAX_FD
 MAX_MESSAGE_SIZE = 2**17
 # In seconds. A server examines its modules' files before it answers.
 REPLY_TIMEOUT = 10.0
 
 _INHERITED_FIELDS = (
-    *(b"Umask", b"Uid", b"Gid", b"Groups", b"NSsid", b"SigBlk", b"Cap", b"NoNewPrivs", b"Seccomp"),
+    *(b"Umask", b"Uid", b"Gid", b"Groups", b"SigBlk", b"Cap", b"NoNewPrivs", b"Seccomp"),
     *(b"Cpus_allowed:", b"Mems_allowed:", b"THP_enabled", b"TracerPid"),
 )
 _INHERITED_FILES = ("cgroup", "limits", "oom_score_adj", "personality", "attr/current")
@@ -43,10 +47,11 @@ class Servers:
     A `notebook_path` selects the server with that notebook's libraries, and "" the one with only the engine.
     """
 
-    def __init__(self, attributes: bytes) -> None:
+    def __init__(self, attributes: bytes, jupyter_id: int) -> None:
+        self._jupyter_id, self._request_names = jupyter_id, get_request_variables(jupyter_id)
         self._command = [sys.executable, *sys.orig_argv[1 : len(sys.orig_argv) - len(sys.argv) + 1]]
         self._environment = dict(os.environb) | {b"PYTHONHASHSEED": b"0"}
-        variables = sorted(item for item in self._environment.items() if item[0] not in REQUEST_VARIABLES)
+        variables = sorted(item for item in self._environment.items() if item[0] not in self._request_names)
         directory = "" if all(map(os.path.isabs, sys.path)) else os.getcwd()
         self._key = repr((attributes, self._command, sys.path, directory, variables))
 
@@ -61,10 +66,10 @@ class Servers:
         request = (
             "fork",
             inherited,
-            os.getpgrp(),
+            0 if self._jupyter_id else os.getpgrp(),
             sys.argv,
             sys.orig_argv,
-            {name: variables[name] for name in REQUEST_VARIABLES if name in variables},
+            {name: variables[name] for name in self._request_names if name in variables},
         )
         directory = os.open(".", os.O_PATH)
         data = b"".join(item.to_bytes(4, sys.byteorder) for item in (*inherited, *pipes, directory))
@@ -92,7 +97,7 @@ class Servers:
                 *((os.POSIX_SPAWN_OPEN, descriptor, os.devnull, os.O_RDWR, 0) for descriptor in range(3)),
             ]
             os.set_inheritable(listener.fileno(), True)
-            value = "\n".join([str(listener.fileno()), " ".join(module_names), notebook_path])
+            value = f"{listener.fileno()}\n{self._jupyter_id}\n{' '.join(module_names)}\n{notebook_path}"
             environment = self._environment | {SERVER_VARIABLE.encode(): os.fsencode(value)}
             command = [*self._command, "preload-server"]
             os.posix_spawn(sys.executable, command, environment, file_actions=actions, setpgroup=0)
@@ -100,28 +105,31 @@ class Servers:
             listener.close()
 
     def _get_address(self, notebook_path: str) -> bytes:
-        return get_address_prefix() + _hash_text(f"{self._key} {notebook_path!r}", 16)
+        return get_address_prefix(self._jupyter_id) + _hash_text(f"{self._key} {notebook_path!r}", 16)
 
 
-def find_servers() -> Servers | None:
+def get_request_variables(jupyter_id: int) -> tuple[bytes, ...]:
+    return KERNEL_REQUEST_VARIABLES if jupyter_id else REQUEST_VARIABLES
+
+
+def find_servers(jupyter_id: int = 0) -> Servers | None:
     """Return None if this command must not use a server, or if no later command could."""
-    if sys.platform != "linux" or get_mode() not in MODES[:2] or not is_session_open():
+    if sys.platform != "linux" or get_mode() not in MODES[:2] or not is_owner_running(jupyter_id):
         return None
     if (attributes := describe_attributes(os.getpid())) is None:
         return None
     # A debugger or the tracer of a cell or task would miss the calls of a process that is no descendant.
-    return (
-        None if _has_own_filter(attributes) or b"TracerPid:\t0\n" not in attributes else Servers(attributes)
-    )
+    is_traced = _has_own_filter(attributes) or b"TracerPid:\t0\n" not in attributes
+    return None if is_traced else Servers(attributes, jupyter_id)
 
 
-def is_session_open() -> bool:
-    """Return whether another process, which may start further commands, leads this one's session."""
-    leader_id = os.getsid(0)
-    if leader_id in (0, os.getpid()):
+def is_owner_running(jupyter_id: int) -> bool:
+    """Return whether the Jupyter server, or else another process that leads this session, is running."""
+    owner_id = jupyter_id or os.getsid(0)
+    if owner_id in (0, os.getpid()):
         return False
     try:
-        os.kill(leader_id, 0)
+        os.kill(owner_id, 0)
     except OSError as error:
         return isinstance(error, PermissionError)
     return True
@@ -150,13 +158,13 @@ def get_notebook_key(path: str) -> str:
     return os.path.join(os.path.realpath(directory), name)
 
 
-def get_address_prefix() -> bytes:
-    """Return that of this account's, session's and installation's servers, in the abstract namespace."""
-    return b"\0recell-%d-%d-%s-" % (os.geteuid(), os.getsid(0), _hash_text(sys.prefix, 4))
+def get_address_prefix(jupyter_id: int = 0) -> bytes:
+    """Return that of this account's, owner's and installation's servers, in the abstract namespace."""
+    return b"\0recell-%d-%d-%s-" % (os.geteuid(), jupyter_id or os.getsid(0), _hash_text(sys.prefix, 4))
 
 
-def list_addresses() -> set[bytes]:
-    prefix = b"@" + get_address_prefix()[1:]
+def list_addresses(jupyter_id: int = 0) -> set[bytes]:
+    prefix = b"@" + get_address_prefix(jupyter_id)[1:]
     return {b"\0" + name[1:] for name in _read_file("/proc/net/unix").split() if name.startswith(prefix)}
 
 

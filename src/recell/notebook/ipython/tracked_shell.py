@@ -51,6 +51,16 @@ class TrackedShell(InteractiveShell):
     """
 
     def __init__(self, **options: Any) -> None:
+        if "namespace" not in vars(self):
+            self.init_tracking()
+        options |= {"user_module": _create_main_module(self.namespace), "user_ns": self.namespace.globals}
+        super().__init__(**options)  # type: ignore[no-untyped-call]
+        for name in ("update_user_ns", "check_for_underscore"):
+            setattr(self.displayhook, name, self._hide_accesses()(getattr(self.displayhook, name)))
+
+    def init_tracking(self) -> None:
+        """Create what the hooks refer to. A preload server of kernels calls this before `__init__`."""
+        self.user_ns_hidden: dict[str, Any] = {}
         self.passive_listener = PassiveListener()
         self.namespace = self.passive_listener.namespace = Namespace(self.passive_listener)
         self.begin_cell: Callable[[], StatementObserver | None] | None = None
@@ -64,10 +74,11 @@ class TrackedShell(InteractiveShell):
         self.namespace.update(
             {"__name__": "__main__", "__doc__": None, "__package__": None, "__spec__": None}
         )
-        options |= {"user_module": _create_main_module(self.namespace), "user_ns": self.namespace.globals}
-        super().__init__(**options)  # type: ignore[no-untyped-call]
-        for name in ("update_user_ns", "check_for_underscore"):
-            setattr(self.displayhook, name, self._hide_accesses()(getattr(self.displayhook, name)))
+
+    def init_create_namespaces(self, *arguments: Any) -> None:
+        hidden_values = self.user_ns_hidden
+        super().init_create_namespaces(*arguments)  # type: ignore[no-untyped-call]
+        self.user_ns_hidden = hidden_values
 
     @property
     def user_ns(self) -> dict[str, Any]:

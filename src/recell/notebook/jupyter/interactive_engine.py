@@ -4,7 +4,7 @@ import threading
 import time
 import warnings
 import weakref
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -61,12 +61,16 @@ TASK_GRACE_PERIOD = 0.2
 
 @dataclass
 class CellRequest:
-    """One cell on its way through the kernel. `step` is set if it was restored, `running` if it executes."""
+    """One cell on its way through the kernel. `step` is set if it was restored, `running` if it executes.
+
+    `on_lookup` receives the steps, which include the cell if it is restored, before anything is executed.
+    """
 
     source: CellSource
     cell_id: str
     report: CellReport
     status_line: StatusLine
+    on_lookup: Callable[[Sequence[Step]], None]
     step: Step | None = None
     running: RunningCell | None = None
     early_reads: EarlyReads | None = None
@@ -152,6 +156,7 @@ class InteractiveEngine:
             request.cell_id,
             self._races.adopt_winners,  # The lookup may have waited for a cell that lost a race.
         )
+        request.on_lookup(sequence.steps)
         if not isinstance(step, Miss):
             step = self._verify_local_imports(step)
         if not isinstance(step, Miss):

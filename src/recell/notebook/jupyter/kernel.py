@@ -4,7 +4,7 @@ import contextlib
 import functools
 import os
 import re
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 from ipykernel.ipkernel import IPythonKernel
@@ -12,8 +12,10 @@ from traitlets import Type
 
 from recell.formats.volatility import VolatileKind
 from recell.notebook.cell_execution import CellExecution
+from recell.notebook.cell_sequence import Step
 from recell.notebook.cell_source import CellSource
 from recell.notebook.jupyter.interactive_engine import CellRequest, InteractiveEngine
+from recell.notebook.jupyter.launched_kernel import LauncherConnection
 from recell.notebook.jupyter.magic_cells import is_magic_cell
 from recell.notebook.jupyter.magics import RecellMagic
 from recell.notebook.jupyter.pending_session import PendingSession
@@ -54,6 +56,7 @@ class RecellKernel(IPythonKernel):
         self.shows_status = os.environ.get("RECELL_STATUS") != "off"
         self._notebook = SavedNotebook(os.getcwd())
         self._supervisor = Supervisor.start_if_supported()
+        self._launcher: LauncherConnection | None = getattr(self.parent, "launcher", None)
         self._pending_session = PendingSession(os.getcwd())
         self._interactive: InteractiveEngine | None = None
         self._startup_code = StartupCode(self.shell)
@@ -67,6 +70,8 @@ class RecellKernel(IPythonKernel):
         self._startup_code.capture_effects(self.parent)
         super().start()  # type: ignore[no-untyped-call]
         self.io_loop.call_later(PREPARATION_DELAY, self._prepare_first_cell)
+        if self._launcher:
+            self._launcher.report_start(self.shell, self._notebook, bool(self._startup_code.settings))
 
     @property
     def kernel_info(self) -> dict[str, Any]:
@@ -101,7 +106,8 @@ class RecellKernel(IPythonKernel):
     ) -> Iterator[CellReport]:
         """Restore or record the cell that the shell runs inside this context."""
         shell = self.shell
-        request = CellRequest(source, cell_id, CellReport(index), StatusLine(shell, shows_status))
+        status_line = StatusLine(shell, shows_status)
+        request = CellRequest(source, cell_id, CellReport(index), status_line, self._end_trial)
 
         def begin_cell() -> CellExecution | None:
             return self.get_interactive_engine().begin_request(request)
@@ -151,6 +157,8 @@ class RecellKernel(IPythonKernel):
             "allow_stdin": allow_stdin,
         }
         try:
+            if self._launcher:
+                self._launcher.begin_request()
             if not (silent or source.is_empty or is_magic_cell(code)):
                 return (await self.execute_cell(source, index, cell_id or "", self.shows_status, **options))[
                     0
@@ -170,6 +178,7 @@ class RecellKernel(IPythonKernel):
             self.shell.showtraceback()
             return _build_error_reply(error, index)
         finally:
+            self._end_trial([])  # The request failed before its lookup.
             # It ignores SIGINT, which would also stop ipykernel from sending the reply.
             self.post_handler_hook()  # type: ignore[no-untyped-call]
 
@@ -188,6 +197,10 @@ class RecellKernel(IPythonKernel):
             self._interactive.checkpoints.close()
         self.shell.namespace.set_listener(self.shell.passive_listener)
         return super().do_shutdown(restart)  # type: ignore[no-untyped-call]
+
+    def _end_trial(self, restored_steps: Sequence[Step]) -> None:
+        if self._launcher:
+            self._launcher.end_trial(restored_steps)
 
     def _handle_comm(self, handler: Callable[..., Any], *arguments: Any) -> Any:
         content, manager = arguments[-1]["content"], self.comm_manager

@@ -3,7 +3,7 @@
 import contextlib
 from collections.abc import Iterable, Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, ClassVar
 
 import IPython.core.history
 from ipykernel.zmqshell import ZMQInteractiveShell
@@ -18,8 +18,15 @@ _OUTPUT_TYPES = {"stream", "display_data", "update_display_data", "execute_resul
 class KernelShell(TrackedShell, ZMQInteractiveShell):
     """Records the outputs whose parent is the request `recorded_request_id`.
 
-    `executed_scripts` has the text of the files that ran before the first request.
+    `executed_scripts` has the text of the files that ran before the first request. Construction initializes
+    `preloaded_instance`, if a server has made one. The history continues `inherited_session`, unless it is 0.
     """
+
+    preloaded_instance: ClassVar["KernelShell | None"] = None
+    inherited_session: ClassVar[int] = 0
+
+    def __new__(cls, **options: Any) -> "KernelShell":
+        return cls.preloaded_instance or super().__new__(cls, **options)
 
     def __init__(self, **options: Any) -> None:
         super().__init__(**options)
@@ -30,6 +37,19 @@ class KernelShell(TrackedShell, ZMQInteractiveShell):
         self.kernel.session.send = self._intercept_message
         # The history's thread prints errors, such as a locked database, which the running cell would save.
         vars(IPython.core.history)["print"] = self._log_history_error
+
+    def init_history(self) -> None:
+        """A session for each process of one kernel would make `%history ~1/` refer to an empty one."""
+        manager_class: Any = IPython.core.history.HistoryManager
+        new_session = manager_class.new_session
+        if self.inherited_session:
+            manager_class.new_session = lambda manager: setattr(
+                manager, "session_number", self.inherited_session
+            )
+        try:
+            super().init_history()  # type: ignore[no-untyped-call]
+        finally:
+            manager_class.new_session = new_session
 
     @contextlib.contextmanager
     def hide_outputs(self, source: str) -> Iterator[None]:

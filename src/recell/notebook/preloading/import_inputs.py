@@ -73,7 +73,7 @@ class ImportInputs:
         readers: list[tuple[Callable[[str], object], set[str]]] = [
             (_read_version, paths),
             (_read_signature, package_directories),
-            (self._list_searched_entries, search_path - package_directories),
+            (self.list_searched_entries, search_path - package_directories),
             (_list_entries, self._listed_paths - search_path),
         ]
         self._versions = [(read, path, read(path)) for read, items in readers for path in items]
@@ -84,7 +84,7 @@ class ImportInputs:
     def has_changed(self) -> bool:
         return any(read_version(path) != version for read_version, path, version in self._versions)
 
-    def _list_searched_entries(self, directory: str) -> set[str]:
+    def list_searched_entries(self, directory: str) -> set[str]:
         """A notebook's directory changes in every run, but mostly in entries that no import searched for."""
         return {
             name

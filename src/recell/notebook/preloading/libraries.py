@@ -6,6 +6,7 @@ the run continues in a process without libraries.
 """
 
 import ast
+import contextlib
 import itertools
 import os
 import sys
@@ -25,7 +26,11 @@ from recell.notebook.spools import Spool
 
 if TYPE_CHECKING:
     from recell.notebook.ipython.headless_shell import HeadlessShell
+    from recell.notebook.ipython.tracked_shell import TrackedShell
     from recell.notebook.preloading.import_inputs import ImportInputs
+
+# Their import draws the id that tells the futures of two processes apart.
+DISTRIBUTED_MODULES = ("distributed", "dask.distributed")
 
 
 def list_preloadable_modules(steps: Iterable[Step]) -> tuple[str, ...]:
@@ -38,14 +43,15 @@ def list_preloadable_modules(steps: Iterable[Step]) -> tuple[str, ...]:
         has_changes = record.is_setup or any(
             is_process_setting(name) or is_state_setting(name) for name in record.settings
         )
-        leading_names = set(_iterate_leading_imports(step.origin.source)) if has_changes else set()
+        leading_imports = iterate_leading_imports(step.origin.source) if has_changes else ()
+        leading_names = {name for module, members in leading_imports for name in (module, *members)}
         local_names = {item.partition(" ")[0] for item in record.list_reads(ReadKind.LOCAL_MODULE)}
         for item in (item for item in record.imports if not item.accessors):
             package = get_package(item.module)
             if item.is_replayed or item.environment or package in local_names or not is_audited(package):
                 return tuple(names)
-            if item.module.startswith(("distributed", "dask.distributed")):
-                continue  # Its import draws the id that tells the futures of two processes apart.
+            if item.module.startswith(DISTRIBUTED_MODULES):
+                continue
             if package in DEFERRED_PACKAGES and (item.module in leading_names or not has_changes):
                 names[item.module] = None
         if has_changes:
@@ -56,27 +62,25 @@ def list_preloadable_modules(steps: Iterable[Step]) -> tuple[str, ...]:
 class PreloadedLibraries:
     """Construction starts the shell and the hooks for the notebook at `path`, and imports `module_names`."""
 
+    is_interactive = False
+
     def __init__(self, path: str, module_names: tuple[str, ...], inputs: "ImportInputs") -> None:
         from recell.notebook.cell_recorder import prepare_interpreter
-        from recell.notebook.ipython.headless_shell import HeadlessShell
 
-        self.path, self._module_names = path, module_names
+        self.path, self.module_names, self.inputs = path, module_names, inputs
         initial_path, directory = list(sys.path), os.path.dirname(path)
         enter_notebook_directory(directory)
         search_path, variables = list(sys.path), copy_variables()
-        self._entropy = ImportEntropy()
-        spools = [Spool.create(), Spool.create()]
-        self._shell = HeadlessShell.create(lambda message_type, content: None, spools)
-        inputs.add_path(getattr(self._shell.profile_dir, "location", None))
-        interpreter = prepare_interpreter(self._shell, directory, ProcessSettings(directory), False)
-        with self._shell.capture_streams():
+        self._entropy, self.can_fork = ImportEntropy(), True
+        with self._open_shell(inputs) as shell:
+            interpreter = prepare_interpreter(
+                shell, directory, ProcessSettings(directory), self.is_interactive
+            )
             interpreter.preload_modules(module_names, inputs.record_accesses(), self._entropy.record_draws())
         # pandas imports numexpr, whose pool a fork would lose. A size of 1 stops its threads.
         numexpr = sys.modules.get("numexpr")
         self._numexpr_thread_count = numexpr.set_num_threads(1) if numexpr else 0
-        for spool in spools:
-            spool.file.close()
-        self.can_fork = sys.path == search_path and not self._entropy.unknown_draws
+        self.can_fork &= sys.path == search_path and not self._entropy.unknown_draws
         self._initial_path = initial_path
         self._changed_variables = {
             name: (variables.get(name), value) for name, value in copy_variables().items() - variables.items()
@@ -96,7 +100,7 @@ class PreloadedLibraries:
         return self._shell
 
     def matches_steps(self, restored_steps: Iterable[Step]) -> bool:
-        return list_preloadable_modules(restored_steps)[: len(self._module_names)] == self._module_names
+        return list_preloadable_modules(restored_steps)[: len(self.module_names)] == self.module_names
 
     def apply_variables(self) -> None:
         """Set the variables that the imports have set, except those that a restored cell has set since."""
@@ -106,12 +110,25 @@ class PreloadedLibraries:
                 variables[name] = value
         replace_variables(variables)
 
+    @contextlib.contextmanager
+    def _open_shell(self, inputs: "ImportInputs") -> Iterator["TrackedShell"]:
+        """Yield the shell of the forks, in the context that the imports need. May clear `can_fork`."""
+        from recell.notebook.ipython.headless_shell import HeadlessShell
 
-def _iterate_leading_imports(source: str) -> Iterator[str]:
-    """Yield the modules that `source` may import before its first statement of another kind."""
+        spools = [Spool.create(), Spool.create()]
+        self._shell = HeadlessShell.create(lambda message_type, content: None, spools)
+        inputs.add_path(getattr(self._shell.profile_dir, "location", None))
+        with self._shell.capture_streams():
+            yield self._shell
+        for spool in spools:
+            spool.file.close()
+
+
+def iterate_leading_imports(source: str) -> Iterator[tuple[str, list[str]]]:
+    """Yield the modules that `source` imports before any other statement, and their possible submodules."""
     statements = CellSource(source.replace("%matplotlib inline", "")).list_statements()
     for node in itertools.takewhile(lambda node: isinstance(node, ast.Import | ast.ImportFrom), statements):
         if isinstance(node, ast.ImportFrom):
-            yield from (node.module or "", *(f"{node.module}.{alias.name}" for alias in node.names))
+            yield node.module or "", [f"{node.module}.{alias.name}" for alias in node.names]
         elif isinstance(node, ast.Import):
-            yield from (alias.name for alias in node.names)
+            yield from ((alias.name, []) for alias in node.names)

@@ -14,6 +14,7 @@ import socket
 import sys
 import threading
 import time
+from collections.abc import Sequence
 from typing import NamedTuple, NoReturn
 
 from recell.formats.cyclic_gc import pause_cyclic_gc
@@ -47,16 +48,24 @@ class ForkedProcess(NamedTuple):
 
 
 class PreloadServer:
-    """`specification` is the value of SERVER_VARIABLE."""
+    """`specification` is the value of SERVER_VARIABLE. `engine_modules` are relative to `recell`."""
 
-    def __init__(self, specification: str) -> None:
-        descriptor, module_names, self._notebook_path = specification.split("\n", 2)
+    def __init__(
+        self,
+        specification: str,
+        engine_modules: Sequence[str] = _ENGINE_MODULES,
+        libraries_class: type[PreloadedLibraries] = PreloadedLibraries,
+    ) -> None:
+        descriptor, jupyter_id, module_names, self._notebook_path = specification.split("\n", 3)
+        self._engine_modules, self._libraries_class = engine_modules, libraries_class
+        self._jupyter_id = int(jupyter_id)
         self._listener = socket.socket(fileno=int(descriptor))
         self._listener.set_inheritable(False)
         self._module_names = tuple(module_names.split())
         self._attributes = servers.describe_attributes(os.getpid())
-        variables = inheritance.copy_variables().items()
-        self._variables = {name: value for name, value in variables if name not in servers.REQUEST_VARIABLES}
+        self._variables = inheritance.copy_variables()
+        for name in servers.get_request_variables(self._jupyter_id):
+            self._variables.pop(name, None)
         self._inputs = ImportInputs()
         self._libraries: PreloadedLibraries | None = None
         self._use_time, self._newer_server_count = time.monotonic(), 0
@@ -65,7 +74,7 @@ class PreloadServer:
 
     def serve_requests(self) -> ForkedProcess:
         """Return only in a cell process."""
-        for address in servers.list_addresses():
+        for address in servers.list_addresses(self._jupyter_id):
             with contextlib.suppress(OSError):
                 if connection := servers.connect_to_server(address):
                     with contextlib.closing(connection):
@@ -78,17 +87,17 @@ class PreloadServer:
         signal.signal(signal.SIGCHLD, signal.SIG_IGN)
         self._listener.listen()
         self._listener.settimeout(SESSION_POLL_INTERVAL)
-        while time.monotonic() < self._use_time + IDLE_TIMEOUT and servers.is_session_open():
+        while time.monotonic() < self._use_time + IDLE_TIMEOUT and servers.is_owner_running(self._jupyter_id):
             with contextlib.suppress(OSError, EOFError), self._listener.accept()[0] as connection:
                 if process := self._handle_request(connection):
                     return process
         self._exit()
 
     def _preload_modules(self) -> None:
-        for name in _ENGINE_MODULES:
+        for name in self._engine_modules:
             importlib.import_module(f"recell.{name}")
         if self._notebook_path:
-            self._libraries = PreloadedLibraries(self._notebook_path, self._module_names, self._inputs)
+            self._libraries = self._libraries_class(self._notebook_path, self._module_names, self._inputs)
         preparation_time.close_statistics()
         self._can_fork = not (
             (self._libraries and not self._libraries.can_fork)
@@ -142,7 +151,10 @@ class PreloadServer:
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         if process_id := os.fork():
             _monitor_process(process_id, connection, received)
-        os.setpgid(0, group_id)
+        if group_id:
+            os.setpgid(0, group_id)
+        else:  # A Jupyter kernel
+            os.setsid()
         *pipes, directory, reply = inheritance.install_descriptors([*received, connection.detach()], targets)
         os.fchdir(directory)
         os.close(directory)

@@ -1,0 +1,42 @@
+# Forking a Jupyter kernel, with its libraries
+
+## The problem
+
+The main job starts with a new kernel. It imported ipykernel, debugpy and recell (0.9 s), and then pandas, xarray and pyplot inside the cells that
+first used them (1.1 s), although neither depends on the edit. All figures here are from a shared 32-core machine at loads of 25 to 35.
+
+`recell run` forks from a server that has the libraries of restored cells, and starts again without them if such a cell executes. A kernel has three further difficulties:
+
+1. It learns its first cell only after it has answered on its ports. That cell may be `%pip install` or set `OMP_NUM_THREADS`, which is why people restart kernels. A process cannot drop numpy, nor hand its connections to another.
+2. Its shell is created after its sockets and threads, so a server cannot have one.
+3. Jupyter starts it as the leader of a new session, and waits for that process.
+
+A colleague's first kernel also has no server. What it has is the time between opening the notebook and Run All.
+
+## Options
+
+All but the last were rejected by reasoning.
+
+| Option | Result |
+| --- | --- |
+| Import in the idle kernel, and show a notice after a wrong guess | The cell can tell, and a restart would guess the same. |
+| After a wrong guess, `execve` and let the clients reconnect | Requests in flight are lost, and a client without a routing id gets no reply. |
+| A spare kernel, fully started | Needs no care about forks, but costs all imports again after each use, and its streams, key and history would have to be exchanged. |
+| **A launcher that owns the ports, a kernel without libraries, and a fork with them on trial** | Chosen. A wrong guess costs one lookup, and the kernel that then runs has never seen a library. |
+
+The first kernel process answers everything up to the first request that runs code. If that is the saved notebook's first cell, the launcher sends it to the fork,
+and leaves the fork's messages queued. The fork either restores the cell from a record whose deferred imports include its own, or exits before it has executed anything.
+The guess comes from the text of the cell, so it needs no cluster. Only the record decides.
+
+| Detail | Why |
+| --- | --- |
+| The shell is allocated in the server, and `InteractiveShell.__init__` runs in the fork | The hooks need its namespace, and everything else needs the real profile and kernel. An import that uses more of the shell than `hasattr(shell, "kernel")` prevents forks. |
+| So are both `OutStream` objects | I first refused a fork if an import kept `sys.stdout`. xarray, matplotlib and charset_normalizer all do, in default arguments or handlers. |
+| The server imports without the notebook's directory on `sys.path`, and refuses if a name there would shadow one | Opening a notebook must not execute its neighbours. |
+| The fork checks the server's files again at the first request | It may have been waiting while a `matplotlibrc` was written. |
+| Both processes use one session of IPython's history | Otherwise `%history ~1/` after a restart names an empty one. |
+| The private IOPub socket inverts its matching, and ignores subscriptions | It then publishes from the moment it connects. ipykernel 7.0 has no welcome message to wait for. |
+| The private sockets are abstract, with a filter on the peer's account | Nothing to remove after SIGKILL, and no limit on the length of `TMPDIR`. |
+| An interrupt during the trial ends it, and is delivered once the kernel reports that it is inside `do_execute` | An idle kernel ignores SIGINT. Delivering it at `execute_input` hit the lines of ipykernel in which an interrupt loses the reply. |
+
+A wrong guess cost five test runs: forks seemed to be refused at random. The test's probe cell had been restored, with the output of another test's kernel.

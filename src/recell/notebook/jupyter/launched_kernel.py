@@ -1,0 +1,118 @@
+"""A kernel process whose ports belong to its launcher, `controller/kernel_launcher.py`."""
+
+import contextlib
+import json
+import os
+import sys
+import threading
+from collections.abc import Sequence
+from typing import Any, NoReturn, cast
+
+import zmq
+from ipykernel import kernelapp
+from traitlets import Instance
+
+from recell.client.session import close_session
+from recell.notebook.cell_sequence import Step
+from recell.notebook.jupyter.preloaded_libraries import connect_stream, predict_modules, preloaded_streams
+from recell.notebook.jupyter.saved_notebook import SavedNotebook
+from recell.notebook.jupyter.shell import KernelShell
+from recell.notebook.preloading.libraries import PreloadedLibraries
+
+
+class LauncherConnection:
+    """The other ends of the pipes of `CellProcess`. With `libraries`, this process is on trial."""
+
+    def __init__(self, request_reader: int, event_writer: int, libraries: PreloadedLibraries | None) -> None:
+        for descriptor in (request_reader, event_writer):
+            os.set_inheritable(descriptor, False)
+        self._request_reader, self._event_writer, self._libraries = request_reader, event_writer, libraries
+        self._has_begun = False
+        if not (request := os.read(request_reader, 4096)):
+            os._exit(1)
+        self.address, KernelShell.inherited_session = json.loads(request)
+
+    def report_start(self, shell: KernelShell, notebook: SavedNotebook, has_startup_code: bool) -> None:
+        """Offer a trial for the first cell, unless a profile's code would have to precede its imports."""
+        self._history = cast(Any, shell.history_manager)
+        threading.Thread(target=self._await_choice, name="recell-launcher", daemon=True).start()
+        if self._libraries:
+            if has_startup_code:
+                _exit_process()
+            # The other process may record the same input in the same session.
+            self._history_cache_size, self._history.db_cache_size = self._history.db_cache_size, sys.maxsize
+        document = None if has_startup_code else notebook.load_document()
+        source = next(filter(str.strip, document.sources if document else ()), "")
+        offer = {
+            "source": source,
+            "module_names": (module_names := predict_modules(source)),
+            "notebook_key": os.path.join(os.getcwd(), os.path.basename(notebook.path)),
+            "history_session": self._history.session_number,
+        }
+        self._send_event("ready", offer if module_names else None)
+
+    def begin_request(self) -> None:
+        """Call it where an interrupt gets a reply. Exit if the preloaded libraries have changed by now."""
+        if self._libraries and self._libraries.inputs.has_changed():
+            _exit_process()
+        if not self._has_begun:
+            self._has_begun = True
+            self._send_event("interruptible", True)
+
+    def end_trial(self, restored_steps: Sequence[Step]) -> None:
+        """Exit unless `restored_steps` import the preloaded libraries. Only the first call has an effect."""
+        libraries, self._libraries = self._libraries, None
+        if libraries:
+            if not libraries.matches_steps(restored_steps):
+                _exit_process()
+            libraries.apply_variables()
+            self._history.db_cache_size = self._history_cache_size
+            self._send_event("accepted", True)
+
+    def _send_event(self, name: str, value: object) -> None:
+        with open(self._event_writer, "w", closefd=False) as file:
+            file.write(f"{json.dumps({name: value})}\n")
+
+    def _await_choice(self) -> None:
+        if os.read(self._request_reader, 1) != b"1":
+            _exit_process()
+
+
+class IPKernelApp(kernelapp.IPKernelApp):
+    """Its attributes still describe the connection file. Its name is that of a section of `shell.config`."""
+
+    launcher = Instance(LauncherConnection)
+
+    def init_sockets(self) -> None:
+        """The launcher encrypts, if the connection file has keys."""
+        secret_key, self.curve_secretkey = getattr(self, "curve_secretkey", None), None
+        super().init_sockets()  # type: ignore[no-untyped-call]
+        self.curve_secretkey = secret_key
+
+    def init_heartbeat(self) -> None:
+        """The launcher answers."""
+
+    def init_io(self) -> None:
+        if preloaded_streams:
+            if self.outstream_class != "ipykernel.iostream.OutStream":
+                _exit_process()
+            self.outstream_class = f"{connect_stream.__module__}.{connect_stream.__name__}"
+        super().init_io()  # type: ignore[no-untyped-call]
+
+    def _bind_socket(self, s: zmq.Socket[bytes], port: int) -> int:
+        name = next(
+            name for name in ("shell", "stdin", "control", "iopub") if getattr(self, f"{name}_socket") is s
+        )
+        s.hwm = 0
+        if name == "iopub":  # Publish without a subscription, which might arrive after the first output.
+            s.xpub_manual = s.invert_matching = 1
+        s.connect(f"{self.launcher.address}-{name}")
+        s.bind(f"inproc://{name}")  # The debugger connects to the shell's last endpoint.
+        return port
+
+
+def _exit_process() -> NoReturn:
+    """No cell has executed in this process."""
+    with contextlib.suppress(Exception):
+        close_session()
+    os._exit(0)

@@ -35,13 +35,10 @@ from benchmarks.harness import (
     write_notebook,
 )
 from benchmarks.routed_edits import tasks
-from benchmarks.routed_edits.users import load_seasons, occupy_slots, run_edit
+from benchmarks.routed_edits.users import load_seasons, occupy_slots, run_edit, start_user
 from recell.cluster.config import load_config
 from recell.cluster.store_client import StoreClient
 from recell.server.status import LIST_STATUSES, NodeStatus
-
-HOST_COUNT = 20
-USER_COUNT = 12
 
 
 def fetch_statuses(cluster_file: str) -> list[NodeStatus]:
@@ -59,7 +56,7 @@ def start_workers(
     node_ids = [f"worker-{index}" for index in indexes]
     command = [sys.executable, "-m", "benchmarks.routed_edits.workers", options.cluster_file]
     hosts = [
-        subprocess.Popen(command + node_ids[index::HOST_COUNT]) for index in range(HOST_COUNT) if node_ids
+        subprocess.Popen(command + node_ids[index :: options.hosts]) for index in range(options.hosts) if node_ids
     ]
     for host in hosts:
         stack.callback(host.kill)
@@ -154,8 +151,11 @@ def main(options: argparse.Namespace, stack: contextlib.ExitStack) -> None:
         hosts += start_workers(options, range(options.holders, options.workers), stack)
     with measure_phase("idle_second", cluster_file, hosts, options.idle_seconds):
         time.sleep(options.idle_seconds)
-    users = stack.enter_context(ProcessPoolExecutor(USER_COUNT, context, load_seasons, (options.members,)))
-    list(users.map(run_edit, [range(1)] * 3 * USER_COUNT))
+    directory = stack.enter_context(tempfile.TemporaryDirectory())
+    users = stack.enter_context(
+        ProcessPoolExecutor(options.users, context, start_user, (directory, options.members))
+    )
+    list(users.map(run_edit, [range(1)] * 3 * options.users))
     background = context.Process(target=occupy_slots, args=(round(options.workers * options.load),))
     background.start()
     stack.callback(background.kill)
@@ -180,6 +180,8 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cluster_file")
     parser.add_argument("--workers", type=int, default=300)
+    parser.add_argument("--hosts", type=int, default=20, help="processes that run the workers")
+    parser.add_argument("--users", type=int, default=12, help="each runs one edit at a time")
     parser.add_argument("--holders", type=int, default=100, help="the workers that compute the inputs")
     parser.add_argument("--members", type=int, default=200, help=f"of {tasks.YEAR_COUNT} inputs each")
     parser.add_argument("--edits", type=int, default=45, help="of each round")

@@ -1,10 +1,20 @@
 """What the users' processes do."""
 
+import os
 import random
 import time
 
-from benchmarks.harness import check_equal
+from benchmarks.harness import RECELL_COMMAND, check_equal, run_timed
 from benchmarks.routed_edits import tasks
+
+
+def start_user(directory: str, member_count: int) -> None:
+    """Give this process a credential of its own, and so its own fair share."""
+    user = f"user-{os.getpid()}"
+    cluster_file = os.path.join(directory, f"{user}.toml")
+    run_timed([*RECELL_COMMAND, "credential", "issue", user, "-o", cluster_file], {})
+    os.environ["RECELL_CLUSTER"] = cluster_file
+    load_seasons(member_count)
 
 
 def load_seasons(member_count: int) -> None:

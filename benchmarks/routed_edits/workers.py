@@ -5,6 +5,7 @@ replaced: tasks run on the event loop, and their slot then stays occupied for a 
 """
 
 import asyncio
+import os
 import sys
 from types import SimpleNamespace
 from unittest.mock import patch
@@ -24,9 +25,9 @@ from recell.formats.blob import encode_blob
 from recell.formats.merkle import build_tree
 from recell.server.process_resources import raise_descriptor_limit
 
-# Seconds, as measured on a real worker.
-SETUP_DURATION = 0.004
-TASK_DURATION = 0.0003
+# Seconds, as measured on 400 real workers (journal/time-breakdown.md).
+SETUP_DURATION = 0.015
+TASK_DURATION = 0.001
 
 _FILE_READER = SimpleNamespace(
     load_frames=lambda _, local: (
@@ -38,10 +39,10 @@ _FILE_READER = SimpleNamespace(
 class InlineProcess:
     """Replaces a TaskProcess. A task with the keyword argument `duration` occupies it for that long."""
 
-    has_died, spool_offset, setup_duration = False, 0, 0.0
+    has_died, spool_offset, setup_duration, parent_attempt_id = False, 0, 0.0, b""
 
     def __init__(self):
-        self.fork_client = SimpleNamespace(use_count=0)
+        self.fork_client = SimpleNamespace(use_count=0, process=SimpleNamespace(pid=os.getpid()))
         self.group = self._function = self._group_id = None
         self.idle = asyncio.ensure_future(asyncio.sleep(0))
         self._records = []
@@ -53,6 +54,9 @@ class InlineProcess:
         self._unstarted = list(batch.argument_lists)
         self.idle = asyncio.create_task(self._run_tasks(BatchInputs(self.group, batch, _FILE_READER)))
 
+    def get_process_id(self):
+        return os.getpid()
+
     def revoke_unstarted(self):
         unstarted, self._unstarted = self._unstarted, []
         return len(unstarted)
@@ -61,7 +65,7 @@ class InlineProcess:
         records, self._records = self._records, []
         return records
 
-    def kill(self):
+    def kill(self, is_blocked=False):
         self.idle.cancel()
 
     async def _run_tasks(self, inputs):
@@ -83,17 +87,20 @@ class InlinePool:
     """Replaces the ProcessPool of a worker with one slot."""
 
     def __init__(self, *_):
-        self._process = InlineProcess()
+        self._idle_processes = []
 
     def __getattr__(self, name):
         """Every other method has no effect, and lists nothing."""
         return lambda *_: []
 
-    def acquire_process(self, group_id, group):
-        if self._process.idle.cancelled():
-            self._process = InlineProcess()
-        self._process.group = group
-        return self._process
+    def acquire_process(self, group_id, group, devices):
+        process = self._idle_processes.pop() if self._idle_processes else InlineProcess()
+        process.group = group
+        return process
+
+    def release_process(self, process):
+        if process.idle.done() and not process.idle.cancelled():
+            self._idle_processes.append(process)
 
 
 async def run_worker(config: ClusterConfig, node_id: str) -> None:

@@ -251,6 +251,7 @@ class PullRequest(msgspec.Struct, array_like=True):
     Calls that are nested less deeply than `min_depth` are refused.
     If there are `bounded_users`, that applies only to theirs.
     The leases must fit into `free`, or into `nested_free` if there is one and they are nested.
+    If the worker `has_local_work`, another queue has calls whose inputs it holds.
     """
 
     lease_count: int
@@ -262,6 +263,7 @@ class PullRequest(msgspec.Struct, array_like=True):
     free: FreeResources | None = None
     nested_free: FreeResources | None = None
     remaining_time: float = math.inf
+    has_local_work: bool = False
 
 
 class Lease(msgspec.Struct, array_like=True):
@@ -303,6 +305,7 @@ class Grant(msgspec.Struct, array_like=True):
 
     The next lease would be of `local_group` if this worker holds its inputs, and of `foreign_group` if
     another worker does. If it `has_oversized_tasks`, they did not fit, and cause no WAKE until the next pull.
+    If the queue `has_local_work`, this worker holds the inputs of further calls, of any group.
     """
 
     leases: list[Lease]
@@ -311,6 +314,7 @@ class Grant(msgspec.Struct, array_like=True):
     foreign_group: GroupId | None = None
     has_oversized_tasks: bool = False
     reservation: Reservation | None = None
+    has_local_work: bool = False
 
 
 class CacheUpdate(msgspec.Struct, array_like=True):

@@ -54,6 +54,10 @@ CACHE_READ_RATE = 2e9
 MIN_RESERVATION_DURATION = 0.15
 # All store nodes would send the inputs of a proxied lane. It waits this long rather than saturate them.
 PROXIED_RESERVATION_DURATION = 2.0
+# Workers with calls of their own may take this many bytes a second of other holders' inputs from a queue,
+# and any calls that take this many times as long as their transfer.
+BUSY_TRANSFER_RATE = TRANSFER_RATE / 20
+MIN_COST_PER_TRANSFER_TIME = 20
 # A queue asks at most this many random workers for an extra slot at a time.
 MAX_EXTRA_SLOT_REQUEST_COUNT = 8
 
@@ -77,6 +81,7 @@ class Dispatcher:
         self._counters = counters
         self._queue_count = 1
         self._free_size = 0  # Bytes that the calls of the grant in progress may still add.
+        self._transfer_budget = BUSY_TRANSFER_RATE  # Bytes, at most those of one second.
 
     @property
     def _slot_share(self) -> float:
@@ -94,15 +99,20 @@ class Dispatcher:
         leases = self._create_second_attempts(worker)
         self._free_size = MESSAGE_SIZE
         worker.accepts_open_calls = not self._workers.has_pending_substitute(worker)
+        self._limit_transfers(worker, request.has_local_work)
         while lane := admission.take_reserved_lane() or self._find_lane(worker, request.preferred_groups):
             if len(leases) >= request.lease_count or self._free_size <= 0:
                 break
             if admission.admit_lease(lane):
                 leases.append(self._create_lease(lane, worker, request.max_duration))
-        worker.accepts_open_calls = True
+        is_limited = not worker.accepts_transfers
+        worker.accepts_open_calls = worker.accepts_transfers = True
+        if lane is None and is_limited:  # Parked, it would be woken again for the calls that it was refused.
+            lane = self._find_lane(worker)
         grant = Grant(
             leases, lane is not None, None, None, bool(worker.oversized_lanes), admission.get_reservation()
         )
+        grant.has_local_work = self._has_local_work(worker)
         if lane is None:
             self._workers.park_worker(worker)
             return grant
@@ -124,11 +134,13 @@ class Dispatcher:
         worker.oversized_lanes = set()
         # `min_depth` bounds the blocked parents of regular slots. Extra slots have a bound of their own.
         worker.silent_time, worker.min_depth, self._free_size = 0.0, 0, MESSAGE_SIZE
+        self._limit_transfers(worker, has_local_work=True)
         if lane := self.short_work.find_lane(worker, offer, self._slot_share):
             leases.append(self._create_lease(lane, worker, LEASE_DURATION))
             leases[0].is_extra = True
             self._counters["extra_leases_total"] += 1
         worker.min_depth, worker.oversized_lanes = min_depth, oversized_lanes
+        worker.accepts_transfers = True
         return leases
 
     def decline_wake(self, peer: Hashable) -> None:
@@ -155,6 +167,7 @@ class Dispatcher:
 
     def advance_time(self, elapsed: float) -> None:
         """Charge for claims, end the reservations that have lasted too long, and repeat requests."""
+        self._transfer_budget = min(self._transfer_budget + elapsed * BUSY_TRANSFER_RATE, BUSY_TRANSFER_RATE)
         claims = (tasks for worker in self._workers for tasks in worker.claims)
         self._lanes.advance_time(elapsed, claims, self._slot_share)
         for lane in self._lanes:
@@ -182,11 +195,22 @@ class Dispatcher:
     def _find_lane(self, worker: WorkerRecord, preferred_groups: Sequence[GroupId] = ()) -> Lane | None:
         return self._lanes.find_lane(worker, self._slot_share, preferred_groups)
 
+    def _has_local_work(self, worker: WorkerRecord) -> bool:
+        return any(worker in lane.backlogs and worker.accepts_lane(lane) for lane in self._lanes)
+
+    def _limit_transfers(self, worker: WorkerRecord, has_local_work: bool) -> None:
+        """Under overload every holder is late. If all took each other's calls, they would only wait."""
+        worker.accepts_transfers = self._transfer_budget > 0 or not (
+            has_local_work or self._has_local_work(worker)
+        )
+
     def _announce_repeats(self, lane: Lane) -> None:
         for exclusion, backlog in lane.repeats.items():
             self._outbox.wakes += self._workers.wake_allowed_workers(lane, exclusion, backlog.count)
 
     def _update_reservations(self, lane: Lane, elapsed: float = 0.0) -> None:
+        total_cost = lane.queued_count * (self.costs.get_cost(lane.group.id, may_estimate=True) or 0.0)
+        lane.is_cheap_to_move = total_cost >= MIN_COST_PER_TRANSFER_TIME * lane.held_size / TRANSFER_RATE
         for backlog in lane.backlogs.values():
             if backlog.holder not in self._workers.unwoken_holders:
                 backlog.wait_time += elapsed
@@ -301,6 +325,9 @@ class Dispatcher:
             self._table.set_state(owner.tasks, TaskState.CLAIMED, worker)
             owner.tasks.begin_attempt(owner)
             claims.append(owner.tasks)
+            if not (is_local or lane.is_cheap_to_move):
+                budget = self._transfer_budget - call_count * owner.tasks.held_size
+                self._transfer_budget = max(budget, -BUSY_TRANSFER_RATE)
             lease.task_ids += owner.calls
             if 0 < group.retries <= owner.tasks.failure_count:
                 lease.last_retry_ids += owner.calls
@@ -315,6 +342,7 @@ class Dispatcher:
         lane.idle_time = 0.0
         lane.recent_claim_count += len(lease.calls)
         self._counters["leases_total"] += 1
+        self._counters["proxied_leases_total"] += lane.is_proxied
         self._counters["claims_total"] += len(lease.calls)
         return lease
 

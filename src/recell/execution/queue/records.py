@@ -64,8 +64,10 @@ class Lane(msgspec.Struct, eq=False):
 
     `backlogs` has the latter by holder, and the holders cache `held_size` bytes of their inputs. Any worker
     may take the `open_count` calls of `open_backlogs`. The others are reserved for their holders.
+    If it `is_cheap_to_move`, its tasks take much longer than the transfer of their inputs.
     Every queue has a similar share of the group's calls, unless the lane `is_proxied`. In that case,
     workers claimed `recent_claim_count` calls in the last `recent_wait_time` seconds with any queued.
+    When those began, the queue had granted `initial_lease_count` leases of all proxied lanes.
     `can_read_keys` is true of the clients that submitted the calls. `charged_user` submitted their outermost
     ancestor, or is `user`.
     The calls of `repeats` are in none of `backlogs`. They go first, to the workers that their key allows.
@@ -86,8 +88,10 @@ class Lane(msgspec.Struct, eq=False):
     queued_count: int = 0
     open_count: int = 0
     held_size: int = 0
+    is_cheap_to_move: bool = False
     submitted_count: int = 0
     recent_claim_count: int = 0
+    initial_lease_count: int = 0
     recent_wait_time: float = 0.0
     batches: "dict[Batch, None]" = {}
     environment_matches: dict[frozenset[tuple[str, str]], bool] = {}
@@ -124,7 +128,10 @@ class Lane(msgspec.Struct, eq=False):
                 return backlog
         if not worker.accepts_open_calls:
             return self.backlogs.get(worker)
-        return self.backlogs.get(worker) or self.backlogs.get(None) or next(iter(self.open_backlogs), None)
+        backlog = self.backlogs.get(worker) or self.backlogs.get(None)
+        if backlog or not (worker.accepts_transfers or self.is_cheap_to_move):
+            return backlog
+        return next(iter(self.open_backlogs), None)
 
     def set_open(self, backlog: Backlog, is_open: bool) -> None:
         """An open backlog moves to the end of the rotation."""
@@ -269,6 +276,7 @@ class WorkerRecord(msgspec.Struct, eq=False):
     `silent_time` is the time since its last message, while it has claims or an unanswered wake-up.
     `min_depth` and `bounded_users` are those of its last pull, which had no room for `oversized_lanes`.
     It saves its resources for `reserved_lane`. Its job ends in `remaining_time` seconds.
+    Unless it `accepts_transfers`, the grant in progress gives it no calls that are costly to move.
     It needs none of the first `module_count` SharedModules.
     """
 
@@ -280,6 +288,7 @@ class WorkerRecord(msgspec.Struct, eq=False):
     min_depth: int = 0
     bounded_users: frozenset[str] = frozenset()
     accepts_open_calls: bool = True
+    accepts_transfers: bool = True
     has_unanswered_wake: bool = False
     is_lost: bool = False
     cached_size: int = 0

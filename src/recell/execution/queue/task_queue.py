@@ -50,7 +50,9 @@ MAX_LOST_WORKER_COUNT = 5
 MIN_PROXIED_WORKER_COUNT = 16
 # The primaries share slots more fairly than one queue can. A proxy therefore redirects a lane whose tasks
 # are long, or of whose backlog it leased less than this fraction in this many seconds. Age alone must not
-# decide: an overloaded cluster would switch to the path that costs more.
+# decide: an overloaded cluster would switch to the path that costs more. Nor does a lane lack slots if
+# meanwhile the proxy granted other lanes this many leases per slot: it only waits for its turn.
+MIN_PROXIED_LEASES_PER_SLOT = 0.5
 MIN_PROXIED_PROGRESS = 0.1
 PROXY_CHECK_INTERVAL = 3.0
 RESERVATION_TIMEOUT = 2.0
@@ -550,6 +552,8 @@ class TaskQueue:
                 for tasks in list(proxy.claims):
                     self._restart_tasks(tasks)
         for lane in [lane for lane in self.lanes if lane.is_proxied and lane.queued_count]:
+            if not lane.recent_wait_time:
+                lane.initial_lease_count = self.counters["proxied_leases_total"]
             lane.recent_wait_time += elapsed
             if lane.recent_wait_time > PROXY_CHECK_INTERVAL:
                 if self._is_waiting_for_slots(lane):
@@ -573,8 +577,10 @@ class TaskQueue:
 
     def _is_waiting_for_slots(self, lane: Lane) -> bool:
         task_cost = self.dispatcher.costs.get_cost(lane.group.id, may_estimate=False) or 0.0
-        return (
-            task_cost > LEASE_DURATION or lane.recent_claim_count < MIN_PROXIED_PROGRESS * lane.queued_count
+        lease_count = self.counters["proxied_leases_total"] - lane.initial_lease_count
+        return task_cost > LEASE_DURATION or (
+            lane.recent_claim_count < MIN_PROXIED_PROGRESS * lane.queued_count
+            and lease_count < MIN_PROXIED_LEASES_PER_SLOT * self.workers.slot_count
         )
 
     def _refuse_calls(self, lane: Lane) -> None:

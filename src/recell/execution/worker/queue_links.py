@@ -154,6 +154,7 @@ class QueueLinks:
             request = protocol.PullRequest(
                 count, len(self._connections), max_duration, preferred_groups, min_depth, bounded_users
             )
+            request.has_local_work = any(grant and grant.has_local_work for grant in self._with_work.values())
             request.remaining_time = self._get_remaining_time()
             if self._reservations:
                 request.free, request.nested_free = self._reservations.start_pull(connection)
@@ -223,7 +224,7 @@ class QueueLinks:
         # once, and the other queues would wait for a whole rotation.
         connections = list(self._with_work | {connection: None})
         self._generator.shuffle(connections)
-        self._with_work = dict.fromkeys(connections)
+        self._with_work = {item: self._with_work.get(item) for item in connections} | {connection: None}
         if is_urgent:
             self._urgent[connection] = None
         self._listener.on_preemption()

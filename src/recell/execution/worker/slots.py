@@ -33,6 +33,8 @@ SLOT_TIMEOUT = 0.1
 TRANSFER_RATE = 50e6
 # A longer lease is prefetched too if fetching its inputs takes this fraction of its duration.
 MIN_PREFETCH_FRACTION = 0.02
+# A worker offers no extra slot for this long after a regular one became free. Short leases delay nobody.
+EXTRA_OFFER_DELAY = 3 * LEASE_DURATION
 BLOCKED_LEASES_PER_SLOT = 2
 # Each further user may block one task beyond that bound. With more users than this, it applies to all.
 MAX_BOUNDED_USER_COUNT = 4
@@ -61,7 +63,7 @@ class Slots:
         self._is_stalled = False
         self._loop = asyncio.get_running_loop()
         self._shortening_time = self._clock_time = self._loop.time()
-        self._shared_time = 0.0
+        self._shared_time = self._release_time = 0.0
 
     @property
     def free_count(self) -> int:
@@ -121,6 +123,8 @@ class Slots:
     def create_extra_offer(self) -> ExtraSlotOffer | None:
         """Return None if a regular slot is free or is expected to be within SLOT_TIMEOUT."""
         now, timers = self._loop.time(), self._prefetch_timers.values()
+        if now < self._release_time + EXTRA_OFFER_DELAY:
+            return None
         has_free_slot = self.reservations.compute_free(None, is_nested=False).default_count > 0
         if has_free_slot or any(now < due_time < now + SLOT_TIMEOUT for due_time, _ in timers):
             return None
@@ -198,6 +202,8 @@ class Slots:
         self._restart_stall_timer()
 
     def remove_lease(self, lease: Hashable) -> None:
+        if lease not in self.extra_leases:
+            self._release_time = self._loop.time()
         self._blocked_depths.pop(lease, None)
         self._parent_depths.pop(lease, None)
         self._excess_leases.pop(lease, None)

@@ -14,7 +14,7 @@ from recell.execution.protocol import WorkerInfo
 from recell.execution.worker import activity
 from recell.execution.worker.activity import Activity, ActivityProbe
 from recell.execution.worker.extra_slots import ExtraSlots
-from recell.execution.worker.slots import Slots
+from recell.execution.worker.slots import EXTRA_OFFER_DELAY, Slots
 from tests.support.cluster import RECELL_COMMAND, wait_until
 from tests.support.simulation.loop import simulated
 
@@ -56,6 +56,17 @@ async def test_no_extra_slot_is_offered_while_a_regular_one_is_free_or_about_to_
     assert slots.create_extra_offer().excluded_users == {"alice"}
     await asyncio.sleep(0.9)
     assert slots.create_extra_offer() is None
+
+
+@simulated
+async def test_no_extra_slot_is_offered_between_short_leases():
+    slots = await create_busy_slots(["alice"])
+    slots.remove_lease(0)
+    slots.add_lease(1, 0, "alice")
+    assert await slots.acquire_slot(1, None, 0, 0.0)
+    assert slots.create_extra_offer() is None
+    await asyncio.sleep(EXTRA_OFFER_DELAY + 0.01)
+    assert slots.create_extra_offer().accepts_lease("bob", 0)
 
 
 @simulated

@@ -180,3 +180,38 @@ def test_every_call_is_answered_while_caches_and_workers_change(seed):
         driver.queue.advance_time(0.01)
     assert list(map(len, driver.outcomes.values())) == [40, 40]
     assert not driver.queue.table.sets
+
+
+def create_overdue_backlog(task_cost=0.001):
+    """The worker "late" holds the inputs of 8 calls, whose reservation has ended."""
+    contents = list(map(create_content, range(9)))
+    driver = create_driver(late=contents[:8], other=contents[8:])
+    driver.queue.dispatcher.costs.record_cost(b"group", task_cost, 1)
+    submit_consumers(driver, contents[:8])
+    for _ in range(3):
+        driver.queue.record_heartbeat("late")
+        driver.queue.record_heartbeat("other")
+        driver.queue.advance_time(1.0)
+    return driver
+
+
+def test_worker_with_local_work_takes_foreign_calls_only_within_a_budget():
+    driver = create_overdue_backlog()
+    assert driver.pull_tasks("other", has_local_work=True) == [create_key(0)]
+    grant = driver.queue.dispatcher.grant_leases("other", protocol.PullRequest(1, has_local_work=True))
+    assert (grant.leases, grant.has_more) == ([], True)
+    assert driver.pull_tasks("other") == [create_key(1)]
+    driver.queue.record_heartbeat("late")
+    driver.queue.advance_time(1.5)
+    assert driver.pull_tasks("other", has_local_work=True) == [create_key(2)]
+
+
+def test_long_tasks_move_beyond_the_transfer_budget():
+    driver = create_overdue_backlog(task_cost=60.0)
+    assert all(driver.pull_tasks("other", has_local_work=True) for _ in range(8))
+
+
+def test_holder_serves_its_own_user_before_the_overdue_calls_of_another():
+    driver = create_overdue_backlog()
+    driver.submit_calls("bob", [8], arguments=list(map(create_content, range(9))))
+    assert sorted(int.from_bytes(key) for _ in range(2) for key in driver.pull_tasks("other")) == [0, 8]

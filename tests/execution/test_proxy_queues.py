@@ -12,6 +12,7 @@ from recell.formats.content import Payload, get_digest, make_stored_content
 from recell.formats.entry import Entry
 from recell.formats.merkle import build_tree
 from tests.execution.test_simulated_claims import GROUP, AppendingWorkload, Workload
+from tests.execution.test_task_queue import QueueDriver
 from tests.support.simulation.loop import get_time, simulated, wait_until
 
 STORE_COUNT = 4
@@ -103,6 +104,22 @@ async def test_proxy_of_few_workers_redirects_every_call():
         await workload.wait_for_outcomes()
         await workload.check_results()
         assert workload.sum_metric("redirected_calls_total") == TASK_COUNT
+
+
+@pytest.mark.parametrize(("other_lease_count", "is_redirected"), [(0, True), (WORKER_COUNT, False)])
+def test_lane_leaves_its_proxy_only_if_no_other_lane_gets_slots(other_lease_count, is_redirected):
+    driver = QueueDriver()
+    for index in range(WORKER_COUNT):
+        driver.pull_tasks(f"worker-{index}")
+    driver.submit_calls("alice", range(100), is_proxied=True)
+    driver.submit_calls("bob", range(100, 200), group_id=b"other", environment={"x": "1"}, is_proxied=True)
+    lookup = driver.queue.take_outbox().proxied_lookup
+    driver.queue.finish_lookup(lookup, [[]] * len(lookup.task_ids))
+    driver.queue.advance_time(0.1)
+    for index in range(other_lease_count):
+        assert driver.pull_tasks(f"worker-{index}")
+    driver.queue.advance_time(PROXY_CHECK_INTERVAL)
+    assert driver.queue.counters["redirected_calls_total"] == 200 * is_redirected
 
 
 @pytest.mark.parametrize("task_duration", [0.001, 2 * PROXY_CHECK_INTERVAL])

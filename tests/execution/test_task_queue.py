@@ -48,6 +48,7 @@ class QueueDriver:
         timeout=None,
         parent_attempt_id=b"",
         charged_user="",
+        is_proxied=False,
         **call_fields,
     ):
         group = protocol.EncodedGroup(group_id, "f", environment or {}, 0, True, b"data", timeout=timeout)
@@ -66,7 +67,7 @@ class QueueDriver:
             for call_id, number in enumerate(numbers, first_id)
         ]
         self.queue.add_client(user)
-        batch = protocol.CallBatch(self.batch_count, group_id, first_id, calls)
+        batch = protocol.CallBatch(self.batch_count, group_id, first_id, calls, is_proxied)
         self.queue.submit_batch(user, user, group, batch, gc_epoch, depth)
         return batch.id
 

@@ -11,6 +11,7 @@ The bound applies only to the users of the blocked tasks, who would otherwise ha
 """
 
 import asyncio
+import math
 from collections.abc import Callable, Collection, Hashable, Sequence
 
 from recell.execution.demand import compute_demand
@@ -63,7 +64,7 @@ class Slots:
         self._is_stalled = False
         self._loop = asyncio.get_running_loop()
         self._shortening_time = self._clock_time = self._loop.time()
-        self._shared_time = self._release_time = 0.0
+        self._shared_time, self._release_time = 0.0, -math.inf
 
     @property
     def free_count(self) -> int:
@@ -121,7 +122,7 @@ class Slots:
         return self._clock_time - self._shared_time
 
     def create_extra_offer(self) -> ExtraSlotOffer | None:
-        """Return None if a regular slot is free or is expected to be within SLOT_TIMEOUT."""
+        """Return None if a regular slot is free, has just been, or is expected to be within SLOT_TIMEOUT."""
         now, timers = self._loop.time(), self._prefetch_timers.values()
         if now < self._release_time + EXTRA_OFFER_DELAY:
             return None

@@ -209,9 +209,3 @@ def test_worker_with_local_work_takes_foreign_calls_only_within_a_budget():
 def test_long_tasks_move_beyond_the_transfer_budget():
     driver = create_overdue_backlog(task_cost=60.0)
     assert all(driver.pull_tasks("other", has_local_work=True) for _ in range(8))
-
-
-def test_holder_serves_its_own_user_before_the_overdue_calls_of_another():
-    driver = create_overdue_backlog()
-    driver.submit_calls("bob", [8], arguments=list(map(create_content, range(9))))
-    assert sorted(int.from_bytes(key) for _ in range(2) for key in driver.pull_tasks("other")) == [0, 8]

@@ -1,0 +1,46 @@
+# Locality under overload
+
+## Problem
+
+When 150 users [edited within 10 s](time-breakdown.md) on 400 workers, the median wait was 125 s. The same edits take 8 s each at 2.4 a
+second. The tasks needed 4.5 s of the workers' CPU time, and every input was in a worker's cache, yet the store nodes sent 140 GB.
+
+Three rules that each help one late map judge it as if it were alone. In a burst every map is late, so all three fire for all maps, and each
+moves work to a path that costs the store nodes more. That makes the maps later still.
+
+| Rule | Meant for | In a burst |
+| --- | --- | --- |
+| A proxy returns a map that advances slowly to the primaries | Slots that another user's long tasks occupy | 75 to 92% of the calls, which only waited for their turn, were divided into leases of one or two tasks. |
+| A busy worker offers extra slots | The same | Each small edit is "short work". Workers ran up to four leases on one core, mostly of other holders' inputs. |
+| Any worker may take the calls of a late holder | A holder that is stuck | Holders took each other's calls, and waited for 0.5 MB where their own task needed 2 ms. |
+
+## Changes
+
+1. A map leaves its proxy only if the proxy has also granted few leases of any map. Slots that turn over are not occupied by long tasks.
+2. A worker offers no extra slot for 0.3 s after a regular slot became free.
+3. Workers that have reserved calls of their own, at any queue, share a budget of 10 MB a second per queue for other holders' inputs. An idle
+   worker, and a task that takes 20 times its transfer, are exempt. The budget is not zero, so that a small edit with a stuck holder advances.
+
+`routed_edits --workers 100 --holders 100 --hosts 5 --members 100 --users 38 --edits 38 --rate 20 --load 0` on 4 store nodes is a quarter of that
+cluster with simulated task processes. It has 27,760 tasks. Two rounds each, on a shared machine at a load of 40 to 58 on 32 cores:
+
+| Changes | Burst, s | Store CPU per task, ms | Redirected | Extra leases per task | At the holder |
+| --- | --- | --- | --- | --- | --- |
+| None | 29.4, 30.0 | 3.0, 3.2 | 75%, 92% | 0.37, 0.29 | 69%, 57% |
+| 1 | 13.9, 10.9 | 1.4, 1.1 | 1% | 0.20, 0.13 | 78%, 79% |
+| 1 and 2 | 13.5, 12.7 | 1.4, 1.3 | 1%, 0 | 0.10, 0.08 | 77%, 78% |
+| 1 and 3 | 14.5, 15.1 | 1.5, 1.3 | 6%, 2% | 0.23, 0.14 | 91%, 94% |
+| All | 7.0, 7.0 | 0.61, 0.67 | 0 | 0.01 | 96% |
+
+Neither 2 nor 3 gains anything without the other. With only 34 holders among the 100 workers, the burst went from 11.3 to 6.0 s. With three
+one-second tasks queued for every slot it takes 12.5 s, and 14.4 s without change 2. Those are single runs.
+
+## Not built
+
+| Option | Why not |
+| --- | --- |
+| A longer reservation | It only moves the load at which the collapse begins, and delays every edit whose holder is stuck. |
+| A limit on all transfers | After a cluster grows from 4 to 400 workers, idle workers must read at the store nodes' full rate. |
+| Transfers only while the store node's CPU has slack | The signal lags by a whole wave of leases, and is noise on a shared machine. |
+
+My first guess was transfers alone, because of the 140 GB. The counters of the small reproduction showed that redirection comes first.

@@ -56,7 +56,9 @@ def start_workers(
     node_ids = [f"worker-{index}" for index in indexes]
     command = [sys.executable, "-m", "benchmarks.routed_edits.workers", options.cluster_file]
     hosts = [
-        subprocess.Popen(command + node_ids[index :: options.hosts]) for index in range(options.hosts) if node_ids
+        subprocess.Popen(command + node_ids[index :: options.hosts])
+        for index in range(options.hosts)
+        if node_ids
     ]
     for host in hosts:
         stack.callback(host.kill)

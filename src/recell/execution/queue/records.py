@@ -128,9 +128,9 @@ class Lane(msgspec.Struct, eq=False):
                 return backlog
         if not worker.accepts_open_calls:
             return self.backlogs.get(worker)
-        backlog = self.backlogs.get(worker) or self.backlogs.get(None)
-        if backlog or not (worker.accepts_transfers or self.is_cheap_to_move):
-            return backlog
+        own_backlog = self.backlogs.get(worker) or self.backlogs.get(None)
+        if own_backlog or not (worker.accepts_transfers or self.is_cheap_to_move):
+            return own_backlog
         return next(iter(self.open_backlogs), None)
 
     def set_open(self, backlog: Backlog, is_open: bool) -> None:

@@ -119,3 +119,10 @@ ignored directory differs between healthy workers too, since logs and local cach
 **A review of the hook.** It was read, not fuzzed. Addresses are read through `/proc`, and the one direct access follows a check of the object's type, so a changed layout makes the hook absent, and
 `test_task_that_catches_a_device_error_is_repeated_on_another_worker` fail. `sys.settrace` would slow every call, and Python 3.11 has no `sys.monitoring`. The hook also fires for an `EIO` that Python code
 constructs. Among the installed libraries, s3fs does so for each error code that it does not know. A task that caught one had used the network, and so would have failed as on a sick worker. s3fs is now exempt.
+
+## A file system that is slow for everyone
+
+On [400 workers](time-breakdown.md), the first runs saturated MooseFS. A lease took 0.3 s at the median and 5.7 s at p99, and 46 quarantines
+hit healthy workers. "Half of the workers" never applied, because the delays were a heavy tail and each queue sees a sixteenth of them. The
+stalls were spread over many machines, which sickness is not, so a stall now counts only while at most a tenth of the machines, or two, have
+had one. Second attempts still start, so a hung rack holds up no task. The price is that its workers keep receiving tasks.

@@ -171,6 +171,19 @@ def test_second_attempt_that_stalls_too_is_replaced_until_the_budget_is_spent():
     assert driver.faults == []
 
 
+@pytest.mark.parametrize(("other_suspects", "fault_count"), [({"a2", "a3"}, 1), ({"c1", "d1"}, 0)])
+def test_stalls_on_many_machines_are_no_fault_of_a_worker(other_suspects, fault_count):
+    workers = [f"{host}{index}" for host in "abcd" for index in (1, 2, 3)]
+    driver = HealthDriver(*workers)
+    [lane] = driver.queue.lanes
+    lane.worker_ids.update(workers)
+    lane.suspects |= other_suspects
+    driver.report_stall("a1")
+    assert driver.list_takers("b1") == ["b1"]
+    assert driver.end_race("b1")
+    assert len(driver.faults) == fault_count
+
+
 def test_runs_wait_only_once_for_an_idle_worker_that_became_silent_after_writing():
     class SilentPeer:
         call_count = 0

@@ -25,6 +25,10 @@ STRICT_EXCLUSION_DURATION = 30.0
 FAULT_MEMORY_DURATION = 60.0
 # No fault is counted while one in this many workers is quarantined.
 QUARANTINE_LIMIT_DIVISOR = 3
+# A map that has stalled on more machines than both this number and this fraction of its own waits for
+# something that they share. An overloaded file system delays a few requests of every machine.
+MAX_SICK_HOST_COUNT = 2
+MAX_SICK_HOST_FRACTION = 0.1
 
 
 class WorkerHealth:
@@ -67,6 +71,12 @@ class WorkerHealth:
                 if error and worker is not task.claimant:
                     reason = f"{lane.group.name} failed ({message}), but not on {task.claimant.info.node_id}"
                     self.report_fault(worker, Fault(reason))
+
+    def are_stalls_local(self, lane: Lane) -> bool:
+        """Return whether so few workers and machines of `lane` are suspects that they may be the cause."""
+        max_count = MAX_SICK_HOST_FRACTION * len(self._workers.find_hosts(lane.worker_ids))
+        host_count = len(self._workers.find_hosts(lane.suspects))
+        return lane.has_few_suspects and host_count <= max(max_count, MAX_SICK_HOST_COUNT)
 
     def report_fault(self, worker: WorkerRecord, fault: Fault) -> None:
         self._counters["worker_faults_total"] += fault.task_count

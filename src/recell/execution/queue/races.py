@@ -117,7 +117,11 @@ class Races:
             return True
         self._counters["won_second_attempts_total"] += 1
         self._add_budget(1)
-        if race.first in race.stalls and worker not in race.stalls and race.lane.has_few_suspects:
+        if (
+            race.first in race.stalls
+            and worker not in race.stalls
+            and self._health.are_stalls_local(race.lane)
+        ):
             stall, _ = race.stalls[race.first]
             reason = (
                 f"{race.lane.group.name} {stall.cause} for {stall.duration:.0f} s, "

@@ -1,7 +1,7 @@
 """Times the check of a record of the files below DIRECTORY while workers are paused, slow or replaced.
 
 DIRECTORY may be on a shared file system, and gets --files empty files if it is absent. Each check must find
-the one file that was just rewritten. MooseFS's wait of 1.1 s is not included. `samples` are in order, so the
+the one file that was just rewritten. MooseFS's wait of 1.1 s is included. `samples` are in order, so the
 first is the check that meets the fault. Worker CPU time is per check.
 """
 
@@ -61,9 +61,8 @@ class CheckedRecord:
 
     def time_check(self, delay: float = 0.0) -> float:
         time.sleep(delay)
-        files = FileSnapshot(
-            FileDigests(self._store, ClusterFileWorkers(self._store)), awaits_timestamps=False
-        )
+        files = FileSnapshot(FileDigests(self._store, ClusterFileWorkers(self._store)))
+        files.begin_period()
         start_time = time.perf_counter()
         unproven = files.find_unproven_observations(self._record, self._mapper, self._store)
         check_equal("changes", [item.subject for item in unproven], [self._changed_subject])

@@ -103,6 +103,20 @@ def test_late_shard_goes_to_a_second_worker_and_stays_there(monkeypatch):
     assert asyncio.run(send_checks()) == 1
 
 
+def test_late_shard_gets_two_substitutes_if_workers_are_spare(monkeypatch):
+    async def send_checks():
+        workers, bodies = [FakeWorker(f"worker-{index}") for index in range(20)], [b"a", b"b", b"c"]
+        send_bodies = create_check_sender(workers)
+        await send_bodies(bodies)
+        next(worker for worker in workers if worker.request_count).is_serving.clear()
+        async with asyncio.timeout(60):
+            assert await send_bodies(bodies) == bodies
+        return sum(worker.request_count for worker in workers)
+
+    monkeypatch.setattr("recell.execution.files.client.EXPECTED_CHECK_DURATION", 600)
+    assert asyncio.run(send_checks()) == 3 + 3 + 2
+
+
 def test_paused_worker_is_not_asked_until_it_answers_a_ping(monkeypatch):
     async def send_checks():
         worker = FakeWorker("worker")

@@ -8,6 +8,7 @@ import random
 import signal
 import tempfile
 import threading
+import time
 import types
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -20,8 +21,9 @@ from recell.formats.content import Payload
 from recell.formats.merkle import CHUNK_SIZE
 from recell.formats.records import encode_record
 from recell.formats.trace import Observation, ObservationKind
-from recell.tracing.files import digests, record_serving
+from recell.tracing.files import digests, record_serving, snapshot
 from recell.tracing.files.digests import FileDigests
+from recell.tracing.files.mounts import Mount
 from recell.tracing.files.observation_tables import ObservationTable
 from recell.tracing.files.record_shards import (
     MIN_SHARDED_LISTING_COUNT,
@@ -280,6 +282,27 @@ def test_few_paths_do_not_wait_for_the_check_of_a_record(cluster, site):
         finally:
             may_continue.set()
         assert check.result() == ([], False)
+
+
+@pytest.mark.parametrize("site", ["shared"], indirect=True)
+def test_rehearsal_does_not_answer_the_check_that_waits_for_file_times(cluster, site, monkeypatch):
+    monkeypatch.setattr(Mount, "timestamp_delay", 1.5)
+    monkeypatch.setattr(snapshot, "MIN_REHEARSAL_TIME", -math.inf)
+    with connect_snapshot(cluster, 2) as files:
+        workers, has_rehearsed = files.digests.workers, threading.Event()
+        send_checks = workers.send_checks
+
+        def send_in_order(requests, start_time, host=""):
+            if start_time > period_time:
+                assert has_rehearsed.wait(60)
+            responses = send_checks(requests, start_time, host)
+            if -math.inf < start_time < period_time:
+                change_files(site.source)
+                has_rehearsed.set()
+            return responses
+
+        workers.send_checks, period_time = send_in_order, time.monotonic()
+        assert check_record(site, files)[0] == CHANGED_SUBJECTS
 
 
 @pytest.mark.parametrize("subject_count", [0, 3, 400])

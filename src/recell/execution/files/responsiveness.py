@@ -10,9 +10,9 @@ from recell.execution.queue.records import WorkerRecord
 from recell.formats.errors import RecellError
 from recell.rpc.connection import Connection
 
-# In seconds: the time between an answered ping and the next, and for which a late worker is asked last.
+# In seconds: the time between an answered ping and the next, and for which lateness is remembered.
 PING_INTERVAL = 0.1
-LATENESS_MEMORY_DURATION = 60.0
+MAX_LATENESS_AGE = 1800.0
 
 
 class Responsiveness:
@@ -34,12 +34,13 @@ class Responsiveness:
         return time.monotonic() - self._ping_times[worker] if worker in self._ping_times else 0.0
 
     def mark_late(self, worker: WorkerRecord) -> None:
-        self._late_times = {item: self._late_times[item] for item in filter(self.is_late, self._late_times)}
+        items = self._late_times.items()
+        self._late_times = {other: item for other, item in items if self.was_late(other, MAX_LATENESS_AGE)}
         self._late_times[worker] = time.monotonic()
 
-    def is_late(self, worker: WorkerRecord) -> bool:
+    def was_late(self, worker: WorkerRecord, max_age: float) -> bool:
         late_time = self._late_times.get(worker)
-        return late_time is not None and time.monotonic() - late_time < LATENESS_MEMORY_DURATION
+        return late_time is not None and time.monotonic() - late_time < max_age
 
     async def _ping_worker(self, worker: WorkerRecord) -> None:
         with contextlib.suppress(RecellError):

@@ -20,7 +20,7 @@ from recell.execution.files.messages import (
     FileResponse,
 )
 from recell.execution.files.placement import order_workers
-from recell.execution.files.responsiveness import PING_INTERVAL, Responsiveness
+from recell.execution.files.responsiveness import MAX_LATENESS_AGE, PING_INTERVAL, Responsiveness
 from recell.execution.queue.records import WorkerRecord
 from recell.formats.digest import Digest
 from recell.formats.errors import RecellError
@@ -30,6 +30,8 @@ from recell.rpc.handlers import HandlerTable
 MAX_ATTEMPT_COUNT = 3
 # A worker that has not answered a ping for this many seconds is not asked, and nobody waits for it.
 PING_TIMEOUT = 1.0
+# In seconds. Where workers are scarce, the others must take a late one's shards, so it is soon asked again.
+MIN_LATENESS_AGE = 60.0
 # A running request is examined after this many seconds, or this fraction of its age.
 MIN_POLL_INTERVAL = 0.025
 RELATIVE_POLL_INTERVAL = 0.05
@@ -84,8 +86,8 @@ class FileRequestRouter:
             execution.hedge_delay = min(execution.hedge_delay, hedge_delay)
 
     async def _execute_request(self, key: Digest, request: FileRequest, user: str) -> FileResponse | None:
-        workers = self._choose_workers(key, request, user)
-        response = await self._ask_workers(workers, request, self._executions[key])
+        workers, has_spare_workers = self._choose_workers(key, request, user)
+        response = await self._ask_workers(workers, request, self._executions[key], has_spare_workers)
         if response is None:
             del self._executions[key]
             return None
@@ -97,7 +99,10 @@ class FileRequestRouter:
             del self._executions[oldest_key]
         return response
 
-    def _choose_workers(self, key: Digest, request: FileRequest, user: str) -> list[WorkerRecord]:
+    def _choose_workers(
+        self, key: Digest, request: FileRequest, user: str
+    ) -> tuple[list[WorkerRecord], bool]:
+        """Return those to ask in order, and whether most workers have no shard of the request's group."""
         workers = {
             item.info.node_id: item
             for item in self._workers
@@ -105,21 +110,29 @@ class FileRequestRouter:
             and (not request.host or item.info.host == request.host)
         }
         if request.node_id in workers:
-            return [workers[request.node_id]]
+            return [workers[request.node_id]], False
         members = frozenset((node_id, item.info.host) for node_id, item in workers.items())
+        has_spare_workers = len(workers) > 2 * request.count
+        max_age = MAX_LATENESS_AGE if has_spare_workers else MIN_LATENESS_AGE
         preferred: list[WorkerRecord] = []
         doubtful: list[WorkerRecord] = []
         for node_id in order_workers(members, request.group or key, request.index, request.count):
             silent_time = self._responsiveness.get_silent_time(worker := workers[node_id])
             if silent_time < PING_TIMEOUT:
-                is_late = silent_time > request.max_silent_time or self._responsiveness.is_late(worker)
+                is_late = silent_time > request.max_silent_time or self._responsiveness.was_late(
+                    worker, max_age
+                )
                 (doubtful if is_late or worker.condition.is_quarantined else preferred).append(worker)
             if len(preferred) == MAX_ATTEMPT_COUNT:
                 break
-        return (preferred + doubtful)[:MAX_ATTEMPT_COUNT]
+        return (preferred + doubtful)[:MAX_ATTEMPT_COUNT], has_spare_workers
 
     async def _ask_workers(
-        self, workers: list[WorkerRecord], request: FileRequest, execution: _Execution
+        self,
+        workers: list[WorkerRecord],
+        request: FileRequest,
+        execution: _Execution,
+        has_spare_workers: bool,
     ) -> FileResponse | None:
         """Ask each next worker once all earlier ones have failed or are late. The first response stands."""
         attempts: dict[asyncio.Task[bytes | None], tuple[WorkerRecord, float]] = {}
@@ -134,11 +147,14 @@ class FileRequestRouter:
         try:
             while workers or not are_all_late(request.expected_duration, PING_TIMEOUT):
                 # A substitute has nothing cached, so it gets longer.
-                max_duration = min(execution.hedge_delay * len(attempts) ** 2, request.expected_duration)
+                max_duration = min(execution.hedge_delay * len(attempts), request.expected_duration)
                 if workers and are_all_late(max_duration, request.max_silent_time):
                     self._counters["hedged_file_requests_total"] += bool(attempts)
-                    call = asyncio.create_task(_call_worker(workers[0], request.body))
-                    attempts[call] = (workers.pop(0), time.monotonic())
+                    # One substitute would too often be slow as well, where whole machines are.
+                    is_doubled = attempts and has_spare_workers and execution.hedge_delay < math.inf
+                    for _ in workers[: 2 if is_doubled else 1]:
+                        call = asyncio.create_task(_call_worker(workers[0], request.body))
+                        attempts[call] = (workers.pop(0), time.monotonic())
                 timeout = (time.monotonic() - execution.start_time) * RELATIVE_POLL_INTERVAL
                 finished, _ = await asyncio.wait(
                     attempts, timeout=max(timeout, MIN_POLL_INTERVAL), return_when=asyncio.FIRST_COMPLETED
@@ -147,7 +163,7 @@ class FileRequestRouter:
                     _, start_time = attempts.pop(call)
                     if (body := call.result()) is not None:
                         for worker, other_time in attempts.values():
-                            if other_time < start_time:
+                            if other_time < max(start_time, time.monotonic() - execution.hedge_delay):
                                 self._responsiveness.mark_late(worker)
                         return FileResponse(body, time.monotonic() - start_time)
                 for worker, start_time in attempts.values():

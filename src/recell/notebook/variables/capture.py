@@ -16,7 +16,12 @@ from recell.notebook.state import Binding
 from recell.notebook.variables.borrowed_memory import link_borrowing_values, link_exposed_indexes
 from recell.notebook.variables.external_variables import OPEN_FIGURES
 from recell.notebook.variables.group_values import serialize_group
-from recell.notebook.variables.live_variables import LiveVariables, is_tracked_name, list_rebound_names
+from recell.notebook.variables.live_variables import (
+    LiveVariables,
+    is_saved_ref_list,
+    is_tracked_name,
+    list_rebound_names,
+)
 from recell.notebook.variables.native_references import find_natively_held
 from recell.notebook.variables.parts import hash_variable_parts
 from recell.notebook.variables.value_description import (
@@ -120,7 +125,9 @@ def capture_variables(
     read_bindings = {state.bindings[name] for name in read_names if name in state.bindings}
     inherited = {name for binding in read_bindings for name in state.list_members(binding)} - rebound
     present |= {name: previous[name] for name in inherited if get_owner_module(name)} | external_values
-    candidates = rebound | inherited | external_values.keys()
+    candidates = (rebound | inherited | external_values.keys()) - {
+        name for name in inherited if is_saved_ref_list(state.bindings[name].group)
+    }
     descriptions = describe_values({name: present[name] for name in present if name in candidates}, namespace)
     for name, value in external_values.items():
         if descriptions[name].variable.error and name not in inherited:

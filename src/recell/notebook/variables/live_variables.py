@@ -17,7 +17,7 @@ from recell.formats.errors import SerializationError
 from recell.formats.stopwatch import preparation_time
 from recell.notebook.interrupts import defer_first_interrupt
 from recell.notebook.libraries.deferred_imports import DeferredImports
-from recell.notebook.records import Variable, get_owner_module
+from recell.notebook.records import Group, Variable, get_owner_module
 from recell.notebook.replay.errors import record_engine_errors
 from recell.notebook.restored_datasets import (
     close_reopened_files,
@@ -49,6 +49,12 @@ GroupValues = dict[Binding, dict[str, Any]]
 
 
 @functools.cache
+def is_saved_ref_list(group: Group) -> bool:
+    """Such a value is immutable and shares nothing, so reading it needs no pass over its items."""
+    variables = list(group.variables.values())
+    return len(variables) == 1 and variables[0].type_name == "recell.RefList" and not variables[0].error
+
+
 def is_tracked_name(name: object) -> bool:
     """Return whether `name` can be a notebook variable. Python, IPython and pandas own the others."""
     return isinstance(name, str) and not (name.startswith("_") and _INTERPRETER_NAMES.fullmatch(name))
@@ -391,7 +397,7 @@ class LiveVariables:
         values = install_external_values(members, may_mutate=not self.is_replay)
         self._set_members(binding, values)
         self.indexes.attach_loaded_values(binding, values, self.namespace.globals)
-        if all(
+        if not is_saved_ref_list(binding.group) and all(
             item.size <= MAX_REHASHED_SIZE and not item.error for item in binding.group.variables.values()
         ):
             self._digests[binding] = hash_live_values(values, self.namespace.globals)

@@ -5,16 +5,20 @@ delegation.py. Local files are checked by the workers of this machine that have 
 """
 
 import collections
+import contextlib
 import itertools
 import math
 import os
+import threading
+import time
 from collections.abc import Callable, Iterable
+from concurrent.futures import CancelledError
 from typing import NamedTuple
 
 import msgspec
 
 from recell.formats.content import Content
-from recell.formats.errors import ContentMissingError
+from recell.formats.errors import ContentMissingError, RecellError
 from recell.formats.trace import Observation
 from recell.tracing.files.checks import group_by_directory
 from recell.tracing.files.delegation import FileWorkers, confirm_access_classes, get_shard_count
@@ -37,6 +41,9 @@ MIN_DELEGATED_RECORD_SIZE = 2**19
 LOCAL_SHARD_LENGTH = 2500
 MAX_LOCAL_SHARD_COUNT = 16
 MAX_SENT_UNPROVEN_COUNT = 5000
+# In seconds. A rehearsal needs this much idle time, and an execution of this age makes it unnecessary.
+MIN_REHEARSAL_TIME = 0.5
+MAX_REHEARSAL_AGE = 10.0
 
 
 class RecordPlan(NamedTuple):
@@ -138,6 +145,19 @@ def preload_record(workers: FileWorkers, record: Content, mapper: PathMapper) ->
     with suspend_tracing():
         if (plan := plan_record_check(workers, record, mapper)) and not plan.mount:
             check_record_shards(workers, plan, -math.inf, lambda _: b"")
+
+
+def start_rehearsal(workers: FileWorkers, plan: RecordPlan) -> None:
+    """Have the workers check `plan` on a thread and ignore the outcome, unless they did so recently.
+
+    That fills their caches and replaces the slow ones, while the real check has to wait for file times.
+    """
+
+    def rehearse_check() -> None:
+        with suspend_tracing(), contextlib.suppress(OSError, RecellError, CancelledError, RuntimeError):
+            check_record_shards(workers, plan, time.monotonic() - MAX_REHEARSAL_AGE, lambda _: b"")
+
+    threading.Thread(target=rehearse_check, name="recell-check-rehearsal", daemon=True).start()
 
 
 def check_record_shards(

@@ -39,12 +39,14 @@ from recell.tracing.files.hashing import FileVersion, estimate_cost
 from recell.tracing.files.mounts import Mount, get_mount_table
 from recell.tracing.files.observation_tables import ObservationTables
 from recell.tracing.files.record_checks import (
+    MIN_REHEARSAL_TIME,
     CheckedRecord,
     RecordPlan,
     check_record_shards,
     fetch_difference,
     plan_record_check,
     select_proven_stamps,
+    start_rehearsal,
 )
 from recell.tracing.files.record_shards import ShardResponse
 from recell.tracing.files.signatures import UNVERIFIABLE_SIGNATURE_SIZE, is_verifiable, mark_unverifiable
@@ -268,6 +270,8 @@ class FileSnapshot:
             return None
         if plan.mount and plan.mount.timestamp_delay and self._awaits_timestamps:
             start_time = max(start_time, change_time + plan.mount.timestamp_delay)
+            if start_time - time.monotonic() > MIN_REHEARSAL_TIME:
+                start_rehearsal(workers, plan)
             time.sleep(max(start_time - time.monotonic(), 0))
         response = check_record_shards(
             workers, plan, start_time, functools.partial(check_path, reader=reader)

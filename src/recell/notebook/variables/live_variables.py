@@ -48,13 +48,13 @@ _MISSING = object()
 GroupValues = dict[Binding, dict[str, Any]]
 
 
-@functools.cache
 def is_saved_ref_list(group: Group) -> bool:
     """Such a value is immutable and shares nothing, so reading it needs no pass over its items."""
     variables = list(group.variables.values())
     return len(variables) == 1 and variables[0].type_name == "recell.RefList" and not variables[0].error
 
 
+@functools.cache
 def is_tracked_name(name: object) -> bool:
     """Return whether `name` can be a notebook variable. Python, IPython and pandas own the others."""
     return isinstance(name, str) and not (name.startswith("_") and _INTERPRETER_NAMES.fullmatch(name))

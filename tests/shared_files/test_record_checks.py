@@ -21,7 +21,7 @@ from recell.formats.content import Payload
 from recell.formats.merkle import CHUNK_SIZE
 from recell.formats.records import encode_record
 from recell.formats.trace import Observation, ObservationKind
-from recell.tracing.files import digests, record_serving, snapshot
+from recell.tracing.files import checks, digests, record_checks, record_serving, snapshot
 from recell.tracing.files.digests import FileDigests
 from recell.tracing.files.mounts import Mount
 from recell.tracing.files.observation_tables import ObservationTable
@@ -35,6 +35,7 @@ from recell.tracing.files.record_shards import (
 from recell.tracing.files.snapshot import FileSnapshot
 from recell.tracing.files.states import get_directory_signature, hash_listing, list_directory
 from recell.tracing.files.status import StatusReader
+from recell.tracing.files.threads import MAX_IO_THREADS
 from recell.tracing.locations.paths import PathMapper, strip_selector
 from recell.tracing.observations import validation
 from recell.tracing.view import capture_view
@@ -87,6 +88,32 @@ def test_client_learns_the_changes_without_the_record(cluster, site):
         assert check_record(site, files) == ([], False)
         change_files(site.source)
         assert check_record(site, files)[0] == CHANGED_SUBJECTS
+
+
+def test_early_check_with_large_responses_is_left_to_the_lookup(cluster, site, monkeypatch):
+    monkeypatch.setattr(record_checks, "MIN_DELEGATED_RECORD_SIZE", 1)
+    change_files(site.source)
+    with connect_snapshot(cluster, 2) as files:
+        files.begin_period()
+        store = files.digests.workers._store
+        records = store.put([encode_record(sorted(site.observations))])
+        validation.Validator(capture_view(site.root), files).start_record_checks(records, store)
+        (future,) = files._early_checks.values()
+        assert isinstance(future.exception(), record_checks.PostponedCheckError)
+        assert check_record(site, files)[0] == CHANGED_SUBJECTS
+
+
+def test_files_of_an_absent_directory_need_no_call_each(tmp_path, monkeypatch):
+    (tmp_path / "present").mkdir()
+    (tmp_path / "present/50").touch()
+    paths, check_path = [], checks.check_path
+    monkeypatch.setattr(
+        checks, "check_path", lambda path, reader: paths.append(path) or check_path(path, reader)
+    )
+    names = [f"{directory}/{index}" for directory in ("absent", "present") for index in range(100)]
+    stamps = checks.check_paths([f"{tmp_path}/{name}" for name in names], StatusReader())
+    assert list(itertools.compress(names, stamps)) == ["present/50"]
+    assert sum("/absent/" in path.removeprefix(str(tmp_path)) for path in paths) <= MAX_IO_THREADS
 
 
 def test_workers_check_the_listings_of_a_record(cluster, site):
@@ -231,15 +258,15 @@ def test_early_check_answers_a_lookup_unless_the_run_may_have_changed_a_file(clu
 
 def count_shard_checks(files):
     """Return a list that gets an item for each later check of a record's files."""
-    workers, checks = files.digests.workers, []
+    workers, shard_checks = files.digests.workers, []
     send_checks = workers.send_checks
 
     def send_counted(requests, start_time, host=""):
-        checks.extend([requests] * (start_time > -math.inf))
+        shard_checks.extend([requests] * (start_time > -math.inf))
         return send_checks(requests, start_time, host)
 
     workers.send_checks = send_counted
-    return checks
+    return shard_checks
 
 
 def test_second_record_of_the_same_files_is_checked_by_its_difference(cluster, site):
@@ -247,14 +274,14 @@ def test_second_record_of_the_same_files_is_checked_by_its_difference(cluster, s
     change_files(site.source)
     with connect_snapshot(cluster, 2) as files:
         files.begin_period()
-        checks, store = count_shard_checks(files), files.digests.workers._store
+        shard_checks, store = count_shard_checks(files), files.digests.workers._store
         records = store.put([encode_record(sorted(first)), encode_record(sorted(second))])
         validation.Validator(capture_view(site.root), files).start_record_checks(records, store)
         assert check_record(site, files, first)[0] == sorted(set(CHANGED_SUBJECTS) - {second[-1].subject})
         unproven = files.find_unproven_observations(records[1], PathMapper(capture_view(site.root)), None)
         assert len(unproven) == 22
         assert check_record(site, files, second)[0] == sorted(set(CHANGED_SUBJECTS) - {first[0].subject})
-        assert len(checks) == 1
+        assert len(shard_checks) == 1
         (site.source / NAMES[50]).write_text("new")
         files.invalidate([f"{site.root}/data/{NAMES[50]}"])
         assert f"./data/{NAMES[50]}" in check_record(site, files, second)[0]

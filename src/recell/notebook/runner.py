@@ -143,11 +143,9 @@ class NotebookRunner:
         finally:
             self._writer.stop_delaying()
             self._rewritten_inputs.discard_copies()
+        subjects = list(map(get_assumed_subject, sequence.index.used_assumptions))
         if subjects := sorted(
-            {
-                format_subject(re.sub("(?<!:)//", "/", get_assumed_subject(item)))
-                for item in sequence.index.used_assumptions
-            }
+            {format_subject(re.sub("(?<!:)//", "/", item) if "//" in item else item) for item in subjects}
         ):
             origin = "recorded" if self.progress.assumed_checkpoint else "imported"
             sequence.emit_notice(

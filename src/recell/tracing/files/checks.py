@@ -77,11 +77,18 @@ def check_paths(paths: Sequence[str], reader: StatusReader) -> list[bytes]:
     """Return the stamp of each of `paths`, at the cost of one `stat` for an ordinary local file."""
     plain_devices, user = get_mount_table().disk_devices, posix.getuid()
 
+    are_absent: dict[str, bool] = {}  # By directory. A partner may lack whole directories of inputs.
+
     def check_quickly(path: str) -> bytes:
+        if are_absent and are_absent.get(path.rpartition("/")[0]):
+            return ABSENT
         try:
             status = posix.stat(path, dir_fd=UNTRACED_DESCRIPTOR)
         except (OSError, ValueError):
-            return check_path(path, reader)
+            stamp, directory = check_path(path, reader), path.rpartition("/")[0]
+            if stamp == ABSENT and len(paths) > MIN_LISTED_NAMES and directory not in are_absent:
+                are_absent[directory] = bool(directory) and check_path(directory, reader) == ABSENT
+            return stamp
         mode, inode, device, _, owner, _, size, _, _, _ = status
         change_time = status.st_ctime_ns
         if device in plain_devices and change_time % SECOND_NS and stat.S_ISREG(mode):

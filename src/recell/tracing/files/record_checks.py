@@ -46,6 +46,10 @@ MIN_REHEARSAL_TIME = 0.5
 MAX_REHEARSAL_AGE = 10.0
 
 
+class PostponedCheckError(Exception):
+    """An early check, which may be a wrong guess, leaves its record to the lookup that needs it."""
+
+
 class RecordPlan(NamedTuple):
     """`locations` has the path of each anchor of `record` that is on `mount`, or local if that is None.
 
@@ -61,6 +65,12 @@ class RecordPlan(NamedTuple):
     @property
     def file_count(self) -> int:
         return sum(self.summary.file_counts.values())
+
+    def lacks_most_files(self) -> bool:
+        absent_anchors = (
+            anchor for anchor, path in self.locations.items() if not os.path.exists(path or "/")
+        )
+        return 2 * sum(map(self.summary.file_counts.__getitem__, absent_anchors)) > self.file_count
 
 
 class CheckedRecord(NamedTuple):
@@ -144,7 +154,7 @@ def preload_record(workers: FileWorkers, record: Content, mapper: PathMapper) ->
     """
     with suspend_tracing():
         if (plan := plan_record_check(workers, record, mapper)) and not plan.mount:
-            check_record_shards(workers, plan, -math.inf, lambda _: b"")
+            check_record_shards(workers, plan, -math.inf, lambda _: b"", is_early=False)
 
 
 def start_rehearsal(workers: FileWorkers, plan: RecordPlan) -> None:
@@ -154,16 +164,28 @@ def start_rehearsal(workers: FileWorkers, plan: RecordPlan) -> None:
     """
 
     def rehearse_check() -> None:
-        with suspend_tracing(), contextlib.suppress(OSError, RecellError, CancelledError, RuntimeError):
-            check_record_shards(workers, plan, time.monotonic() - MAX_REHEARSAL_AGE, lambda _: b"")
+        with (
+            suspend_tracing(),
+            contextlib.suppress(OSError, PostponedCheckError, RecellError, CancelledError, RuntimeError),
+        ):
+            check_record_shards(
+                workers, plan, time.monotonic() - MAX_REHEARSAL_AGE, lambda _: b"", is_early=True
+            )
 
     threading.Thread(target=rehearse_check, name="recell-check-rehearsal", daemon=True).start()
 
 
 def check_record_shards(
-    workers: FileWorkers, plan: RecordPlan, start_time: float, check_here: Callable[[str], bytes]
+    workers: FileWorkers,
+    plan: RecordPlan,
+    start_time: float,
+    check_here: Callable[[str], bytes],
+    is_early: bool,
 ) -> ShardResponse | None:
-    """Return the merged responses, or None unless each shard was checked in a way that holds here too."""
+    """Return the merged responses, or None unless each shard was checked in a way that holds here too.
+
+    If it `is_early`, it raises PostponedCheckError instead of decoding large responses.
+    """
     if mount := plan.mount:
         shard_count = get_shard_count(mount, plan.file_count)
         nested_paths, context = get_mount_table().list_nested_paths(mount), b""
@@ -175,6 +197,8 @@ def check_record_shards(
         for shard in plan.summary.split_record(plan.record, shard_count)
     ]
     encoded_responses = workers.send_checks(requests, start_time, "" if mount else os.uname().nodename)
+    if is_early and sum(map(len, filter(None, encoded_responses))) > MIN_DELEGATED_RECORD_SIZE:
+        raise PostponedCheckError
     responses = [msgspec.msgpack.decode(data, type=ShardResponse) for data in encoded_responses if data]
     examples = {key: example for response in responses for key, example in response.examples.items()}
     if len(responses) < len(requests) or len(confirm_access_classes(examples, check_here)) < len(examples):

@@ -41,6 +41,7 @@ from recell.tracing.files.observation_tables import ObservationTables
 from recell.tracing.files.record_checks import (
     MIN_REHEARSAL_TIME,
     CheckedRecord,
+    PostponedCheckError,
     RecordPlan,
     check_record_shards,
     fetch_difference,
@@ -61,10 +62,6 @@ MIN_READ_AHEAD_COUNT = 64
 MIN_READ_AHEAD_FRACTION = 1 / 200
 MAX_EARLY_FILE_COUNT = 32
 MAX_EARLY_READ_SIZE = 16 * 2**20
-
-
-class _PostponedCheckError(Exception):
-    """An early check has left its record to the lookup."""
 
 
 class FileSnapshot:
@@ -194,7 +191,7 @@ class FileSnapshot:
         Return None if they cannot check it.
         """
         if future := self._early_checks.pop((record, *mapper.root_directories.items()), None):
-            with contextlib.suppress(_PostponedCheckError):
+            with contextlib.suppress(PostponedCheckError):
                 return future.result()
         return self._check_record(record, mapper, store, None)
 
@@ -207,16 +204,20 @@ class FileSnapshot:
     ) -> list[Observation] | None:
         """An early check adds to `early_records`."""
         with suspend_tracing(), contextlib.suppress(OSError):
-            workers = self.digests.workers
+            workers, is_early = self.digests.workers, early_records is not None
             if not (workers and (plan := plan_record_check(workers, record, mapper))):
                 return None
             if plan.summary.layout.has_listings and state.assumed_entries:  # Workers do not know those.
                 return None
+            if not plan.mount and plan.lacks_most_files():  # The workers would send all of them back.
+                if is_early:
+                    raise PostponedCheckError
+                return self.tables.load_table(store, record).decode_observations()
             with report_activity("checking", plan.file_count), self._record_lock:
                 for base, changed_names in self._list_checked_records(plan):
                     if base.overlaps_plan(plan, mapper):
-                        if early_records is not None:
-                            raise _PostponedCheckError
+                        if is_early:
+                            raise PostponedCheckError
                         difference = (
                             None
                             if changed_names is None
@@ -226,8 +227,10 @@ class FileSnapshot:
                             return difference
                 self.tables.start_prefetch(store, record)
                 if plan.mount:
-                    return self._check_shared_record(workers, plan, mapper, store)
-                if response := check_record_shards(workers, plan, time.monotonic(), lambda _: UNAVAILABLE):
+                    return self._check_shared_record(workers, plan, mapper, store, is_early)
+                if response := check_record_shards(
+                    workers, plan, time.monotonic(), lambda _: UNAVAILABLE, is_early
+                ):
                     checked = _create_checked_record(plan, mapper, response)
                     if early_records is not None:
                         early_records.append(checked)
@@ -262,7 +265,7 @@ class FileSnapshot:
         return list(map(versions.get, paths))
 
     def _check_shared_record(
-        self, workers: FileWorkers, plan: RecordPlan, mapper: PathMapper, store: ContentStore
+        self, workers: FileWorkers, plan: RecordPlan, mapper: PathMapper, store: ContentStore, is_early: bool
     ) -> list[Observation] | None:
         (generation, start_time, reader), cache = self._get_generation(), self._cache
         change_time = cache.get_unwritten_start_time() if cache else start_time
@@ -274,7 +277,7 @@ class FileSnapshot:
                 start_rehearsal(workers, plan)
             time.sleep(max(start_time - time.monotonic(), 0))
         response = check_record_shards(
-            workers, plan, start_time, functools.partial(check_path, reader=reader)
+            workers, plan, start_time, functools.partial(check_path, reader=reader), is_early
         )
         if response is None:
             return None

@@ -10,7 +10,7 @@ import glob
 import heapq
 import os
 import re
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -150,6 +150,20 @@ class Assumptions:
             if names.difference(item.other_names) == set(item.output_names)
         ]
 
+    def select_absent_files(self, states: Mapping[Observation, bytes]) -> list[Observation]:
+        """Return the files among `states` that are absent, and whose recorded content is assumed.
+
+        `list_states` gives the same answer for each.
+        """
+        file_kind, assumed_states = ObservationKind.FILE, self._states
+        return [
+            item
+            for item, state in (states.items() if assumed_states else ())
+            if state == ABSENT
+            and item.kind is file_kind
+            and item.state in assumed_states.get((file_kind, item.subject), ())
+        ]
+
     def find_assumed_entries(self, mapper: PathMapper) -> dict[str, dict[str, bool]]:
         """Return `View.assumed_entries`: what the author's run only listed, in the directories that exist.
 
@@ -202,6 +216,8 @@ class Assumptions:
             ]
         with suspend_tracing():
             for item in observations:
+                if item.kind is ObservationKind.FILE:
+                    continue
                 if description := self._describe_miss(item, self._paths_by_roots[roots], mapper, view):
                     missed[item] = description
         return missed

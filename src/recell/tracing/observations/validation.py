@@ -2,6 +2,7 @@
 
 import errno
 import functools
+import itertools
 import os
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -14,7 +15,7 @@ from recell.formats.content import Content, ContentStore, get_size
 from recell.formats.digest import Buffer, hash_parts
 from recell.formats.errors import InvalidInputError
 from recell.formats.idle_work import run_idle_work
-from recell.formats.records import decode_record, load_record
+from recell.formats.records import decode_record
 from recell.formats.trace import Observation, ObservationKind, View
 from recell.tracing.dates.readings import get_date_state
 from recell.tracing.environment.binaries import list_shared_libraries
@@ -112,7 +113,13 @@ class Validator:
             self._require_access(observations)
         self._files.digests.add_observations(observations)
         states = self._find_changed_states(observations)
-        return [item for item, state in states.items() if not self._apply_assumption(item, state)]
+        self.used_assumptions.update(assumed_files := set(self._assumptions.select_absent_files(states)))
+        changes = (
+            itertools.filterfalse(assumed_files.__contains__, states)
+            if len(assumed_files) < len(states)
+            else ()
+        )
+        return [item for item in changes if not self._apply_assumption(item, states[item])]
 
     def start_record_checks(self, records: Iterable[Content], store: ContentStore) -> None:
         """Have workers begin to check the large ones of `records`, which cell lookups are likely to need."""
@@ -123,7 +130,10 @@ class Validator:
     ) -> list[Observation]:
         """As `find_changes`, for a cell's `record`. `on_wait` is called while other processes check it."""
         self._libraries = LibraryInputs(self._view, self._files.package_edits)
-        load_observations = functools.partial(load_record, store, record, list[Observation])
+
+        def load_observations() -> list[Observation]:
+            return self._files.tables.load_tables(store, [record])[0].decode_observations()
+
         unproven = None
         if self._is_delegated(record):
             unproven = _call_while_waiting(

@@ -213,7 +213,8 @@ class FileSnapshot:
                 if is_early:
                     raise PostponedCheckError
                 return self.tables.load_table(store, record).decode_observations()
-            with report_activity("checking", plan.file_count), self._record_lock:
+            lock = self._record_lock if plan.mount else contextlib.nullcontext()
+            with report_activity("checking", plan.file_count), lock:
                 for base, changed_names in self._list_checked_records(plan):
                     if base.overlaps_plan(plan, mapper):
                         if is_early:

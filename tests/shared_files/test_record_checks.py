@@ -279,11 +279,11 @@ def test_second_record_of_the_same_files_is_checked_by_its_difference(cluster, s
         validation.Validator(capture_view(site.root), files).start_record_checks(records, store)
         assert check_record(site, files, first)[0] == sorted(set(CHANGED_SUBJECTS) - {second[-1].subject})
         unproven = files.find_unproven_observations(records[1], PathMapper(capture_view(site.root)), None)
-        assert len(unproven) == 22
+        assert (len(unproven), len(shard_checks)) == (22, 1)
         assert check_record(site, files, second)[0] == sorted(set(CHANGED_SUBJECTS) - {first[0].subject})
-        assert len(shard_checks) == 1
         (site.source / NAMES[50]).write_text("new")
-        files.invalidate([f"{site.root}/data/{NAMES[50]}"])
+        if site.mount:  # A running cell's writes are reported only there.
+            files.invalidate([f"{site.root}/data/{NAMES[50]}"])
         assert f"./data/{NAMES[50]}" in check_record(site, files, second)[0]
 
 

@@ -175,7 +175,9 @@ class FileSnapshot:
         def check_records() -> None:
             for record, future in futures.items():
                 try:
-                    future.set_result(self._check_record(record, mapper, store, checked_records))
+                    future.set_result(
+                        self._check_record(record, mapper, store, checked_records, is_early=True)
+                    )
                 except BaseException as error:
                     future.set_exception(error)
 
@@ -193,18 +195,21 @@ class FileSnapshot:
         if future := self._early_checks.pop((record, *mapper.root_directories.items()), None):
             with contextlib.suppress(PostponedCheckError):
                 return future.result()
-        return self._check_record(record, mapper, store, None)
+        # Nothing reports a running cell's local writes, so any later lookup must check those files again.
+        local_records = self._early_checked_records if future else []
+        return self._check_record(record, mapper, store, local_records, is_early=False)
 
     def _check_record(
         self,
         record: Content,
         mapper: PathMapper,
         store: ContentStore,
-        early_records: list[CheckedRecord] | None,
+        local_records: list[CheckedRecord],
+        is_early: bool,
     ) -> list[Observation] | None:
-        """An early check adds to `early_records`."""
+        """The proofs of `local_records` may be used. An early check of local files adds to them."""
         with suspend_tracing(), contextlib.suppress(OSError):
-            workers, is_early = self.digests.workers, early_records is not None
+            workers = self.digests.workers
             if not (workers and (plan := plan_record_check(workers, record, mapper))):
                 return None
             if plan.summary.layout.has_listings and state.assumed_entries:  # Workers do not know those.
@@ -215,7 +220,7 @@ class FileSnapshot:
                 return self.tables.load_table(store, record).decode_observations()
             lock = self._record_lock if plan.mount else contextlib.nullcontext()
             with report_activity("checking", plan.file_count), lock:
-                for base, changed_names in self._list_checked_records(plan):
+                for base, changed_names in self._list_checked_records(plan, local_records):
                     if base.overlaps_plan(plan, mapper):
                         if is_early:
                             raise PostponedCheckError
@@ -233,15 +238,17 @@ class FileSnapshot:
                     workers, plan, time.monotonic(), lambda _: UNAVAILABLE, is_early
                 ):
                     checked = _create_checked_record(plan, mapper, response)
-                    if early_records is not None:
-                        early_records.append(checked)
+                    if is_early:
+                        local_records.append(checked)
                     return checked.unproven
         return None
 
-    def _list_checked_records(self, plan: RecordPlan) -> list[tuple[CheckedRecord, set[str] | None]]:
+    def _list_checked_records(
+        self, plan: RecordPlan, local_records: list[CheckedRecord]
+    ) -> list[tuple[CheckedRecord, set[str] | None]]:
         if plan.mount:
             return self._cache.list_checked_records() if self._cache else []
-        return [(item, set()) for item in self._early_checked_records]
+        return [(item, set()) for item in local_records]
 
     def _discard_early_checks(self) -> None:
         self._early_checks.clear()

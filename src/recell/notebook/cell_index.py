@@ -190,6 +190,7 @@ class CellIndex:
         self._position_name = (EntryKind.TASK, compute_position_fingerprint(notebook_name))
         # The read sets that each source last had. Every lookup checks them.
         self._examples: dict[Digest, list[Example]] = {}
+        self._prefetched_codes: list[Digest] = []
         self._reads_search: tuple[list[Key], Future[Findings]] | None = None
         self._listings: list[Listing] = []
         self._are_listings_early = False  # They precede the cells above the one that is looked up.
@@ -207,6 +208,7 @@ class CellIndex:
         listing = search[1].result().listings[0] if search else {}
         entry_lists = self._lookup_entries([(EntryKind.CELL_READS, code) for code in codes], None, listing)
         self._examples.update(zip(codes, self._load_examples(codes, entry_lists), strict=True))
+        self._prefetched_codes = list(codes)
         return {code for code in codes if not self._examples[code]}
 
     def prefetch_cells(self, previous_entries: Iterable[IndexedEntry]) -> None:
@@ -215,8 +217,11 @@ class CellIndex:
         Those are each read set's first one, and the `previous_entries` of a checkpoint. The answers stand
         until a lookup misses or `discard_prefetched_cells` is called.
         """
-        names = [self._position_name]
-        for code, examples in self._examples.items():
+        names, by_code = (
+            [self._position_name],
+            {code: self._examples[code] for code in self._prefetched_codes},
+        )
+        for code, examples in by_code.items():
             names += [(EntryKind.CELL_READS, code), (EntryKind.CELL, compute_marker_fingerprint(code))]
             for _, dependencies in examples:
                 names += [
@@ -224,7 +229,7 @@ class CellIndex:
                     for compute in (compute_cell_fingerprint, compute_rebase_fingerprint)
                 ]
         names += [_get_name(item) for item in previous_entries if item.kind is EntryKind.CELL]
-        if examples := list(itertools.chain.from_iterable(self._examples.values())):
+        if examples := list(itertools.chain.from_iterable(by_code.values())):
             self._listings = self._fetch_listings(list(dict.fromkeys(names)), examples)
             self._are_listings_early = True
 

@@ -135,12 +135,13 @@ class CellSequence:
     def emit_notice(self, text: str) -> None:
         self.emit(Notice(text))
 
-    def prefetch_cells(self) -> None:
-        """Call `CellIndex.prefetch_cells` with the last checkpoint as a hint."""
-        entries, store = [], self.session.store
+    def prefetch_cells(self, codes: Iterable[bytes] = ()) -> None:
+        """Call `CellIndex.prefetch_cells` with the last checkpoint and the last steps of `codes` as hints."""
+        steps = (step for code in codes for step in self._steps_by_code.get(code, [])[-1:])
+        entries, store = [item for step in steps for item in step.cell.index_entries], self.session.store
         with contextlib.suppress(ContentMissingError):
             if manifest := self.previous_checkpoint and self.previous_checkpoint.manifest:
-                entries = manifest.index_entries
+                entries += manifest.index_entries
                 store.start(store.contents.prefetch([manifest.source]))
         self.index.prefetch_cells(entries)
 

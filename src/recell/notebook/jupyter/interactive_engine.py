@@ -36,7 +36,9 @@ from recell.notebook.jupyter.idle_imports import import_during_checks
 from recell.notebook.jupyter.kernel_checkpoints import KernelCheckpoints
 from recell.notebook.jupyter.lost_races import LostRaces
 from recell.notebook.jupyter.notebook_order import NotebookOrder, list_equal_cells
+from recell.notebook.jupyter.queued_cells import QueuedCells
 from recell.notebook.jupyter.refused_replays import discard_edited_refusals, exclude_refused_replays
+from recell.notebook.jupyter.request_queue import RequestQueue
 from recell.notebook.jupyter.saved_notebook import SavedNotebook
 from recell.notebook.jupyter.shell import KernelShell
 from recell.notebook.jupyter.stale_modules import StaleModules
@@ -102,12 +104,14 @@ class InteractiveEngine:
         notebook: SavedNotebook,
         supervisor: Supervisor | None,
         startup_code: StartupCode,
+        requests: RequestQueue,
     ) -> None:
         self._notices: list[str] = []
         self.notebook = notebook
         document = notebook.load_document()
         self.name = choose_name(session, notebook.path)
         namespace = document.namespace if document else ""
+        codes = [CellSource(text).digest for text in (document.sources if document else [])]
         self._pipeline = CellPipeline(
             session,
             self.name,
@@ -115,8 +119,11 @@ class InteractiveEngine:
             self._handle_event,
             lambda: (shell, supervisor),
             is_interactive=True,
+            codes=codes,
         )
         self.sequence = self._pipeline.sequence
+        self.sequence.index.prefetch_read_sets(codes)
+        self._queued_cells = QueuedCells(self.sequence, requests)
         self.sequence.initial_state = State(settings=startup_code.settings)
         self.recorder = self._pipeline.recorder
         self.checkpoints = KernelCheckpoints(session, self.name, self.notebook)
@@ -142,8 +149,10 @@ class InteractiveEngine:
         """Restore the cell and return None, or start observing its execution."""
         sequence, report, self._request = self.sequence, request.report, request
         request.document = self.notebook.load_document()
-        sequence.session.file_view.files.begin_period()
+        request_id = self._shell.recorded_request_id
         request.status_line.start_progress(sequence.session.store.loop, lambda: self._notices)
+        self.checkpoints.resume_session()
+        self._queued_cells.begin_request(request_id, request.source, may_share=not self.background_cells)
         self._rekey_redefined_classes(request.source)
         self.leave_idle_state(has_new_settings=self._release_array_labels(request))
         request.source = self._identify_source(request)
@@ -163,6 +172,7 @@ class InteractiveEngine:
             request.step = step
             self._shell.replay_messages(step.messages, report.index)
             return None
+        self._queued_cells.begin_execution(request_id, request.source)
         if not step.examples and not step.reason:
             request.early_reads = EarlyReads(sequence.state)
         report.reason = self._pipeline.explain_miss(request.source, step)
@@ -230,6 +240,8 @@ class InteractiveEngine:
             if request.running not in self.background_cells or request.running in self._stopped_cells:
                 self._show_status(request)
             self.enter_idle_state()
+            if self._queued_cells.finish_request(self._shell.recorded_request_id):
+                self.checkpoints.skip_delay()
 
     def clear_steps(self) -> None:
         """Return to the state before the first cell."""
@@ -382,7 +394,10 @@ class InteractiveEngine:
             request.step = self._defer_saving(request, cell, capture, early_reads)
             return
         early_reads.complete_dependencies(capture.record)
-        request.step = step = self._append_capture(cell.index, cell.source.text, capture, cell)
+        with self._queued_cells.search_next_cell(
+            None if self.background_cells else self._shell.recorded_request_id
+        ):
+            request.step = step = self._append_capture(cell.index, cell.source.text, capture, cell)
         if step.messages != capture.messages:
             self._shell.replay_messages(
                 [Message("clear_output", {"wait": False}), *step.messages], cell.index

@@ -19,6 +19,7 @@ from recell.notebook.jupyter.launched_kernel import LauncherConnection
 from recell.notebook.jupyter.magic_cells import is_magic_cell
 from recell.notebook.jupyter.magics import RecellMagic
 from recell.notebook.jupyter.pending_session import PendingSession
+from recell.notebook.jupyter.request_queue import RequestQueue
 from recell.notebook.jupyter.saved_notebook import SavedNotebook
 from recell.notebook.jupyter.shell import KernelShell
 from recell.notebook.jupyter.startup_code import StartupCode
@@ -59,6 +60,7 @@ class RecellKernel(IPythonKernel):
         self._launcher: LauncherConnection | None = getattr(self.parent, "launcher", None)
         self._pending_session = PendingSession(os.getcwd())
         self._interactive: InteractiveEngine | None = None
+        self._requests = RequestQueue()
         self._startup_code = StartupCode(self.shell)
         self._magic = RecellMagic(self)
         self.shell.register_magic_function(self._magic.run_command, "line", "recell")
@@ -88,6 +90,11 @@ class RecellKernel(IPythonKernel):
         if self.session is not None:
             self.session.send(socket, "create_subshell_reply", _build_error_reply(error, 0), parent, ident)
 
+    async def shell_channel_thread_main(self, message: Any) -> None:
+        with contextlib.suppress(Exception):  # ipykernel reports an invalid message.
+            self._requests.add_message(self.session, message)
+        await super().shell_channel_thread_main(message)  # type: ignore[no-untyped-call]
+
     def get_interactive_engine(self) -> InteractiveEngine:
         if self._interactive is None:
             with report_slow_connection(self.shell):
@@ -97,6 +104,7 @@ class RecellKernel(IPythonKernel):
                     self._notebook,
                     self._supervisor,
                     self._startup_code,
+                    self._requests,
                 )
         return self._interactive
 

@@ -105,8 +105,14 @@ class KernelCheckpoints:
     def get_name(self) -> str:
         return self._writer.name
 
+    def skip_delay(self) -> None:
+        """Start the postponed or pending commit at once."""
+        with self._lock:
+            self._start_commit()
+            self._writer.skip_delay()
+
     def wait_for_commit(self) -> None:
-        self._start_commit()
+        self.skip_delay()
         if commit := self._commit:
             with contextlib.suppress(RecellError, CancelledError):
                 commit.result()

@@ -99,6 +99,12 @@ class CheckpointWriter:
         )
         return self._latest
 
+    def skip_delay(self) -> None:
+        """Start the pending commit at once."""
+        if not (is_urgent := self._is_urgent).is_set():
+            self._is_urgent = threading.Event()
+            is_urgent.set()
+
     def stop_delaying(self) -> None:
         """Start the pending commit, and each later one, without COMMIT_DELAY."""
         self._is_urgent.set()

@@ -2,7 +2,8 @@
 
 Run it as `unshare -rn python -m benchmarks.round_trips`. The count is the time that a long delay adds to the
 fastest edit, divided by that delay, so it omits requests that other work hides. `small` is the notebook of
-edit_cost.py and `heatwave` the example. A kernel's edit ends with the reply to its last cell.
+edit_cost.py and `heatwave` the example. A kernel gets its cells together, as in a Run All, and its edit
+ends with the reply to the last one.
 """
 
 import argparse
@@ -28,8 +29,9 @@ SCENARIOS = ("small_run", "small_new_kernel", "small_live_kernel", "heatwave_run
 def time_cells(kernel: Kernel, notebook: EditedNotebook, first_index: int = 0) -> float:
     sources, expected = notebook.create_edit()
     start = time.perf_counter()
-    for index in range(first_index, len(sources)):
-        execution = kernel.execute_cell(sources[index], f"cell-{index}")
+    indexes = range(first_index, len(sources))
+    request_ids = [kernel.send_cell(sources[index], f"cell-{index}") for index in indexes]
+    *_, execution = map(kernel.collect_execution, request_ids)
     check_equal("answer", execution.text, expected)
     return time.perf_counter() - start
 

@@ -6,6 +6,8 @@ import sys
 
 import pytest
 
+from recell.cluster.store_messages import GET_PLACEMENT
+from recell.server.administration import call_all_stores
 from tests.support.cluster import LocalCluster, reserve_port, run_recell, wait_until
 from tests.support.notebooks import Project
 from tests.support.ssh import configure_ssh
@@ -60,6 +62,17 @@ def test_every_original_store_is_replaced_under_load(create_cluster, tmp_path):
         cluster.run_recell("cluster", "drain", "store-1", "--force")
         cluster.run_recell("cluster", "drain", "worker-0")
     wait_until(lambda: get_states(cluster) == dict.fromkeys(["store-2", "store-3", "worker-1"], "up"))
+
+
+def test_several_nodes_drain_together_or_not_at_all(create_cluster):
+    cluster = create_cluster(stores=4, workers=0)
+    refusal = cluster.run_recell("cluster", "drain", "store-1", "store-2", "store-3", check=False)
+    assert "add a store node first" in refusal.stderr
+    assert not any(
+        item.is_draining for item in call_all_stores(cluster.config, GET_PLACEMENT, None)[0].members.values()
+    )
+    cluster.run_recell("cluster", "drain", "store-2", "store-3")
+    wait_until(lambda: get_states(cluster) == {"store-0": "up", "store-1": "up"})
 
 
 @pytest.mark.parametrize(

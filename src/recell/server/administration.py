@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from recell.cluster.config import ClusterConfig
 from recell.cluster.placement import Partition
@@ -66,11 +66,12 @@ async def _is_recovery_confirmed(store: StoreClient) -> bool:
     return bool(checks) and all(await asyncio.gather(*checks))
 
 
-def check_drain(config: ClusterConfig, node_id: str) -> None:
-    """Raise InvalidInputError if the cluster would refuse to drain `node_id`."""
+def check_drain(config: ClusterConfig, node_ids: Sequence[str]) -> None:
+    """Raise InvalidInputError if the cluster would refuse to drain all of `node_ids`."""
     placement = call_all_stores(config, GET_PLACEMENT, None)[0]
-    if node_id in placement.members and not placement.is_restored:
-        plan_member_change(placement, node_id, "drain")
+    for node_id in node_ids:
+        if node_id in placement.members and not placement.is_restored:
+            placement = plan_member_change(placement, node_id, "drain")
 
 
 def remove_awaited_store(config: ClusterConfig, node_id: str) -> bool:
@@ -84,16 +85,19 @@ def remove_awaited_store(config: ClusterConfig, node_id: str) -> bool:
     return is_awaited
 
 
-async def evacuate_store(
-    config: ClusterConfig, node_id: str, force: bool, report: Callable[[str], None]
+async def evacuate_stores(
+    config: ClusterConfig, node_ids: Sequence[str], force: bool, report: Callable[[str], None]
 ) -> None:
-    """Return once no partition depends on `node_id`. With `force`, the node must be stopped."""
+    """Return once no partition depends on `node_ids`. With `force`, those nodes must be stopped."""
 
     def is_released(partition: Partition) -> bool:
-        return node_id not in (partition.replicas + partition.sources if force else partition.holders)
+        return set(node_ids).isdisjoint(
+            partition.replicas + partition.sources if force else partition.holders
+        )
 
     with contextlib.closing(await StoreClient.connect(config)) as store:
-        if node_id in (await store.fetch_placement()).members:
+        members = (await store.fetch_placement()).members
+        for node_id in filter(members.__contains__, node_ids):
             await store.change_member(node_id, "drain")
         await _wait_for_partitions(store, is_released, report)
 

@@ -22,7 +22,7 @@ from recell.rpc.pool import ConnectionPool
 from recell.server.administration import (
     call_all_stores,
     check_drain,
-    evacuate_store,
+    evacuate_stores,
     remove_awaited_store,
     remove_store,
     wait_for_recovery,
@@ -89,43 +89,54 @@ def restart_cluster(
         report(f"Restarted {', '.join(node.id for node in group)}")
 
 
-def remove_node(
-    directory: ClusterDirectory, node_id: str, force: bool, report: Callable[[str], None]
+def remove_nodes(
+    directory: ClusterDirectory, node_ids: Sequence[str], force: bool, report: Callable[[str], None]
 ) -> None:
-    """Move a node's data and work to the other nodes, stop it and delete it from the cluster file.
+    """Move the nodes' data and work to the other nodes, stop them and delete them from the cluster file.
 
-    With `force`, a store node is stopped first, and data that only it holds is given up. The directory is
+    They drain together, or the data of a machine's first store node would move to its other ones.
+    With `force`, store nodes are stopped first, and data that only they hold is given up. The directory is
     not locked while data moves, because that may wait for `recell cluster up`.
     The only store node stays: `force` gives up the disk for which it is waiting, and it joins as a new node.
     """
-    config = load_config(directory.cluster_file)
-    if force and all(node.id != node_id for node in config.nodes) and remove_awaited_store(config, node_id):
-        report(f"Removed {node_id}.")
+    config, nodes = load_config(directory.cluster_file), []
+    for node_id in dict.fromkeys(node_ids):
+        if (
+            force
+            and all(node.id != node_id for node in config.nodes)
+            and remove_awaited_store(config, node_id)
+        ):
+            report(f"Removed {node_id}.")
+        else:
+            nodes.append(config.get_node(node_id))
+    if force and len(nodes) == 1 and config.store_nodes == nodes:
+        asyncio.run(remove_store(config, nodes[0].id))
+        report(f"Gave up the former disk of {nodes[0].id}, which continues with its present data directory.")
         return
-    node = config.get_node(node_id)
-    if force and config.store_nodes == [node]:
-        asyncio.run(remove_store(config, node.id))
-        report(f"Gave up the former disk of {node.id}, which continues with its present data directory.")
-        return
-    if "etcd" in node.roles or config.store_nodes == [node]:
-        raise InvalidInputError(f"{node.id} cannot be removed: it is an etcd member or the only store node")
+    for node in nodes:
+        if "etcd" in node.roles or config.store_nodes == [node]:
+            raise InvalidInputError(
+                f"{node.id} cannot be removed: it is an etcd member or the only store node"
+            )
+    store_ids = [node.id for node in nodes if "store" in node.roles]
+    if store_ids:
+        check_drain(config, store_ids)
     if force:
-        if "store" in node.roles:
-            check_drain(config, node.id)
-        control_nodes(directory, config.launcher, "stop", [node])  # Its host may be unreachable.
-    is_member = "store" in node.roles and not (force and remove_awaited_store(config, node.id))
-    if is_member:
-        asyncio.run(evacuate_store(config, node.id, force, report))
+        control_nodes(directory, config.launcher, "stop", nodes)  # Their hosts may be unreachable.
+        store_ids = [node_id for node_id in store_ids if not remove_awaited_store(config, node_id)]
+    if store_ids:
+        asyncio.run(evacuate_stores(config, store_ids, force, report))
     with hold_lock(directory.lock_file):
-        config = load_config(directory.cluster_file)
-        if is_member:
-            asyncio.run(remove_store(config, node.id))
-        for error in control_nodes(directory, config.launcher, "stop", [node]):
-            report(f"Could not stop {node.id}: {error}")
-        nodes = tuple(other for other in config.nodes if other.id != node.id)
-        save_cluster(directory, replace(config, nodes=nodes))
-        directory.get_node_file(node.id).unlink(missing_ok=True)
-    report(f"Removed {node.id}.")
+        for node in nodes:
+            config = load_config(directory.cluster_file)
+            if node.id in store_ids:
+                asyncio.run(remove_store(config, node.id))
+            for error in control_nodes(directory, config.launcher, "stop", [node]):
+                report(f"Could not stop {node.id}: {error}")
+            remaining_nodes = tuple(other for other in config.nodes if other.id != node.id)
+            save_cluster(directory, replace(config, nodes=remaining_nodes))
+            directory.get_node_file(node.id).unlink(missing_ok=True)
+            report(f"Removed {node.id}.")
 
 
 def wait_until_ready(

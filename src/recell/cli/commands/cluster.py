@@ -196,14 +196,14 @@ def print_status(directory_path: str | None, as_json: bool) -> None:
 
 
 @command.command("drain")
-@click.argument("node_id")
+@click.argument("node_ids", metavar="NODE_ID...", nargs=-1, required=True)
 @directory_option
 @click.option(
-    "--force", is_flag=True, help="Give up the data that only this node holds. Use it for a lost disk."
+    "--force", is_flag=True, help="Give up the data that only these nodes hold. Use it for a lost disk."
 )
-def drain_node(node_id: str, directory: ClusterDirectory, force: bool) -> None:
-    """Move a node's data and work elsewhere, then remove it. `up` adds nodes."""
-    launcher.remove_node(directory, node_id, force, click.echo)
+def drain_nodes(node_ids: tuple[str, ...], directory: ClusterDirectory, force: bool) -> None:
+    """Move the nodes' data and work elsewhere, then remove them. `up` adds nodes."""
+    launcher.remove_nodes(directory, node_ids, force, click.echo)
 
 
 @command.command("backup")

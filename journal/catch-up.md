@@ -7,7 +7,7 @@ After a pause of 5 s, a store of 12 million entries took 47 s to be clean again,
 backfill began at once; where it finished, the returning node had to erase its records and receive them again.
 
 The limit is the work of the outage itself: one heartbeat to rejoin (up to 0.25 s), two commits for each partition, one heartbeat to report them,
-and about 20 µs for each missed name. That is about 0.6 s.
+and the copying of the missed names. We estimate 0.6 s.
 
 ## Options
 
@@ -19,14 +19,14 @@ Only the last was built.
 | Reading the storage log from a position | Compaction removes old packs, and their groups mix all partitions with the blob data. |
 | A sequence number for each partition, with a log of operations that a returning node replays | Records and blobs travel in separate streams, and with replicas {A, B}, then {B, C}, no node has all operations. It needs a second recovery path, and a rule for undoing a deposed primary's writes. |
 | The partner alone remembers what the absent node misses | The absent node may have writes that nobody else received, and after a power loss nobody was absent. |
-| Chosen: every node logs the names that it writes, until they are known to be on all of `base` | 33 bytes and about 0.7 µs for each write on each replica |
+| Chosen: every node logs the names that it writes, until they are known to be on all of `base` | 33 bytes and about 1 µs for each write on each replica |
 
 The log holds no values and orders nothing. It only replaces the scan's list of names, and the unchanged per-key recovery decides each of them. So a
 name too many is harmless, and the proofs' change logs, deletions and versions need no new rule. Deletions are refused until a partition has all its
 records, so a committed one is on all of `base`, and a former substitute erases its records before it holds the partition again.
 
-Range digests were planned as a second level for an overflowing log. A log of 2 million names lasts through the grace period at 3,300 writes a
-second on a node, and the full comparison remains behind it, so they were left out.
+Range digests were planned as a second level for an overflowing log. A log lasts through the longest grace period at 480 single writes a
+second on a node, or 3,300 in large batches, and the full comparison remains behind it, so they were left out.
 
 ## Decisions
 

@@ -16,7 +16,7 @@ from recell.cluster.replication.messages import StreamKind
 from recell.cluster.replication.tracker import PlacementTracker
 from recell.storage.engine import StorageEngine
 
-# In memory and on disk, for about 2 million names. A partition that loses older ones is scanned instead.
+# In memory and on disk, for up to 2 million names. A partition that loses older ones is scanned instead.
 MAX_LOG_BYTES = 64 << 20
 
 # The placement version and the write number at the primary.

@@ -87,3 +87,27 @@ recell.task(print_text).submit(%r).result()"""
             (project.log_directory / "gate").touch()
     assert "1 task(s) are running" in process.stderr and "bytes omitted]" in process.stdout[:200]
     assert "yyy" not in process.stdout and len(process.stdout) < 10_000_000
+
+
+@pytest.mark.parametrize(("ending", "message"), [("1 / 0", "ZeroDivisionError"), ("os._exit(7)", "exit code 7")])
+def test_logs_have_the_end_of_a_task_whose_saved_output_is_cut(cluster, tmp_path, ending, message):
+    project = Project(tmp_path)
+    source = f"""import os, recell, sys, time
+def print_lines():
+    COUNT('task')
+    print('x' * 2_000_000 + '\\nbefore the gate', file=sys.stderr)
+    while not os.path.exists('../logs/gate'):
+        time.sleep(0.02)
+    print('after the gate', file=sys.stderr)
+    {ending}
+recell.task(print_lines).submit().result(errors='return');"""
+    with project.start_command("logs", project.name, "-f") as logs, ThreadPoolExecutor() as executor:
+        assert "Waiting for one" in logs.stderr.readline()
+        run = executor.submit(project.run, [source])
+        try:
+            assert any(line.endswith("] before the gate\n") for line in iter(logs.stdout.readline, ""))
+        finally:
+            (project.log_directory / "gate").touch()
+        text = logs.stdout.read()
+        run.result()
+    assert text.splitlines()[0].endswith("] after the gate") and message in text

@@ -1,0 +1,58 @@
+# Profiles, logs and debugging
+
+## Problem
+
+A five-hour run showed one progress line. A task's output appeared when it ended, nothing recorded CPU time or memory, and a failed Dask task was described by the
+`repr` of its encoded program. Three constraints shaped the design: a million tasks, at most 5% on a map of no-op tasks, and no round trip or import on an edit's path.
+Only the chosen options were built. The others were rejected by reasoning.
+
+## Measuring a task
+
+| Option | Outcome |
+| --- | --- |
+| `getrusage` and a reset of the peak after every task | 5.1 µs, of the 55 µs for which a no-op task holds its slot, before its row is sent and summed. |
+| Sample the processes from the worker | Misses the peak of any task that is shorter than the interval, and cannot tell which task of a lease ran. |
+| Read the clock after each task, and measure once 10 ms have passed | Chosen. 0.23 µs in the task process and 0.08 µs in the worker per short task. |
+
+A task of 10 ms or more always ends its measurement, so every task that could be among the slowest has its own figures. Writing `5` to `/proc/self/clear_refs` resets the peak, so a
+small task after a large one in the same process does not inherit it. The worker sends its clock with each report, and the store node converts, so workers need no synchronized clocks.
+
+The first version took the CPU time since the previous measurement, which charged a process's start to its first task: 18 ms of CPU in 12 ms. It also listed tasks of 0.1 ms as the slowest,
+although those were only the ones that happened to end a measurement.
+
+## Where the sums live
+
+| Option | Outcome |
+| --- | --- |
+| More fields in each index entry | Failed attempts have no entry, and a profile would look up a million keys. |
+| The client sums, and writes a file or an index entry | An import and a write on each edit. A killed run loses its profile, and nested tasks never reach the client. |
+| Store nodes sum, and publish index entries | Replicated, but each edit adds durable writes that compete with commits, and GC must learn of them. |
+| Store nodes sum into a local SQLite file, and the reader merges | Chosen. The client only labels its batches. A lost disk loses a share of a profile, which is for display. |
+
+Everything in a cell's profile merges: sums, a logarithmic histogram, the 20 longest attempts, one row per worker, and a timeline whose bins are powers of two on absolute time. Adding one
+measurement costs a store node 6.7 µs. The profile of a million tasks was 24 KB, and `recell profile` took 0.39 s, as it did for 100,000.
+The label is on the batch, not on the task group, because a group's id decides whether task processes and cost estimates are reused.
+
+A worker cannot tell a wait for the disk from one for the network: delay accounting is off by default. Both count as waiting.
+
+COST
+
+## Output
+
+Pushing all output to the store would charge every run for a reader that rarely exists. Instead a reader polls one queue, which asks every worker. A worker reads the capture files of the
+running tasks, and keeps the rest of each task that ends between two polls, only while a reader of that name exists.
+
+Python buffered a task's standard output by blocks, so it is now line-buffered. The first version took a finished task's remainder from its saved text, which lacks the middle beyond 1 MiB.
+It therefore dropped the last lines and the traceback of exactly the long tasks. Records now carry the true sizes.
+
+## Debugging
+
+A call holds the user's environment and its function's globals, which never enter the store, so the client writes it to a private file. It does that at the first failures only, and imports
+the code then. The repeat runs in the sandbox of `verify`: a failed task leaves no file, and a plain local call would have truncated the output of an earlier run.
+
+For a Dask task's input file, keeping the graph's nodes would have kept their open datasets alive, and would have needed a rule for each reader. The tracer already knows: the file is among the task's
+own reads, or among the observations of the task that hashed its block. Without a `Client`, a failed call is repeated in the kernel, whose exception had no notes at first.
+
+## Core-hours
+
+`plan` reads the durations from the index entries of the cell's task tree, not from a profile. They exist for reused tasks, for a colleague's checkpoint and for an import.

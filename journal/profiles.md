@@ -35,7 +35,16 @@ The label is on the batch, not on the task group, because a group's id decides w
 
 A worker cannot tell a wait for the disk from one for the network: delay accounting is off by default. Both count as waiting.
 
-COST
+The whole change, against its parent commit, on a shared machine at a load average of 20 to 30, with 2 stores and 4 workers:
+
+| Map of no-op tasks | Before | After |
+| --- | --- | --- |
+| 100,000, 16 alternating runs: wall time | 2.93 s (1.68–3.59) | 3.04 s (1.58–3.52) |
+| CPU time of all processes | 12.5 s (9.2–14.3) | 13.1 s (8.9–14.4) |
+| Median of the 16 ratios: wall time; CPU time | | 1.005; 1.014 |
+| 1,000,000, one run each: wall time; CPU time | 26.8 s; 123 s | 29.6 s; 134 s |
+
+The runs of one version vary twofold, so the last row shows neither a loss nor its absence.
 
 ## Output
 

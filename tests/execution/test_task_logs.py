@@ -89,7 +89,9 @@ recell.task(print_text).submit(%r).result()"""
     assert "yyy" not in process.stdout and len(process.stdout) < 10_000_000
 
 
-@pytest.mark.parametrize(("ending", "message"), [("1 / 0", "ZeroDivisionError"), ("os._exit(7)", "exit code 7")])
+@pytest.mark.parametrize(
+    ("ending", "message"), [("1 / 0", "ZeroDivisionError"), ("os._exit(7)", "exit code 7")]
+)
 def test_logs_have_the_end_of_a_task_whose_saved_output_is_cut(cluster, tmp_path, ending, message):
     project = Project(tmp_path)
     source = f"""import os, recell, sys, time

@@ -119,7 +119,7 @@ class Batch(ResultColumn):
         if not self.block_keys:
             return ""
         key, block_count = self.block_keys[index]
-        label = f"block {key[1:]}" if isinstance(key, tuple) and key[1:] else f"key {key}"
+        label = f"block {key[1:]!r:.200}" if isinstance(key, tuple) and key[1:] else f"key {key!r:.200}"
         return f"{label} and {block_count - 1} more" if block_count > 1 else label
 
     def has_run_program(self) -> bool:

@@ -60,6 +60,9 @@ class _LocalWorkerStore:
         }
         return contents
 
+    def put_result_parts(self, payloads: Sequence[Payload]) -> list[Content]:
+        return self._store.put(payloads)
+
     def get(self, contents: Sequence[Content]) -> list[list[Buffer]]:
         """Return frames that a task may modify."""
         stored = iter(self._store.get([item for item in contents if item not in self._payloads]))

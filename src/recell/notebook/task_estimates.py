@@ -41,6 +41,8 @@ def estimate_tasks(store: BlockingStore, cell: Entry, record: CellRecord, namesp
     for name, variants in variants_by_function.items():
         if not (durations := _sample_durations(store, variants, namespace)):
             return TaskEstimate(task_count, None)
+        if not any(durations):  # These entries hold values, such as summaries of Dask layers.
+            task_count -= len(variants)
         core_time += sum(durations) / len(durations) * len(variants) * record.task_cpus.get(name, 1)
     return TaskEstimate(task_count, core_time)
 

@@ -138,6 +138,7 @@ class TaskDetails(msgspec.Struct, omit_defaults=True):
     log: AccessLog | None = None
     stdout: str = ""
     stderr: str = ""
+    output_sizes: tuple[int, int] = (0, 0)  # In bytes, with what those two texts omit.
     failure: Failure | None = None
     missing_digests: list[Digest] = []
     observations: list[Observation] = []

@@ -33,18 +33,18 @@ class OutputCapture:
         if isinstance(sys.stdout, io.TextIOWrapper):  # `recell logs` reads the files while a task runs.
             sys.stdout.reconfigure(line_buffering=True)
 
-    def take_output(self) -> tuple[str, str]:
-        """Return and discard the standard output and standard error written since the last call."""
+    def take_output(self) -> tuple[str, str, tuple[int, int]]:
+        """Return and discard the standard output and standard error since the last call, and their sizes."""
         for stream in self._streams:
             if not stream.closed:
                 stream.flush()
         _flush_c_streams(None)
-        return _take_text(self._descriptors[0]), _take_text(self._descriptors[1])
+        stdout, stderr = self._descriptors
+        sizes = os.lseek(stdout, 0, io.SEEK_END), os.lseek(stderr, 0, io.SEEK_END)
+        return _take_text(stdout) if sizes[0] else "", _take_text(stderr) if sizes[1] else "", sizes
 
 
 def _take_text(descriptor: int) -> str:
-    if not os.lseek(descriptor, 0, io.SEEK_END):
-        return ""
     text = read_output(descriptor)
     os.ftruncate(descriptor, 0)
     os.lseek(descriptor, 0, io.SEEK_SET)

@@ -209,7 +209,7 @@ class TaskRunner:
         if denied_path:
             details.log = details.log or AccessLog()
             details.log.denied_path = details.log.denied_path or denied_path
-        details.stdout, details.stderr = self._output.take_output()
+        details.stdout, details.stderr, details.output_sizes = self._output.take_output()
         if details.log or restored_roots:
             result = serialized if isinstance(serialized, bytes) else serialized.frames[0]
             observe_file_references(details, group.view, inputs.iterate_pickles(arguments), result)

@@ -8,6 +8,7 @@ from collections.abc import Callable
 import msgspec
 
 from recell.execution.child import channel
+from recell.execution.child.output import MAX_OUTPUT_SIZE
 from recell.execution.messages import Call
 from recell.execution.protocol import (
     LEASE_DURATION,
@@ -376,8 +377,9 @@ class LeaseRun:
             failure.used_memory = self._used_memory if kill_reason else self._detect_oom_kill(process)
             self._used_memory = 0
             self._usage.add_death(failure.task_id, failure.used_memory)
-            outcome = failure.failure.stdout, failure.failure.stderr, failure.failure
-            self._resources.live_output.add_outcome(self._lease, self._lease.calls[0], *outcome)
+            if (live_output := self._resources.live_output).readers:
+                tails = process.read_output_tails(MAX_OUTPUT_SIZE)
+                live_output.add_outcome(self._lease, self._lease.calls[0], tails, failure.failure)
             if self._kill_reason:
                 failure.crashed = True  # So it repeats if its call was only late after a failover.
             elif self.stall and kill_reason and self._resources.claims.table.is_repeatable(failure.task_id):

@@ -7,6 +7,7 @@ from typing import NamedTuple, Protocol
 import msgspec
 
 from recell.execution.child.channel import TaskRecord
+from recell.execution.child.output import MAX_OUTPUT_SIZE
 from recell.execution.messages import Call, Failure
 from recell.execution.profiling.calls import describe_call
 from recell.execution.profiling.messages import OutputRequest, OutputResponse, TaskText
@@ -66,17 +67,20 @@ class LiveOutput:
         self._remove_expired_readers()
         for call, record in zip(lease.calls, records, strict=False):
             if details := record.details:
-                self.add_outcome(lease, call, details.stdout, details.stderr, details.failure)
+                tails = list(map(_create_tail, (details.stdout, details.stderr), details.output_sizes))
+                self.add_outcome(lease, call, tails, details.failure)
 
-    def add_outcome(
-        self, lease: Lease, call: Call, stdout: str, stderr: str, failure: Failure | None
-    ) -> None:
+    def add_outcome(self, lease: Lease, call: Call, tails: list[StreamTail], failure: Failure | None) -> None:
         """Keep the unread output of a finished attempt until each reader's next request."""
         if failure:
-            stderr += "\n" * (stderr[-1:] not in "\n") + (failure.traceback or f"{failure.message}\n")
+            stdout, stderr = tails
+            ending = (
+                b"\n" * (stderr.data[-1:] not in b"\n")
+                + (failure.traceback or f"{failure.message}\n").encode()
+            )
+            tails = [stdout, StreamTail(stderr.data + ending, stderr.size + len(ending))]
         for reader in self.readers.values():
             if lease.source and lease.source.name == reader.request.name:
-                tails = [StreamTail(data, len(data)) for data in (stdout.encode(), stderr.encode())]
                 for text in self._take_texts(reader, lease, call, tails, is_final=True):
                     if reader.response_size < reader.request.max_size:
                         reader.response.texts.append(text)
@@ -103,3 +107,13 @@ class LiveOutput:
     def _remove_expired_readers(self) -> None:
         min_time = time.monotonic() - READER_TIMEOUT
         self.readers = {key: item for key, item in self.readers.items() if item.request_time > min_time}
+
+
+def _create_tail(text: str, size: int) -> StreamTail:
+    """`text` is what `read_output` returned for a stream of `size` bytes."""
+    data = text.encode()
+    return (
+        StreamTail(data, len(data))
+        if size <= MAX_OUTPUT_SIZE
+        else StreamTail(data[-MAX_OUTPUT_SIZE // 2 :], size)
+    )

@@ -15,12 +15,14 @@ _CREATION_THRESHOLD = 8 * RESERVE_SIZE
 def adjust_space_reserve(
     directory: Path, name: str = RESERVE_NAME, size: int = RESERVE_SIZE, *, may_release: bool = True
 ) -> None:
-    """Extend the file `name` to `size` if space is ample. With `may_release`, delete it on a full disk."""
+    """Resize the file `name` to `size` if space is ample. With `may_release`, delete it on a full disk."""
     path = directory / name
     with contextlib.suppress(OSError):
         free_size = shutil.disk_usage(directory).free
         if may_release and free_size < _RELEASE_THRESHOLD:
             path.unlink()
-        elif free_size > _CREATION_THRESHOLD and not (path.exists() and path.stat().st_size >= size):
+        elif free_size > _CREATION_THRESHOLD and not (
+            path.exists() and size <= path.stat().st_size <= 2 * size
+        ):
             with open(path, "wb") as file:
                 file.write(bytes(size))

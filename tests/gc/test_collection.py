@@ -6,7 +6,7 @@ import pytest
 
 from recell.client.lost_results import flag_entries, was_result_discarded
 from recell.cluster.catalog_messages import SESSION_TIMEOUT, ImportRecord, PinKind
-from recell.cluster.gc import messages, schedule, traversal
+from recell.cluster.gc import messages, schedule, tracing
 from recell.cluster.gc.client import call_collector
 from recell.cluster.replication.backfill import Backfill
 from recell.formats.content import INLINE_TAG, get_digest, make_stored_content
@@ -56,7 +56,7 @@ async def test_deleting_one_notebook_keeps_what_another_shares():
 
 @simulated
 async def test_large_task_tree_is_traced_through_a_file(monkeypatch):
-    monkeypatch.setattr(traversal, "BATCH_BYTES", 100)
+    monkeypatch.setattr(tracing, "BATCH_BYTES", 100)
     async with create_gc_cluster() as cluster:
         user = await SimulatedUser.connect(cluster)
         checkpoint = await user.run_notebook("notebook", CELL)

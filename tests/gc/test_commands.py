@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from tests.support.cluster import wait_until
 from tests.support.notebooks import Project
 
 STORE_IDS = ["store-0", "store-1", "store-2"]
@@ -65,8 +66,12 @@ def test_prune_delete_and_gc_return_disk_space(private_cluster, project):
     predicted, report = collect_garbage(project, "--dry-run"), collect_garbage(project)
     assert predicted["reclaimed_bytes"] == report["reclaimed_bytes"]
     assert report["reclaimed_bytes"] // RESULT_SIZE == report["live_bytes"] // RESULT_SIZE == TASK_COUNT
-    disk_bytes = sum(path.stat().st_size for path in list_store_files(private_cluster))
-    assert disk_bytes <= 1.2 * 2 * report["live_bytes"]
+
+    def measure_disk_bytes():
+        return sum(path.stat().st_size for path in list_store_files(private_cluster))
+
+    # Each node resizes its failover reserve once a second.
+    wait_until(lambda: measure_disk_bytes() <= 1.2 * 2 * report["live_bytes"], timeout=5)
     assert run_json(project, "fsck")["problems"] == []
     assert not project.check(executed=[]).counts
     assert not project.check([cell.replace("data =", "data = _ =") for cell in make_cells(2)]).counts

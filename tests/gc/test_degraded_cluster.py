@@ -170,24 +170,24 @@ async def test_equal_requests_share_a_cycle_that_begins_after_them(monkeypatch):
 async def test_retry_timeout_excludes_the_time_of_running_cycles(monkeypatch):
     delays = [30, 30, 30]
 
-    async def abort_trace(self, roots=()):
+    async def abort_phase(self, phase):
         await asyncio.sleep(delays.pop() if delays else 0)
         raise ClusterUnavailableError("injected")
 
     async with create_gc_cluster() as cluster:
         user = await SimulatedUser.connect(cluster)
         user.store.retry_timeout = 20
-        monkeypatch.setattr(TraversalDriver, "trace_marks", abort_trace)
+        monkeypatch.setattr(TraversalDriver, "run_phase", abort_phase)
         with pytest.raises(ClusterUnavailableError, match="unavailable for 20 s"):
             await user.collect_garbage()
         assert not delays
 
 
-async def start_gc_under_failovers(cluster, monkeypatch):
+async def start_gc_under_failovers(cluster, monkeypatch, is_dry_run=False):
     user = await SimulatedUser.connect(cluster)
     await create_garbage(user)
     delay_phases(monkeypatch, 10)
-    collection = asyncio.create_task(user.collect_garbage())
+    collection = asyncio.create_task(user.collect_garbage(is_dry_run=is_dry_run))
     for _ in range(12):
         await asyncio.sleep(21)
         node = cluster.get_replicas(COLLECTOR_NAME)[0]
@@ -198,14 +198,13 @@ async def start_gc_under_failovers(cluster, monkeypatch):
 
 
 @simulated
-async def test_gc_gives_up_while_different_nodes_keep_failing(monkeypatch):
+async def test_dry_run_gives_up_while_different_nodes_keep_failing(monkeypatch):
     async with create_gc_cluster() as cluster:
-        collection = await start_gc_under_failovers(cluster, monkeypatch)
+        collection = await start_gc_under_failovers(cluster, monkeypatch, is_dry_run=True)
         with pytest.raises(ClusterError, match="traversal had to start again"):
             await asyncio.wait_for(collection, 1)
 
 
-@pytest.mark.xfail(strict=True, raises=ClusterError, reason="each failover aborts the cycle")
 @simulated
 async def test_gc_finishes_while_different_nodes_keep_failing(monkeypatch):
     async with create_gc_cluster() as cluster:

@@ -12,13 +12,15 @@ from recell.cluster import catalog_service
 from recell.cluster.catalog_messages import NotebookNotFoundError, PinKind, SessionRecord
 from recell.cluster.catalog_service import CatalogService
 from recell.cluster.catalog_tables import PINS, RUNS, SESSIONS
-from recell.cluster.gc import collector, guard, messages, roots
+from recell.cluster.gc import cycles, guard, messages, roots, traversal, traversal_service
 from recell.cluster.gc.driver import TraversalDriver
 from recell.cluster.gc.guard import GcGuard
 from recell.cluster.gc.messages import Phase
+from recell.cluster.gc.progress import ProgressRecord
 from recell.cluster.gc.roots import Roots, begin_cycle
 from recell.cluster.gc.sweep import Sweeper
 from recell.cluster.gc.traversal import Traversal
+from recell.cluster.placement import Partition
 from recell.cluster.replication.backfill import Backfill
 from recell.cluster.replication.messages import WRITE, WriteBatch
 from recell.cluster.replication.primary import Primary
@@ -28,6 +30,7 @@ from recell.formats.digest import DIGEST_SIZE
 from recell.formats.entry import KEY_SIZE, Entry, EntryKind, make_key
 from recell.formats.errors import ClusterError, SessionExpiredError
 from recell.storage.compaction import compact_packs
+from recell.storage.engine import RESERVED_BYTES
 from recell.storage.node_storage import AsyncStorage
 from tests.support.gc_simulation import DataLost, SimulatedUser, compute_fingerprint, create_gc_cluster
 from tests.support.simulation.loop import run_simulation
@@ -163,6 +166,7 @@ class Races:
 
     async def fail_over_with_deletion_in_flight(self, is_from_aborted_cycle=False):
         """The backup never hears of an entry's deletion, then becomes its primary."""
+        await self.user.run_notebook("notebook", (1000,))
         await self.user.catalog.open_session()
         for task in itertools.count():
             key, entry = make_key(EntryKind.TASK, compute_fingerprint(task)), await self.user.run_task(task)
@@ -176,10 +180,14 @@ class Races:
             and key in msgspec.msgpack.decode(body, type=WriteBatch).records
         )
         if is_from_aborted_cycle:
+            for node in self.cluster.nodes.values():  # Replicated marks would commit the deletion too.
+                node.disk.free_bytes = RESERVED_BYTES - 1
             primary.process.spawn(primary.store.delete([key], []))
         cycle = asyncio.create_task(self.other.collect_garbage())
         await asyncio.wait([cycle], timeout=1)
         cycle.cancel()
+        for node in self.cluster.nodes.values():
+            node.disk.free_bytes = 1 << 40
         primary.crash()
         await self.cluster.wait_until_stable()
         if await self.other.lookup(EntryKind.TASK, task):
@@ -190,7 +198,7 @@ class Races:
         await asyncio.sleep(10)
 
     async def move_partitions_before_blob_sweep(self):
-        """A new primary has none of its partition's marks."""
+        """A new primary has none of its partition's marks in memory."""
         checkpoint = await self.user.run_notebook("notebook", CELL)
 
         self.interleave(
@@ -251,10 +259,10 @@ class Races:
             confirm = store.lookup if len(name) == KEY_SIZE else store._primary.confirm_blobs
             return bool((await confirm([name], epoch))[0])
 
-        def select_then_confirm(sweeper, traversal, *arguments):
-            garbage = select_garbage(sweeper, traversal, *arguments)
+        def select_then_confirm(sweeper, use_times):
+            garbage, store = select_garbage(sweeper, use_times), sweeper._store
             for name in sorted(garbage):
-                requests[traversal.store, name] = asyncio.create_task(confirm_name(traversal.store, name))
+                requests[store, name] = asyncio.create_task(confirm_name(store, name))
             return garbage
 
         self.monkeypatch.setattr(Sweeper, "_select_garbage", select_then_confirm)
@@ -342,16 +350,17 @@ def skip_stamps(is_skipped, stamp=GcGuard.stamp):
 
 
 def observe_without_floor(self, state, promoted, observe=GcGuard.observe):
-    observe(self, state)
-    self._floor = -1
+    observe(self, state, promoted=promoted)
+    self._floor, self._partition_floors = -1, {}
 
 
 def observe_without_promotion(self, state, promoted, observe=GcGuard.observe):
-    observe(self, state)
+    observe(self, state, promoted=promoted)
+    self._partition_floors = {}
 
 
-def select_at_latest_horizon(self, names, horizon, select=GcGuard.select_unstamped):
-    return select(self, names, self.state.horizon)
+def select_at_latest_horizon(self, index, names, horizon, select=GcGuard.select_unstamped):
+    return select(self, index, names, self.state.horizon)
 
 
 async def write_unconditionally(self, snapshot, keys, writes, write=CatalogService._write_if_unchanged):
@@ -374,9 +383,8 @@ async def read_without_resolving_again(self, digests, size=None):
     return list(map((blobs | await self._read_intact_blobs(locations)).get, digests))
 
 
-async def fetch_any_placement(self):
-    await self._store.refresh()
-    return self._store.placement
+def ignore_recovery(self):
+    return True
 
 
 def overwrite_stamps(self, names, epoch, stamp=GcGuard.stamp):
@@ -405,7 +413,7 @@ def do_nothing(*arguments):
     pass
 
 
-# Each guard's race, and the attribute replacement that removes the guard.
+# Each guard's race, and the attribute replacements that remove the guard.
 GUARDS = {
     "stamp_on_hit": (Races.reuse_cell_then_collect, skip_stamps(lambda name: len(name) == KEY_SIZE)),
     "stamp_on_deduplication": (
@@ -434,7 +442,7 @@ GUARDS = {
     "pins_are_roots": (Races.pause_export_for_a_year, (Roots, "__init__", read_roots_without_pins)),
     "phase_order": (
         Races.reuse_cell_between_sweeps,
-        (collector, "SWEEP_PHASES", collector.SWEEP_PHASES[::-1]),
+        (cycles, "SWEEP_PHASES", cycles.SWEEP_PHASES[::-1]),
     ),
     "deletion_barrier": (
         Races.fail_over_with_deletion_in_flight,
@@ -443,10 +451,13 @@ GUARDS = {
     "outdated_cycle_stops": (
         Races.overlap_two_cycles,
         (GcGuard, "select_unstamped", select_at_latest_horizon),
+        (traversal, "check_cycle_epoch", do_nothing),
+        (traversal_service, "check_cycle_epoch", do_nothing),
+        (ProgressRecord, "save_progress", lambda *_: asyncio.sleep(0)),
     ),
-    "placement_change_aborts": (
-        Races.move_partitions_before_trace,
-        (Traversal, "check_placement", do_nothing),
+    "new_primary_loads_marks": (
+        Races.move_partitions_before_blob_sweep,
+        (Traversal, "_load_chunk", lambda *arguments: False),
     ),
     "snapshot_before_confirmation": (
         Races.deduplicate_after_aborted_cycle,
@@ -454,7 +465,7 @@ GUARDS = {
     ),
     "degraded_partition_aborts": (
         Races.collect_during_recovery,
-        (collector.Collector, "_fetch_indexed_placement", fetch_any_placement),
+        (Partition, "has_all_records", property(ignore_recovery)),
     ),
     "readers_resolve_again": (
         Races.compact_during_read,
@@ -467,7 +478,7 @@ GUARDS = {
     ),
     "roots_in_the_same_snapshot": (
         Races.commit_just_before_the_epoch_rises,
-        (collector, "begin_cycle", read_roots_then_begin_cycle),
+        (cycles, "begin_cycle", read_roots_then_begin_cycle),
     ),
     "barrier_for_aborted_cycles": (
         functools.partial(Races.fail_over_with_deletion_in_flight, is_from_aborted_cycle=True),
@@ -475,7 +486,7 @@ GUARDS = {
     ),
     "unreadable_root_aborts": (
         Races.collect_with_unreadable_checkpoint,
-        (collector, "_require_readable_checkpoints", do_nothing),
+        (cycles, "require_readable_checkpoints", do_nothing),
     ),
 }
 
@@ -496,8 +507,9 @@ def test_race_is_safe(guard_name, monkeypatch):
 
 @pytest.mark.parametrize("guard_name", GUARDS)
 def test_race_loses_data_without_its_guard(guard_name, monkeypatch):
-    race, replacement = GUARDS[guard_name]
-    monkeypatch.setattr(*replacement)
+    race, *replacements = GUARDS[guard_name]
+    for replacement in replacements:
+        monkeypatch.setattr(*replacement)
     with pytest.raises(DataLost):
         run_race(race, monkeypatch)
 
@@ -506,7 +518,7 @@ def test_race_loses_data_without_its_guard(guard_name, monkeypatch):
     "race",
     [
         Races.collect_during_registration,
-        Races.move_partitions_before_blob_sweep,
+        Races.move_partitions_before_trace,
         Races.discard_reused_entry_then_collect,
     ],
 )

@@ -112,7 +112,7 @@ async def test_gc_under_faults_keeps_checkpoints_and_finally_frees_everything(se
         partition_count = len(user.store.routes.primaries)
         log_keys = set(make_log_keys(range(partition_count), partition_count))  # They are permanent.
         for node in cluster.nodes.values():
-            keys = {key for key, _ in node.storage.engine.scan_records()}
+            keys = {key for key, _ in node.storage.engine.scan_records() if key[0] != EntryKind.GC_MARKS}
             assert node.storage.engine.scan_digests() == [] and keys <= log_keys
 
 

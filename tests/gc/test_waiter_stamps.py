@@ -24,4 +24,5 @@ async def test_entry_is_stamped_for_a_session_that_joined_the_running_task(monke
         monkeypatch.setattr(StoreClient, "gc_epoch", 2)
         await workload.submit_tasks("bob", 1)
         await wait_until(lambda: workload.results)
-        assert not primary.store.guard.select_unstamped([key], horizon=2)
+        (index,) = cluster.placement.get_indexes([key])
+        assert not primary.store.guard.select_unstamped(index, [key], horizon=2)

@@ -221,7 +221,9 @@ def keep_epoch_after_failovers() -> None:
 
     observe = GcGuard.observe
     GcGuard.observe = lambda self, state, promoted: observe(
-        self, replace(state, is_placement_epoch=False), promoted=promoted or state.is_placement_epoch
+        self,
+        replace(state, is_placement_epoch=False),
+        promoted=range(1024) if state.is_placement_epoch else promoted,
     )
 
 
@@ -229,13 +231,13 @@ def block_gc_forever() -> None:
     """A GC cycle never ends."""
     import asyncio
 
-    from recell.cluster.gc.sweep import Sweeper
+    from recell.cluster.gc.traversal_service import TraversalService
 
-    Sweeper.compact_storage = lambda self, traversal: asyncio.Event().wait()
+    TraversalService._compact_storage = lambda self: asyncio.Event().wait()
 
 
 def ignore_task_trees() -> None:
     """GC does not mark the tasks that a cell or a parent task used."""
-    from recell.cluster.gc import traversal
+    from recell.cluster.gc import tracing
 
-    traversal._expand_task_tree = lambda *arguments: iter(())
+    tracing._expand_task_tree = lambda *arguments: iter(())

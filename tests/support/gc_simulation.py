@@ -3,6 +3,7 @@
 import itertools
 import random
 
+from recell.cluster.catalog_cache import CatalogCache
 from recell.cluster.catalog_client import CatalogClient
 from recell.cluster.catalog_service import CatalogService
 from recell.cluster.catalog_tables import SESSIONS
@@ -36,7 +37,8 @@ def create_gc_cluster(seed: int = 0, **options) -> SimulatedCluster:
     def create_services(node: SimulatedNode) -> list[object]:
         node.storage.engine.get_time = read_wall_clock
         catalog = CatalogService(node.coordinator, node.store.client, read_wall_clock)
-        return [catalog, *create_maintenance_services(node.store, node.coordinator)]
+        cache = CatalogCache(node.coordinator, "cluster/instance")
+        return [catalog, *create_maintenance_services(node.store, cache)]
 
     def read_wall_clock() -> float:
         return 1e9 + cluster.clock_offset + get_time()
@@ -122,6 +124,10 @@ class SimulatedUser:
 
     async def collect_garbage(self, keep_unused: float = 0.0, is_dry_run: bool = False) -> messages.GcReport:
         return await call_collector(self.store, messages.COLLECT, messages.GcRequest(keep_unused, is_dry_run))
+
+    async def run_routine_cycle(self, keep_unused: float = messages.DEFAULT_KEEP_UNUSED) -> messages.GcReport:
+        request = messages.GcRequest(keep_unused, mode=messages.GcMode.ROUTINE)
+        return await call_collector(self.store, messages.COLLECT, request)
 
     async def find_problems(self) -> list[str]:
         report = await call_collector(self.store, messages.CHECK, None)

@@ -33,7 +33,7 @@ LINK = 32
 
 
 class EntryKind(enum.IntEnum):
-    """The first byte of a key. cluster/gc/sweep.py says in which phase GC sweeps each kind."""
+    """The first byte of a key. cluster/gc/inventory.py says in which phase GC sweeps each kind."""
 
     TASK = 1
     CELL = 2
@@ -43,6 +43,7 @@ class EntryKind(enum.IntEnum):
     RETIRED = 7  # Discarded entries, which keep their blobs alive for sessions that already hit them.
     PROOF = 8  # A cell was complete (client/proofs.py). The key holds only the last one published.
     CHANGE_LOG = 9  # One for each partition (cluster/change_logs.py). GC never removes it.
+    GC_MARKS = 10  # The marks of the last GC cycles, or of a running fsck (cluster/gc/mark_log.py).
 
 
 class Entry(msgspec.Struct, array_like=True, frozen=True, gc=False):

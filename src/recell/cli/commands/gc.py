@@ -8,7 +8,7 @@ from recell.cli.output import print_json
 from recell.cli.store_access import run_with_store
 from recell.cli.units import DURATION
 from recell.cluster.gc.client import call_collector
-from recell.cluster.gc.messages import COLLECT, DEFAULT_KEEP_UNUSED, GcRequest
+from recell.cluster.gc.messages import COLLECT, DEFAULT_KEEP_UNUSED, GcMode, GcRequest
 
 
 @click.command("gc")
@@ -20,14 +20,31 @@ from recell.cluster.gc.messages import COLLECT, DEFAULT_KEEP_UNUSED, GcRequest
     help="Keep unreferenced data that was used within this time.",
 )
 @click.option("--dry-run", "is_dry_run", is_flag=True, help="Report without deleting.")
+@click.option(
+    "--mode",
+    type=click.Choice([mode.value for mode in GcMode]),
+    default=GcMode.AUTOMATIC.value,
+    show_default=True,
+    help="`routine` follows only what changed, and leaves dropped runs for up to a week. `full` traces and "
+    "scans everything. `automatic` is full if a run was dropped since the last full cycle.",
+)
 @json_option
 @cluster_option
-def command(keep_unused: float, is_dry_run: bool, as_json: bool) -> None:
+def command(keep_unused: float, is_dry_run: bool, mode: str, as_json: bool) -> None:
     """Reclaim data that no checkpoint, export or running session references.
 
     It is safe at any time, with any duration.
     """
-    report = run_with_store(lambda store: call_collector(store, COLLECT, GcRequest(keep_unused, is_dry_run)))
+    if is_dry_run and GcMode(mode) is GcMode.ROUTINE:
+        raise click.UsageError("--dry-run simulates a full cycle, so it cannot be used with --mode routine")
+    request = GcRequest(keep_unused, is_dry_run, GcMode(mode))
+    report = run_with_store(lambda store: call_collector(store, COLLECT, request))
+    if report.keep_unused > keep_unused:
+        click.echo(
+            f"Data used within the cluster's minimum retention of {report.keep_unused / 86400:g} days "
+            "is kept. A shorter --keep-unused needs an admin credential.",
+            err=True,
+        )
     if as_json:
         print_json(report)
         return

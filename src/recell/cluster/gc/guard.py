@@ -1,6 +1,7 @@
 """The epoch stamps that order a primary's confirmations against GC's deletions."""
 
 import array
+import collections
 from collections.abc import Callable, Collection
 
 import msgspec
@@ -20,11 +21,13 @@ class GcState(msgspec.Struct, frozen=True):
 
     `is_placement_epoch` is set if the transaction that began `epoch` also published the placement. A node
     that knows `epoch` then knows that placement, so the stamps of all former primaries are below `epoch`.
+    `cycle_epoch` is the epoch that the last cycle or fsck began. Nodes refuse the steps of any other.
     """
 
     epoch: int = 1
     horizon: int = 1
     is_placement_epoch: bool = False
+    cycle_epoch: int = 0
 
 
 def decode_gc_state(value: bytes | None) -> GcState:
@@ -35,25 +38,30 @@ def decode_gc_state(value: bytes | None) -> GcState:
 class GcGuard:
     """Remembers, in memory only, the highest epoch at which each index key or blob digest was used.
 
-    Every object counts as stamped with at least the floor epoch. That covers the stamps lost in a
-    restart or held by a former primary. Beyond MAX_STAMP_COUNT, stamps move to a fixed array of slots that
-    names share. Both can only overestimate a stamp, which is safe.
+    Every object counts as stamped with at least the floor epoch of its partition. That covers the stamps lost
+    in a restart or held by a former primary. Beyond MAX_STAMP_COUNT, stamps move to a fixed array of slots
+    that names share. Both can only overestimate a stamp, which is safe.
     """
 
     def __init__(self) -> None:
         self.state = GcState(epoch=0, horizon=0)
         self.deletion_barriers: list[Callable[[list[Entry]], None]] = []
         """One for each running GC cycle. They receive every entry that a client removes from a key."""
+        self.promotion_counts: collections.Counter[int] = collections.Counter()
+        """By partition index. It rises whenever another node may have been the primary in between."""
         self._floor = 0
+        self._partition_floors: dict[int, int] = {}
         self._stamps: dict[int, set[bytes]] = {}
         self._slots = array.array("I")
 
-    def observe(self, state: GcState, *, promoted: bool = False) -> None:
-        """Adopt `state` from the coordinator snapshot that also gave this node its placement."""
+    def observe(self, state: GcState, *, promoted: Collection[int] = ()) -> None:
+        """Adopt `state` from the snapshot that also made this node the primary of the `promoted` indexes."""
+        self.promotion_counts.update(promoted)
         if not self._floor:
             self._floor = state.epoch
-        elif promoted:
-            self._floor = max(self._floor, state.epoch - 1 if state.is_placement_epoch else state.epoch)
+        for index in promoted:
+            floor = state.epoch - 1 if state.is_placement_epoch else state.epoch
+            self._partition_floors[index] = max(self._partition_floors.get(index, 0), floor)
         if (state.epoch, state.horizon) > (self.state.epoch, self.state.horizon):
             self.state = state
             self._stamps = {epoch: names for epoch, names in self._stamps.items() if epoch >= state.horizon}
@@ -78,12 +86,16 @@ class GcGuard:
             while self._stamps:
                 self._stamp_slots(self._stamps.popitem()[1])
 
-    def select_unstamped(self, names: Collection[bytes], horizon: int) -> set[bytes]:
-        """Return the `names` stamped below `horizon`. The caller deletes them before it yields.
+    def get_floor(self, index: int) -> int:
+        return max(self._floor, self._partition_floors.get(index, 0))
 
-        Nothing is returned for an outdated `horizon`, whose stamps are forgotten.
+    def select_unstamped(self, index: int, names: Collection[bytes], horizon: int) -> set[bytes]:
+        """Return the `names` of partition `index` that are stamped below `horizon`.
+
+        The caller deletes them before it yields. Nothing is returned for an outdated `horizon`, whose stamps
+        are forgotten.
         """
-        if horizon <= self._floor or horizon < self.state.horizon:
+        if horizon <= self.get_floor(index) or horizon < self.state.horizon:
             return set()
         unstamped = set(names)
         for epoch, stamped in self._stamps.items():

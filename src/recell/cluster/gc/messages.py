@@ -7,13 +7,28 @@ import msgspec
 from recell.rpc.method import Method
 
 DEFAULT_KEEP_UNUSED = 14 * 86400.0
+# Of each kind.
+MAX_LISTED_PROBLEMS = 100
+
+
+class GcMode(enum.Enum):
+    """When a cycle discards the marks of the earlier ones. It always does if they cannot be reused."""
+
+    ROUTINE = "routine"  # Once they are FULL_CYCLE_INTERVAL old.
+    AUTOMATIC = "automatic"  # Also if a run or pin was removed since, or `keep_unused` is 0.
+    FULL = "full"
 
 
 class GcRequest(msgspec.Struct, frozen=True):
-    """`keep_unused` is the number of seconds for which unreferenced data survives its last use."""
+    """`keep_unused` is the number of seconds for which unreferenced data survives its last use.
+
+    Any cycle with these options that began after `after_epoch` answers the request. The default is now.
+    """
 
     keep_unused: float = DEFAULT_KEEP_UNUSED
     is_dry_run: bool = False
+    mode: GcMode = GcMode.AUTOMATIC
+    after_epoch: int | None = None
 
 
 class GcReport(msgspec.Struct):
@@ -27,6 +42,11 @@ class GcReport(msgspec.Struct):
     live_blobs: int = 0
     freed_disk_bytes: int = 0
     open_sessions: int = 0
+    keep_unused: float = 0.0
+    """That of the request, or the cluster's minimum retention."""
+    is_full: bool = False
+    examined_objects: int = 0
+    """How many times the cycle traced, scanned or swept an object."""
 
 
 class Problem(msgspec.Struct, frozen=True):
@@ -59,65 +79,99 @@ class Usage(msgspec.Struct):
     stored_bytes: int
 
 
+class UserUsage(Usage):
+    core_hours: float = 0.0
+    quota_bytes: int | None = None
+
+
 class UsageReport(msgspec.Struct):
     notebooks: list[Usage]
-    users: list[Usage]
+    users: list[UserUsage]
 
 
 class Phase(enum.Enum):
+    TRACE_ROOTS = "trace roots"
     TRACE = "trace"
+    SCAN = "scan"
     SWEEP_CELL_ENTRIES = "sweep cell entries"
     SWEEP_TASK_ENTRIES = "sweep task entries"
     SWEEP_BLOBS = "sweep blobs"
     COMPACT = "compact"
     VERIFY = "verify"
     COMPARE_REPLICAS = "compare replicas"
+    DISCARD_MARKS = "discard marks"
+
+
+class Purpose(enum.IntEnum):
+    GC = 1
+    FSCK = 2
+    DRY_RUN = 3
+    USAGE = 4
 
 
 class TraversalPlan(msgspec.Struct, frozen=True):
-    """One traversal, valid while every partition is in the epoch that it had at `placement_version`.
+    """One traversal. GC cycles of one `generation` add to the same marks, and their `cutoff` rises.
 
-    Without `reports_missing_blobs` every blob is optional, so none is traced under two tags. The blobs of
-    entries are also optional if the cluster `has_attached_imports`. The sweeps follow `request`, and spare
-    what is stamped at `horizon` or above.
+    If it `is_durable`, the marks are replicated. Otherwise it is valid only while every partition is in the
+    epoch that it had at `placement_version`. The blobs of entries are optional if the cluster
+    `has_attached_imports`. The sweeps spare what is stamped at `horizon` or above, and what was used or is
+    marked at `cutoff` or later. `epoch` is 0 unless the traversal began a GC epoch.
     """
 
-    traversal_id: str
+    purpose: Purpose
+    generation: int
     placement_version: int
+    loss_version: int
     has_attached_imports: bool
-    reports_missing_blobs: bool = False
-    request: GcRequest = GcRequest(is_dry_run=True)
+    is_durable: bool = False
+    epoch: int = 0
     horizon: int = 0
+    cutoff: float = 0.0
 
 
 class PhaseRequest(msgspec.Struct):
-    traversal_id: str
-    step_number: int
+    """Asks a node to run `phase` on the partitions at `indexes`. A higher `step` cancels a lower one."""
+
+    plan: TraversalPlan
+    step: tuple[int, int]
     phase: Phase
+    placement_version: int
+    indexes: list[int]
+
+
+class PartitionResult(msgspec.Struct):
+    """`counts` holds increments of report fields, by name."""
+
+    counts: dict[str, int] = {}
+    problems: list[Problem] = []
 
 
 class PhaseResult(msgspec.Struct):
-    """`counts` holds increments of report fields, by name."""
+    """What happened since the last poll. `counts` includes the work on unfinished partitions."""
 
+    finished: dict[int, PartitionResult]
     counts: dict[str, int]
-    problems: list[Problem]
 
 
 class MarkRequest(msgspec.Struct):
-    traversal_id: str
-    marks: list[bytes]
+    """`chunks` has partition indexes, each with an encoded MarkChunk."""
+
+    plan: TraversalPlan
+    chunks: list[tuple[int, bytes]]
 
 
 COLLECT = Method("gc.collect", GcRequest, GcReport)
-CHECK = Method("gc.check", None, FsckReport)
+# The request has the meaning of `GcRequest.after_epoch`.
+CHECK: Method[int | None, FsckReport] = Method("gc.check", int | None, FsckReport)
 MEASURE_USAGE = Method("gc.measure_usage", None, UsageReport)
-# Returns whether the node directs a traversal that every node has begun.
+# Returns whether the node directs a traversal.
 PING = Method("gc.ping", None, bool)
 GET_EPOCH = Method("gc.get_epoch", None, int)
 
+# Only a traversal that is not durable needs this.
 BEGIN_TRAVERSAL = Method("gc.begin_traversal", TraversalPlan, None)
-END_TRAVERSAL = Method("gc.end_traversal", str, None)
+END_TRAVERSAL = Method("gc.end_traversal", TraversalPlan, None)
 ADD_MARKS = Method("gc.add_marks", MarkRequest, None)
-# Starts the step unless it has started. None means that it is still running.
-RUN_PHASE: Method[PhaseRequest, PhaseResult | None] = Method("gc.run_phase", PhaseRequest, PhaseResult | None)
+# Starts the step unless it is running, and waits a few seconds for it.
+RUN_PHASE = Method("gc.run_phase", PhaseRequest, PhaseResult)
 READ_REPLICA = Method("gc.read_replica", list[bytes], list[bytes | None])

@@ -29,6 +29,16 @@ class Roots:
         sessions = SESSIONS.get_records(snapshot).values()
         self.session_epochs = [session.epoch for session in sessions if session.epoch != NO_SESSION_EPOCH]
         self.attached_namespaces = {record.namespace for record in self.imports if record.is_attached}
+        self.revision = snapshot.revision
+        self.record_revisions = [
+            record.revision
+            for key, record in snapshot.records.items()
+            if key.startswith((RUNS.prefix, PINS.prefix, IMPORTS.prefix))
+        ]
+
+    def count_unchanged_records(self, revision: int) -> int:
+        """Return how many runs, pins and imports have not been written since `revision`."""
+        return sum(item <= revision for item in self.record_revisions)
 
     def find_required_imports(self, run: Run) -> set[str]:
         """Return the namespace of `run` and those of the attached imports that it needs, with their bases."""
@@ -43,6 +53,12 @@ class Roots:
                     required.update(bases)
         return required
 
+    def needs_attached_import(self, holder: Run | ImportRecord) -> bool:
+        required = holder.required_imports if isinstance(holder, Run) else ()
+        return holder.namespace in self.attached_namespaces or not self.attached_namespaces.isdisjoint(
+            required
+        )
+
     def compute_horizon(self, epoch: int) -> int:
         return min([epoch, *self.session_epochs])
 
@@ -51,8 +67,7 @@ class Roots:
         # A cell entry does not name its namespace, so an import itself keeps all of its task entries alive.
         holders: list[Run | ImportRecord] = [*self.runs, *(item for item in self.imports if item.checkpoint)]
         for holder in holders:
-            namespaces = self.find_required_imports(holder) if isinstance(holder, Run) else {holder.namespace}
-            is_attached = not self.attached_namespaces.isdisjoint(namespaces)
+            is_attached = self.needs_attached_import(holder)
             tag = marks.OPTIONAL_CHECKPOINT if is_attached else marks.CHECKPOINT
             root_marks.append(marks.make_content_mark(tag, holder.checkpoint, holder.namespace))
         return root_marks + [
@@ -67,21 +82,22 @@ async def read_roots(coordinator: Coordinator) -> Roots:
 
 
 async def begin_cycle(coordinator: Coordinator) -> Roots:
-    """Increment the epoch, read the roots in the same transaction, and publish their horizon."""
+    """Increment the epoch, then read the roots and sessions in one snapshot, and publish their horizon."""
     previous = await coordinator.read(GC_STATE_KEY)
     state = decode_gc_state(previous.get_value(GC_STATE_KEY))
-    snapshot = await _replace_state(
-        coordinator, previous, GcState(state.epoch + 1, state.horizon), _ROOT_PREFIXES
-    )
-    roots = Roots(snapshot)
-    roots.state = GcState(state.epoch + 1, roots.compute_horizon(state.epoch + 1))
-    await _replace_state(coordinator, snapshot, roots.state, ())
+    epoch = state.epoch + 1
+    previous = await _replace_state(coordinator, previous, GcState(epoch, state.horizon, cycle_epoch=epoch))
+    roots = await read_roots(coordinator)
+    roots.state = GcState(epoch, roots.compute_horizon(epoch), cycle_epoch=epoch)
+    await _replace_state(coordinator, previous, roots.state)
     return roots
 
 
 async def remove_expired_records(coordinator: Coordinator, now: float) -> None:
     """Remove expired sessions and kernel pins, unused imports and the oldest audit events."""
-    snapshot = await coordinator.read(*_ROOT_PREFIXES, AUDIT_EVENTS.prefix)
+    snapshot = await coordinator.read(SESSIONS.prefix, PINS.prefix, IMPORTS.prefix, AUDIT_EVENTS.prefix)
+    if snapshot.select_prefix(IMPORTS.prefix):  # Only the removal of an import depends on the runs.
+        snapshot = await coordinator.read(*_ROOT_PREFIXES, AUDIT_EVENTS.prefix)
     roots = Roots(snapshot)
     runs = [*roots.runs, *(pin.run for pin in roots.pins)]
     used_namespaces = {item for run in runs for item in roots.find_required_imports(run)}
@@ -100,11 +116,9 @@ async def remove_expired_records(coordinator: Coordinator, now: float) -> None:
         await coordinator.transact(conditions, dict.fromkeys(conditions))
 
 
-async def _replace_state(
-    coordinator: Coordinator, previous: Snapshot, state: GcState, read_prefixes: tuple[str, ...]
-) -> Snapshot:
+async def _replace_state(coordinator: Coordinator, previous: Snapshot, state: GcState) -> Snapshot:
     conditions = {GC_STATE_KEY: previous.get_revision(GC_STATE_KEY)}
-    snapshot = await coordinator.transact(conditions, {GC_STATE_KEY: encode(state)}, read_prefixes)
+    snapshot = await coordinator.transact(conditions, {GC_STATE_KEY: encode(state)}, [GC_STATE_KEY])
     if snapshot is None:
         raise ClusterUnavailableError("another store node began a GC cycle")
     return snapshot

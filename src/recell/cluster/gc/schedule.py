@@ -2,11 +2,13 @@
 
 import asyncio
 import logging
-import math
+
+import msgspec
 
 from recell.cluster.coordinator import Coordinator
 from recell.cluster.gc.client import COLLECTOR_NAME, call_collector
-from recell.cluster.gc.messages import COLLECT, DEFAULT_KEEP_UNUSED, GcRequest
+from recell.cluster.gc.messages import COLLECT, GcMode, GcRequest, Purpose
+from recell.cluster.gc.progress import ProgressRecord
 from recell.cluster.store_service import StoreService
 from recell.formats.errors import RecellError
 from recell.storage.engine import RESERVED_BYTES
@@ -37,15 +39,26 @@ class GcSchedule:
             free_bytes = self._engine.files.get_free_bytes()
             try:
                 if free_bytes < 2 * RESERVED_BYTES:
-                    await self._collect_if_due(LOW_SPACE_CYCLE_INTERVAL, FULL_DISK_KEEP_UNUSED)
+                    await self._collect_if_due(LOW_SPACE_CYCLE_INTERVAL, GcRequest(FULL_DISK_KEEP_UNUSED))
                 elif free_bytes < LOW_SPACE_FRACTION * sum(self._engine.files.list_packs().values()):
-                    await self._collect_if_due(LOW_SPACE_CYCLE_INTERVAL, DEFAULT_KEEP_UNUSED)
+                    await self._collect_if_due(LOW_SPACE_CYCLE_INTERVAL, GcRequest())
                 elif self._store.is_primary(COLLECTOR_NAME):
-                    await self._collect_if_due(CYCLE_INTERVAL, DEFAULT_KEEP_UNUSED)
+                    await self._resume_routine_cycle()
+                    await self._collect_if_due(CYCLE_INTERVAL, GcRequest(mode=GcMode.ROUTINE))
             except RecellError as error:
                 _logger.warning("Scheduled GC failed: %s", error)
 
-    async def _collect_if_due(self, interval: float, keep_unused: float) -> None:
+    async def _resume_routine_cycle(self) -> None:
+        """The node that waited for it may have failed."""
+        progress = await ProgressRecord(self._coordinator, Purpose.GC).load_progress()
+        if progress is None or progress.is_finished or progress.has_failed:
+            return
+        if progress.request and progress.request.mode is GcMode.ROUTINE:
+            await self._run_cycle(
+                msgspec.structs.replace(progress.request, after_epoch=progress.first_epoch - 1)
+            )
+
+    async def _collect_if_due(self, interval: float, request: GcRequest) -> None:
         snapshot = await self._coordinator.read(_LAST_START_KEY)
         last_start, now = snapshot.get_value(_LAST_START_KEY), self._engine.get_time()
         if last_start is not None and abs(now - float(last_start)) < interval:
@@ -55,6 +68,7 @@ class GcSchedule:
             return
         # In a new cluster with enough space, the first interval starts now.
         if last_start is not None or interval < CYCLE_INTERVAL:
-            request = GcRequest(keep_unused)
-            report = await call_collector(self._store.client, COLLECT, request, max_abort_count=math.inf)
-            _logger.info("Scheduled GC: %s", report)
+            await self._run_cycle(request)
+
+    async def _run_cycle(self, request: GcRequest) -> None:
+        _logger.info("Scheduled GC: %s", await call_collector(self._store.client, COLLECT, request))

@@ -1,274 +1,295 @@
-"""One node's share of a traversal: it follows the references of the objects whose primary it is.
+"""One node's share of a traversal: the marks of the partitions whose primary it is.
+
+A partition's phase counts as finished only after `commit`, so all that a failed node had not committed is
+done again by the next primary, from the replicated chunks (journal/incremental-gc.md).
 
 Clients keep writing during a GC cycle. A new entry is safe, because its writer has stamped its blobs. But an
 entry that is archived or retired moves to another key without that, possibly from a key that the cycle has
 yet to read to one that it has passed. A deletion barrier therefore marks the references of every entry that
-leaves a key. The move stamps the old key, so the cycle traces that key, and the entry is either still there
-or has met the barrier by then.
+leaves a key. If a failure loses those marks, the next primary's scan finds the entry by its new version.
 """
 
-import contextlib
-import io
+import dataclasses
 import itertools
-import tempfile
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator
-from typing import IO
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 
-from recell.cluster.concurrency import run_concurrently
-from recell.cluster.content_client import ContentClient
-from recell.cluster.gc import marks, messages
-from recell.cluster.gc.marks import Mark, MarkSet, make_blob_marks, make_reference_marks
-from recell.cluster.gc.messages import PhaseResult, Problem, TraversalPlan
-from recell.cluster.pipeline import map_concurrently
-from recell.cluster.placement import Placement
-from recell.cluster.reachability import scan_legacy_values
-from recell.cluster.replication.entry_lists import make_retired_key
-from recell.cluster.replication.records import decode_records
-from recell.cluster.store_client import PIPELINE_DEPTH, StoreClient
+from recell.cluster.gc import marks
+from recell.cluster.gc.guard import NO_SESSION_EPOCH
+from recell.cluster.gc.inventory import Inventory
+from recell.cluster.gc.mark_log import (
+    MARKS_PER_CHUNK,
+    MarkChunk,
+    Outbox,
+    decode_chunk,
+    encode_chunk,
+    make_chunk_key,
+    parse_chunk_key,
+    split_groups,
+    wrap_chunk,
+)
+from recell.cluster.gc.mark_table import MarkTable
+from recell.cluster.gc.marks import Mark, MarkValue
+from recell.cluster.gc.messages import Purpose, TraversalPlan
+from recell.cluster.replication.records import decode_records, get_version
 from recell.cluster.store_service import StoreService
-from recell.formats.batches import split_by_length, split_by_size
-from recell.formats.cell_links import find_unlinked_contents, list_legacy_variables
-from recell.formats.checkpoint import Checkpoint
-from recell.formats.content import get_digest, get_size, is_stored
-from recell.formats.digest import DIGEST_SIZE, Buffer, Digest, split_digests
-from recell.formats.entry import LINK, SELECTOR, Entry, EntryKind, Key, make_key, make_proof_key
-from recell.formats.errors import ClusterUnavailableError, ContentMissingError
-from recell.formats.history import get_link_key, has_selectors, make_variant_key
-from recell.formats.pack import get_record_size
-from recell.formats.records import decode_record
-from recell.formats.task_tree import iterate_column_items
-from recell.storage.scans import BATCH_BYTES, BATCH_SIZE
+from recell.formats.entry import Entry, EntryKind, Key
+from recell.formats.errors import ClusterError, ClusterUnavailableError
+from recell.storage.scans import iterate_records
 
-MARKS_PER_STEP = 4 * BATCH_SIZE
-FETCHED_BLOB_COUNT = 64
-MAX_LISTED_PROBLEMS = 100
-UNREADABLE_CHECKPOINT = "unreadable checkpoint"
-# Counts the checkpoints, task trees and cell records whose references could not be followed.
-MISSING_RECORDS = "missing_records"
+MAX_UNSENT_MARKS = 128 * 1024
+CHUNKS_PER_LOAD_STEP = 8
+SENT_MARKS = "has_sent_marks"
 
 
-async def send_marks(
-    client: StoreClient, placement: Placement, traversal_id: str, new_marks: Iterable[Mark]
-) -> None:
-    """Return when the primary of each mark has added it to its set."""
-    remaining = iter(new_marks)
-    while batch := list(itertools.islice(remaining, MARKS_PER_STEP)):
-        marks_by_address = defaultdict(list)
-        for mark, index in zip(batch, placement.get_indexes(batch), strict=True):
-            marks_by_address[placement.members[placement.partitions[index].replicas[0]].address].append(mark)
-        await run_concurrently(
-            client.connections.call(
-                address, messages.ADD_MARKS, messages.MarkRequest(traversal_id, node_marks)
-            )
-            for address, node_marks in marks_by_address.items()
-        )
+class OutdatedMarksError(ClusterError):
+    """The coordinator has lost the record of a full cycle, which deleted some of the marks in use."""
+
+
+def check_cycle_epoch(plan: TraversalPlan, store: StoreService) -> None:
+    """A later cycle may have deleted the marks of `plan`."""
+    if plan.epoch and plan.epoch != store.guard.state.cycle_epoch:
+        raise ClusterUnavailableError(f"the cycle of epoch {plan.epoch} has been superseded")
+
+
+@dataclasses.dataclass
+class PartitionState:
+    """It is valid while this node stays the primary. A step may be cancelled at any suspension."""
+
+    index: int
+    prefixes: range
+    promotion_count: int
+    is_loaded: bool = False
+    scanned_version: bytes = b""
+    """The marks of each record with a lower version were traced after it was written."""
+    saved_version: bytes = b""
+    """A `scanned_version` whose marks are durable."""
+    pending: dict[Mark, MarkValue] = dataclasses.field(default_factory=dict)
+    """The marks that have risen in the table, and have not been traced."""
+    deferred: dict[MarkValue, list[Mark]] = dataclasses.field(default_factory=lambda: defaultdict(list))
+    """The traced marks whose subjects were absent."""
+    updates: dict[Key, MarkChunk | None] = dataclasses.field(default_factory=dict)
+    """What to write or delete once nothing is pending, and the outbox has been flushed."""
 
 
 class Traversal:
-    """Phases add to `counts` and call `report_problem`. Reading here stamps nothing."""
+    """Reading here stamps nothing."""
 
-    def __init__(self, plan: TraversalPlan, store: StoreService) -> None:
+    def __init__(self, plan: TraversalPlan, store: StoreService, chunk_numbers: Iterator[int]) -> None:
+        """A partition has one primary in each placement version, whose `chunk_numbers` never repeat."""
         self.plan = plan
         self.store = store
-        self._checked_version = plan.placement_version
-        self.check_placement()
-        self.placement = store.placement
-        self.marks = MarkSet()
+        self.table = MarkTable()
+        self.outbox = Outbox(store)
+        self.inventory = Inventory(store.storage.engine, len(store.placement.partitions))
         self.counts: Counter[str] = Counter()
-        self._problems: list[Problem] = []
-        self._blob_tag = marks.BLOB if plan.reports_missing_blobs else marks.OPTIONAL_BLOB
-        self._contents = ContentClient(store.client)
-        if not plan.request.is_dry_run:
-            store.guard.deletion_barriers.append(self._mark_removed_entries)
+        self._partitions: dict[int, PartitionState] = {}
+        self._is_closed = False
+        # A load must not queue these chunks, or each would be traced and rewritten twice.
+        self._arriving_keys: set[Key] = set()
+        self._chunk_numbers = chunk_numbers
+        self._checked_version = plan.placement_version
+        if plan.purpose is Purpose.GC:
+            store.storage.engine.write_observers.append(self.inventory.record_writes)
+
+    @property
+    def is_outbox_full(self) -> bool:
+        return self.outbox.mark_count >= MAX_UNSENT_MARKS
+
+    def begin_cycle(self, plan: TraversalPlan) -> None:
+        self.end_cycle()
+        self.plan = plan
+        if plan.purpose is Purpose.GC:
+            self.store.guard.deletion_barriers.append(self._mark_removed_entries)
+
+    def end_cycle(self) -> None:
+        if self._mark_removed_entries in self.store.guard.deletion_barriers:
+            self.store.guard.deletion_barriers.remove(self._mark_removed_entries)
 
     def close(self) -> None:
-        if not self.plan.request.is_dry_run:
-            self.store.guard.deletion_barriers.remove(self._mark_removed_entries)
-        self.marks.close()
+        self._is_closed = True
+        self.end_cycle()
+        if self.plan.purpose is Purpose.GC:
+            self.store.storage.engine.write_observers.remove(self.inventory.record_writes)
+        self.table.close()
+        self.inventory.close()
 
-    def check_placement(self) -> None:
-        """Raise if a partition may have changed its primary, which would not have its marks."""
-        placement, version = self.store.placement, self._checked_version
-        if placement.version != version:
-            if placement.version < version or any(item.epoch > version for item in placement.partitions):
+    def check_plan(self) -> None:
+        """Raise if a later cycle has begun, or if marks may have been lost."""
+        plan, placement = self.plan, self.store.placement
+        check_cycle_epoch(plan, self.store)
+        if placement.loss_version != plan.loss_version:
+            raise ClusterUnavailableError("a store node's disk was given up during the traversal")
+        if not plan.is_durable and placement.version != self._checked_version:
+            if any(item.epoch > self._checked_version for item in placement.partitions):
                 raise ClusterUnavailableError("a store node failed or joined during the traversal")
             self._checked_version = placement.version
 
-    def list_primary_prefixes(self) -> list[range]:
-        return list(
-            map(self.placement.get_prefixes, self.placement.select_primary_indexes(self.store.node_id))
+    def check_partition(self, partition: PartitionState) -> None:
+        """Raise unless this node has every record and mark of `partition`."""
+        self.check_plan()
+        index = partition.index
+        if not (self._is_current(partition) and self.store.placement.partitions[index].has_all_records):
+            raise ClusterUnavailableError(f"partition {index} has failed over or is recovering")
+
+    def get_partition(self, index: int) -> PartitionState:
+        """Return the state of partition `index`, which starts empty after each promotion."""
+        partition = self._partitions.get(index)
+        if partition is None or not self._is_current(partition):
+            prefixes = self.store.placement.get_prefixes(index)
+            self._clear_partition(index, prefixes)
+            promotion_count = self.store.guard.promotion_counts[index]
+            partition = self._partitions[index] = PartitionState(index, prefixes, promotion_count)
+        return partition
+
+    async def load_partition(self, partition: PartitionState) -> None:
+        """Read this generation's chunks, and delete those that no traversal will read."""
+        self.check_partition(partition)
+        if partition.is_loaded or not self.plan.epoch:
+            return
+        plan, has_traced_chunks = self.plan, False
+        engine, after = self.store.storage.engine, b""
+        while rows := engine.scan_records(
+            partition.prefixes, after, CHUNKS_PER_LOAD_STEP, [EntryKind.GC_MARKS]
+        ):
+            after = rows[-1][0]
+            obsolete_keys = []
+            for (key, _), entries in zip(rows, decode_records([record for _, record in rows]), strict=True):
+                purpose, generation = parse_chunk_key(key)
+                if (purpose, generation) == (plan.purpose, plan.generation):
+                    has_traced_chunks |= self._load_chunk(partition, key, entries[0].variant)
+                elif purpose is plan.purpose and plan.generation < min(generation, plan.epoch):
+                    raise OutdatedMarksError(f"generation {generation} has replaced {plan.generation}")
+                elif purpose in (plan.purpose, Purpose.FSCK):
+                    obsolete_keys.append(key)
+            if obsolete_keys:
+                await self.store.delete(obsolete_keys, [])
+            await self.store.storage.pacer.pause()
+            self.check_partition(partition)
+        if not (partition.scanned_version or has_traced_chunks):
+            partition.scanned_version = self.take_record_version(partition)
+        partition.is_loaded = True
+
+    async def discard_marks(self, partition: PartitionState) -> None:
+        async for rows in iterate_records(self.store.storage, partition.prefixes, [EntryKind.GC_MARKS]):
+            self.check_partition(partition)
+            identity = (self.plan.purpose, self.plan.generation)
+            if keys := [key for key, _ in rows if parse_chunk_key(key) == identity]:
+                await self.store.delete(keys, [])
+
+    def record_scan(self, partition: PartitionState, version: bytes) -> None:
+        """The marks of all records below `version` are in the outbox."""
+        key, partition.scanned_version = make_chunk_key(self.plan, partition.prefixes), version
+        partition.updates[key] = MarkChunk([], is_traced=True, scanned_version=version)
+
+    def take_record_version(self, partition: PartitionState) -> bytes:
+        """Return a version below those of the partition's later writes, by rewriting one of its records."""
+        if not (self.plan.purpose is Purpose.GC and self.plan.is_durable):
+            return b""
+        key = make_chunk_key(self.plan, partition.prefixes)
+        chunk = MarkChunk([], is_traced=True, scanned_version=partition.saved_version)
+        self.store.trim_entries({key: [wrap_chunk(encode_chunk(chunk))]})
+        return get_version(self.store.storage.engine.get_records([key])[0] or b"")
+
+    async def receive_chunks(self, chunks: Sequence[tuple[int, bytes]], retry_epoch: int = 0) -> None:
+        """Queue `chunks` once every replica has them."""
+        self.check_plan()
+        partitions = [self.get_partition(index) for index, _ in chunks]
+        keys = [self._create_chunk_key(partition) for partition in partitions]
+        if self.plan.is_durable:
+            self._arriving_keys.update(keys)
+            try:
+                items = [(key, wrap_chunk(chunk)) for key, (_, chunk) in zip(keys, chunks, strict=True)]
+                await self.store.publish(items, NO_SESSION_EPOCH)
+            finally:
+                self._arriving_keys.difference_update(keys)
+            if self._is_closed or not all(map(self._is_current, partitions)):
+                raise ClusterUnavailableError("the traversal or the epoch of a partition has ended")
+        for key, (index, chunk) in zip(keys, chunks, strict=True):
+            self.table.enqueue_chunk(index, key, chunk, retry_epoch)
+
+    async def send_marks(self, value: MarkValue, new_marks: Iterable[Mark]) -> None:
+        remaining = iter(new_marks)
+        while batch := list(itertools.islice(remaining, 4 * MARKS_PER_CHUNK)):
+            self.outbox.add_marks(value, batch)
+            if len(batch) == 4 * MARKS_PER_CHUNK or self.is_outbox_full:
+                await self.pause()
+
+    async def pause(self) -> None:
+        """Leave the event loop to requests, and keep the outbox within MAX_UNSENT_MARKS."""
+        if self.is_outbox_full:
+            await self._flush_outbox()
+        await self.store.storage.pacer.pause()
+
+    async def commit(self) -> None:
+        """Make this node's marks durable, and then the record of the work that produced them."""
+        await self._flush_outbox()
+        for partition in [item for item in self._partitions.values() if not self._is_current(item)]:
+            self._clear_partition(partition.index, partition.prefixes)
+        partitions = [item for item in self._partitions.values() if not item.pending]
+        retry_epoch, chunks = self.plan.epoch + 1, []
+        for partition in partitions:
+            for groups in split_groups(partition.deferred):
+                chunks.append((partition.index, encode_chunk(MarkChunk(groups, retry_epoch=retry_epoch))))
+        if chunks:
+            await self.receive_chunks(chunks, retry_epoch)
+        for partition in partitions:
+            partition.deferred.clear()
+        if self.plan.is_durable and (partitions := [item for item in partitions if item.updates]):
+            # A traced chunk omits the marks that an earlier one has, which must therefore be committed.
+            await self.store.delete([], [])
+            for partition in partitions:
+                self.check_partition(partition)
+            await self._write_updates(
+                {key: item for part in partitions for key, item in part.updates.items()}
+            )
+        for partition in partitions:
+            partition.updates.clear()
+            partition.saved_version = partition.scanned_version
+
+    def list_deferred_marks(self, partition: PartitionState, tags: Sequence[bytes]) -> list[Mark]:
+        """Return the marks with `tags` whose subjects this traversal found absent before its last commit."""
+        chunks = map(decode_chunk, self.table.iterate_later_chunks(partition.index, self.plan.epoch))
+        groups = itertools.chain.from_iterable(chunk.groups for chunk in chunks)
+        return sorted({mark for _, group in groups for mark in group if mark[:1] in tags})
+
+    def _is_current(self, partition: PartitionState) -> bool:
+        promotion_count = self.store.guard.promotion_counts[partition.index]
+        return partition.promotion_count == promotion_count and self.store.is_primary(
+            make_chunk_key(self.plan, partition.prefixes)
         )
 
-    def report_problem(self, kind: str, name: bytes, node_id: str = "") -> None:
-        self.counts["problem_count"] += 1
-        if sum(problem.kind == kind for problem in self._problems) < MAX_LISTED_PROBLEMS:
-            self._problems.append(Problem(kind, name.hex(), node_id or self.store.node_id))
+    def _clear_partition(self, index: int, prefixes: range) -> None:
+        if self._partitions.pop(index, None):
+            self.table.clear_partition(index, prefixes)
+            self.inventory.clear_partition(index)
 
-    def take_result(self) -> PhaseResult:
-        result = PhaseResult(dict(self.counts), self._problems)
-        self.counts, self._problems = Counter(), []
-        return result
+    def _create_chunk_key(self, partition: PartitionState) -> Key:
+        suffix = self.store.placement.version.to_bytes(8) + next(self._chunk_numbers).to_bytes(8)
+        return make_chunk_key(self.plan, partition.prefixes, suffix)
 
-    async def send_marks(self, new_marks: Iterable[Mark]) -> None:
-        async def send_batch(batch: list[Mark]) -> int:
-            await send_marks(self.store.client, self.placement, self.plan.traversal_id, batch)
-            return len(batch)
+    def _load_chunk(self, partition: PartitionState, key: Key, encoded_chunk: bytes) -> bool:
+        """Return whether the chunk is traced."""
+        chunk = decode_chunk(encoded_chunk)
+        if chunk.scanned_version:
+            partition.scanned_version = partition.saved_version = chunk.scanned_version
+        elif chunk.is_traced:
+            self.table.raise_marks(chunk.groups)
+        elif key not in self._arriving_keys:
+            self.table.enqueue_chunk(partition.index, key, encoded_chunk, chunk.retry_epoch)
+        return chunk.is_traced
 
-        batches = split_by_size(new_marks, lambda mark: 1, MARKS_PER_STEP)
-        async with contextlib.aclosing(map_concurrently(send_batch, batches, PIPELINE_DEPTH)) as mark_counts:
-            async for mark_count in mark_counts:
-                if mark_count == MARKS_PER_STEP:
-                    await self.store.storage.pacer.pause()
+    async def _flush_outbox(self) -> None:
+        self.check_plan()
+        if await self.outbox.flush(self.plan):
+            self.counts[SENT_MARKS] += 1
 
-    async def trace_marks(self) -> None:
-        """Mark what each new mark references, until this node has no new marks."""
-        while new_marks := self.marks.take_new(BATCH_SIZE):
-            self.counts["traced_marks"] += len(new_marks)
-            await self.send_marks([mark[1:] for mark in new_marks if mark[:1] == marks.UNSENT])
-            await self._trace_entries([mark[1:] for mark in new_marks if mark[:1] == marks.ENTRY])
-            await self._trace_variants([mark for mark in new_marks if mark[:1] == marks.VARIANT])
-            for tag in (marks.BLOB, marks.OPTIONAL_BLOB):
-                await self._trace_blobs([mark[1:] for mark in new_marks if mark[:1] == tag], tag)
-            await self._trace_legacy_values([mark for mark in new_marks if mark[:1] == marks.LEGACY_VALUE])
-            record_sizes = {
-                mark: get_size(marks.parse_content_mark(mark)[0])
-                for mark in new_marks
-                if mark[:1] in marks.RECORD_TAGS
-            }
-            for mark, size in list(record_sizes.items()):
-                if mark[:1] == marks.TASK_TREE and size > BATCH_BYTES:
-                    del record_sizes[mark]
-                    await self._trace_large_task_tree(mark)
-            for batch in split_by_size(record_sizes, record_sizes.__getitem__, BATCH_BYTES):
-                await self._trace_records(batch)
-            await self.store.storage.pacer.pause()
+    async def _write_updates(self, updates: Mapping[Key, MarkChunk | None]) -> None:
+        written = {key: [wrap_chunk(encode_chunk(chunk))] for key, chunk in updates.items() if chunk}
+        self.store.trim_entries(written)
+        await self.store.delete([key for key in updates if key not in written], [])
+        await self.store.lookup(list(written), NO_SESSION_EPOCH)  # The replicator then forgets these writes.
 
     def _mark_removed_entries(self, entries: list[Entry]) -> None:
         for entry in entries:
-            self.marks.add([marks.UNSENT + mark for mark in make_reference_marks(entry, marks.OPTIONAL_BLOB)])
-
-    def _mark_retired_entries(self, keys: Iterable[Key]) -> None:
-        """Remember an invalidation while a record names the absent entry, so that nothing republishes it."""
-        self.marks.add([marks.ENTRY + make_retired_key(key) for key in keys])
-
-    async def _trace_entries(self, keys: list[Key]) -> None:
-        entry_lists = decode_records(self.store.storage.engine.get_records(keys))
-        pairs = zip(keys, entry_lists, strict=True)
-        self._mark_retired_entries(key for key, entries in pairs if not entries and key[0] != EntryKind.PROOF)
-        await self.send_marks(itertools.chain.from_iterable(map(self._expand_entries, keys, entry_lists)))
-
-    async def _trace_variants(self, variant_marks: list[Mark]) -> None:
-        names = list(map(marks.parse_variant_mark, variant_marks))
-        entry_lists = decode_records(self.store.storage.engine.get_records([key for key, _ in names]))
-        whole_keys, new_marks = [], []
-        for (key, variant), entries in zip(names, entry_lists, strict=True):
-            if has_selectors(entries):
-                whole_keys.append(make_variant_key(key, variant))
-            used = [entry for entry in entries if entry.variant == variant or entry.flags & SELECTOR]
-            if not any(entry.variant == variant for entry in used):
-                self._mark_retired_entries([key])
-            if len(used) == len(entries):
-                whole_keys.append(key)
-            else:
-                new_marks += [marks.PARTLY_USED + key, *self._expand_entries(key, used)]
-        self.marks.add([marks.ENTRY + key for key in whole_keys])
-        await self.send_marks(new_marks)
-
-    def _expand_entries(self, key: Key, entries: list[Entry]) -> list[Mark]:
-        is_optional = self.plan.has_attached_imports or key[0] in (EntryKind.RETIRED, EntryKind.PROOF)
-        new_marks = []
-        for entry in entries:
-            new_marks += make_reference_marks(entry, marks.OPTIONAL_BLOB if is_optional else self._blob_tag)
-            if entry.flags & LINK and get_link_key(entry) != key:
-                new_marks.append(marks.ENTRY + get_link_key(entry))
-        return new_marks
-
-    async def _trace_blobs(self, digests: list[Digest], tag: bytes) -> None:
-        storage = self.store.storage
-        _, locations = storage.engine.locate_blobs(digests)
-        self.counts["traced_bytes"] += sum(location.size for location in locations.values())
-        children = await storage.read_children(digests)
-        # Another node may hold a blob that this one has dropped as corrupt, or has not received yet.
-        for absent in split_by_length([item for item in digests if item not in children], FETCHED_BLOB_COUNT):
-            for digest, blob in zip(absent, await self.store.client.get_blobs(absent), strict=True):
-                if blob is not None:
-                    children[digest] = blob.children
-                    self.counts["traced_bytes"] += 0 if digest in locations else get_record_size(blob)
-                elif tag == marks.BLOB:
-                    self.report_problem("missing blob", digest)
-            if tag == marks.BLOB:
-                await self.store.record_losses([digest for digest in absent if digest not in children])
-        await self.send_marks(tag + child for packed in children.values() for child in split_digests(packed))
-
-    async def _trace_records(self, record_marks: list[Mark]) -> None:
-        try:
-            frame_lists = await self._contents.get(
-                [marks.parse_content_mark(mark)[0] for mark in record_marks]
-            )
-        except ContentMissingError as error:
-            self.counts[MISSING_RECORDS] += len(error.digests)
-            for mark in record_marks:
-                if mark[:1] == marks.CHECKPOINT and mark.endswith(tuple(error.digests)):
-                    self.report_problem(UNREADABLE_CHECKPOINT, mark[-DIGEST_SIZE:])
-            await self._trace_records(
-                [mark for mark in record_marks if not mark.endswith(tuple(error.digests))]
-            )
-            return
-        await self.send_marks(
-            itertools.chain.from_iterable(map(self._expand_record, record_marks, frame_lists))
-        )
-
-    async def _trace_legacy_values(self, value_marks: list[Mark]) -> None:
-        values = [marks.parse_content_mark(mark)[0] for mark in value_marks]
-        found = await scan_legacy_values(self._contents, values)
-        await self.send_marks(make_blob_marks(marks.OPTIONAL_BLOB, found))
-        await self.send_marks(marks.make_content_mark(marks.LEGACY_VALUE, content) for content in found)
-
-    async def _trace_large_task_tree(self, mark: Mark) -> None:
-        content, namespace = marks.parse_content_mark(mark)
-        with tempfile.NamedTemporaryFile() as file:
-            try:
-                await self._contents.get_file(content, file.name)
-            except ContentMissingError:
-                self.counts[MISSING_RECORDS] += 1
-                return
-            with open(file.name, "rb") as second_stream:
-                await self.send_marks(_expand_task_tree(file.file, second_stream, namespace))
-
-    def _expand_record(self, mark: Mark, frames: list[Buffer]) -> Iterator[Mark]:
-        content, namespace = marks.parse_content_mark(mark)
-        if mark[:1] == marks.TASK_TREE:
-            yield from _expand_task_tree(io.BytesIO(frames[0]), io.BytesIO(frames[0]), namespace)
-            return
-        if mark[:1] == marks.CELL_RECORD:
-            yield from make_blob_marks(marks.OPTIONAL_BLOB, find_unlinked_contents(frames))
-            for variables in list_legacy_variables(frames):
-                yield marks.make_content_mark(marks.LEGACY_VALUE, variables)
-            return
-        checkpoint = decode_record(frames, Checkpoint)
-        for cell in checkpoint.cells:
-            yield marks.make_content_mark(marks.CELL_RECORD, cell.result)
-            yield marks.ENTRY + make_proof_key(cell, namespace)
-        tag = self._blob_tag if mark[:1] == marks.CHECKPOINT else marks.OPTIONAL_BLOB
-        yield from make_blob_marks(tag, [content])
-        # A run under an import uses shared entries too.
-        yield marks.make_content_mark(mark[:1], content)
-        for entry in dict.fromkeys([*checkpoint.cells, *(item.entry for item in checkpoint.index_entries)]):
-            yield from make_reference_marks(entry, tag, namespace)
-        for indexed in checkpoint.index_entries:
-            key = make_key(indexed.kind, indexed.fingerprint, namespace)
-            yield marks.make_variant_mark(key, indexed.entry.variant)
-
-
-def _expand_task_tree(stream: IO[bytes], second_stream: IO[bytes], namespace: str) -> Iterator[Mark]:
-    """Two streams of the same tree read two of its columns in constant memory."""
-    fingerprints = (item for name, item in iterate_column_items(second_stream) if name == "fingerprints")
-    for column_name, item in iterate_column_items(stream):
-        if column_name == "variants":
-            yield marks.make_variant_mark(make_key(EntryKind.TASK, next(fingerprints), namespace), item)
-        elif column_name == "results" and is_stored(item):
-            # An entry may since have been discarded or replaced, so the results are marked directly too.
-            yield marks.OPTIONAL_BLOB + get_digest(item)
-        elif column_name == "subtrees":
-            yield marks.make_content_mark(marks.TASK_TREE, item, namespace)
+            self.outbox.add_marks(self.plan.cutoff, marks.make_reference_marks(entry, marks.OPTIONAL_BLOB))

@@ -2,106 +2,188 @@
 
 import asyncio
 import dataclasses
-import functools
-from collections.abc import Awaitable, Callable
+import itertools
+from collections import Counter
 
 from recell.cluster.gc import messages
-from recell.cluster.gc.messages import Phase, PhaseResult, TraversalPlan
-from recell.cluster.gc.sweep import CELL_KINDS, TASK_KINDS, Sweeper
-from recell.cluster.gc.traversal import Traversal
-from recell.cluster.gc.verification import compare_replicas, read_replica, verify_storage
+from recell.cluster.gc.messages import (
+    PartitionResult,
+    Phase,
+    PhaseRequest,
+    PhaseResult,
+    Purpose,
+    TraversalPlan,
+)
+from recell.cluster.gc.phases import SWEPT_CATEGORIES, run_partition_phase
+from recell.cluster.gc.traversal import Traversal, check_cycle_epoch
+from recell.cluster.gc.verification import read_replica
 from recell.cluster.replication.messages import PEER_ROLES
 from recell.cluster.store_service import StoreService
 from recell.formats.errors import ClusterError, ClusterUnavailableError
 from recell.rpc.connection import Connection
 from recell.rpc.handlers import HandlerTable
+from recell.storage.compaction import compact_packs
 
 POLL_TIMEOUT = 5.0
-# A traversal ends when its driver has not called for this long.
+# A failure repeats at most this many seconds of a node's work, and one partition's.
+COMMIT_INTERVAL = 2.0
+# A node forgets an unfinished traversal when its driver has not called for this long.
 DRIVER_TIMEOUT = 120.0
 
 
 @dataclasses.dataclass
 class _ActiveTraversal:
     traversal: Traversal
-    expiry: asyncio.TimerHandle
-    step_number: int = 0
-    step: asyncio.Task[PhaseResult] | None = None
+    expiry: asyncio.TimerHandle | None = None
+    step: tuple[int, int] = (0, 0)
+    task: asyncio.Task[None] | None = None
+    results: dict[int, PartitionResult] = dataclasses.field(default_factory=dict)
+
+    def cancel_step(self) -> None:
+        if self.task is not None:
+            self.task.cancel()
+            self.task.add_done_callback(lambda task: task.cancelled() or task.exception())
+        self.task, self.results = None, {}
 
 
 class TraversalService:
+    """The traversal of the last GC cycle stays, so that the next need not load its marks or scan."""
+
     def __init__(self, store: StoreService) -> None:
         self._store = store
-        self._active: dict[str, _ActiveTraversal] = {}
-        sweeper = Sweeper()
-        self._phases: dict[Phase, Callable[[Traversal], Awaitable[None]]] = {
-            Phase.TRACE: Traversal.trace_marks,
-            Phase.SWEEP_CELL_ENTRIES: functools.partial(sweeper.sweep_entries, kinds=CELL_KINDS),
-            Phase.SWEEP_TASK_ENTRIES: functools.partial(sweeper.sweep_entries, kinds=TASK_KINDS),
-            Phase.SWEEP_BLOBS: sweeper.sweep_blobs,
-            Phase.COMPACT: sweeper.compact_storage,
-            Phase.VERIFY: verify_storage,
-            Phase.COMPARE_REPLICAS: compare_replicas,
-        }
+        self._active: dict[tuple[Purpose, int], _ActiveTraversal] = {}
+        self._chunk_numbers = itertools.count(1)
+        self._compaction_lock = asyncio.Lock()
 
     def register(self, server: HandlerTable) -> None:
         engine = self._store.storage.engine
         server.register(messages.BEGIN_TRAVERSAL, self._begin_traversal, PEER_ROLES)
-        server.register(messages.END_TRAVERSAL, lambda name, _: self._end_traversal(name), PEER_ROLES)
+        server.register(messages.END_TRAVERSAL, self._end_traversal, PEER_ROLES)
         server.register(messages.ADD_MARKS, self._add_marks, PEER_ROLES)
         server.register(messages.RUN_PHASE, self._poll_phase, PEER_ROLES)
         server.register(messages.READ_REPLICA, lambda names, _: read_replica(engine, names), PEER_ROLES)
 
     def close(self) -> None:
-        for traversal_id in list(self._active):
-            self._end_traversal(traversal_id)
+        for key in list(self._active):
+            self._remove_traversal(key)
 
     async def _begin_traversal(self, plan: TraversalPlan, peer: Connection) -> None:
-        # This adopts the cycle's horizon, so every primary refuses older sessions before any node deletes.
-        await self._store.refresh()
-        traversal = Traversal(plan, self._store)
-        self._active[plan.traversal_id] = _ActiveTraversal(
-            traversal, self._schedule_expiry(plan.traversal_id)
-        )
+        await self._open_traversal(plan, plan.placement_version, may_create=True)
 
-    def _end_traversal(self, traversal_id: str) -> None:
-        if active := self._active.pop(traversal_id, None):
+    def _end_traversal(self, plan: TraversalPlan, peer: Connection) -> None:
+        active = self._active.get((plan.purpose, plan.generation))
+        if active is None or active.traversal.plan != plan:
+            return
+        if plan.purpose is Purpose.GC and plan.is_durable:
+            active.cancel_step()
+            active.traversal.end_cycle()
+            if active.expiry:
+                active.expiry.cancel()
+        else:
+            self._remove_traversal((plan.purpose, plan.generation))
+
+    def _remove_traversal(self, key: tuple[Purpose, int]) -> None:
+        active = self._active.pop(key)
+        if active.expiry:
             active.expiry.cancel()
-            if active.step is not None:
-                active.step.cancel()
-                active.step.add_done_callback(lambda step: step.cancelled() or step.exception())
-            active.traversal.close()
+        active.cancel_step()
+        active.traversal.close()
 
-    def _add_marks(self, request: messages.MarkRequest, peer: Connection) -> None:
-        self._get_active(request.traversal_id).traversal.marks.add(request.marks)
+    async def _open_traversal(
+        self, plan: TraversalPlan, placement_version: int, *, may_create: bool
+    ) -> _ActiveTraversal:
+        store, state, key = self._store, self._store.guard.state, (plan.purpose, plan.generation)
+        # This adopts the cycle's horizon, so every primary refuses older sessions before any node deletes.
+        if plan.epoch and (state.cycle_epoch < plan.epoch or state.horizon < plan.horizon):
+            await store.refresh()
+        if store.placement.version < placement_version:
+            await store.refresh()
+        check_cycle_epoch(plan, store)
+        active = self._active.get(key)
+        if active is None and not may_create:
+            raise ClusterUnavailableError(f"traversal {plan.generation} has ended on {store.node_id}")
+        if active is None or active.traversal.plan != plan:
+            if plan.epoch:
+                for other in [item for item in self._active if item != key]:
+                    if other[0] in (plan.purpose, Purpose.FSCK):
+                        self._remove_traversal(other)
+            if active is None:
+                active = self._active[key] = _ActiveTraversal(Traversal(plan, store, self._chunk_numbers))
+            active.cancel_step()
+            active.step = (0, 0)
+            active.traversal.begin_cycle(plan)
+            self._postpone_expiry(active, key)
+        return active
 
-    async def _poll_phase(self, request: messages.PhaseRequest, peer: Connection) -> PhaseResult | None:
-        active = self._get_active(request.traversal_id)
-        active.expiry.cancel()
-        active.expiry = self._schedule_expiry(request.traversal_id)
-        if active.step is None or active.step_number < request.step_number:
-            active.step_number = request.step_number
-            active.step = asyncio.create_task(self._run_phase(active.traversal, request.phase))
-        step = active.step
-        await asyncio.wait([step], timeout=POLL_TIMEOUT)
-        return step.result() if step.done() and not step.cancelled() else None
+    def _postpone_expiry(self, active: _ActiveTraversal, key: tuple[Purpose, int]) -> None:
+        if active.expiry:
+            active.expiry.cancel()
+        active.expiry = asyncio.get_running_loop().call_later(DRIVER_TIMEOUT, self._remove_traversal, key)
 
-    async def _run_phase(self, traversal: Traversal, phase: Phase) -> PhaseResult:
+    async def _add_marks(self, request: messages.MarkRequest, peer: Connection) -> None:
+        plan = request.plan
+        active = await self._open_traversal(plan, plan.placement_version, may_create=plan.is_durable)
+        await active.traversal.receive_chunks(request.chunks)
+
+    async def _poll_phase(self, request: PhaseRequest, peer: Connection) -> PhaseResult:
+        plan = request.plan
+        active = await self._open_traversal(plan, request.placement_version, may_create=plan.is_durable)
+        self._postpone_expiry(active, (plan.purpose, plan.generation))
+        if request.step < active.step:
+            raise ClusterUnavailableError("another store node has resumed the traversal")
+        if request.step > active.step:
+            active.cancel_step()
+            active.step = request.step
+        if active.task is None:
+            indexes = [index for index in request.indexes if index not in active.results]
+            active.task = asyncio.create_task(self._run_phase(active, request.phase, indexes))
+        task = active.task
+        await asyncio.wait([task], timeout=POLL_TIMEOUT)
+        if active.task is not task:
+            raise ClusterUnavailableError("the traversal has ended, or another store node has resumed it")
+        error = task.exception() if task.done() else None
+        if error and not active.results:
+            active.task = None
+            raise error
+        if task.done() and not error:
+            active.task = None
+        result = PhaseResult(active.results, dict(active.traversal.counts))
+        active.results, active.traversal.counts = {}, Counter()
+        return result
+
+    async def _run_phase(self, active: _ActiveTraversal, phase: Phase, indexes: list[int]) -> None:
+        traversal, get_time = active.traversal, asyncio.get_running_loop().time
+        if phase is Phase.COMPACT:
+            freed_bytes = await self._compact_storage() if indexes else 0
+            traversal.counts["freed_disk_bytes"] += freed_bytes
+            active.results |= dict.fromkeys(indexes, PartitionResult())
+            return
+        remaining = indexes[::-1]
         try:
-            await self._phases[phase](traversal)
+            while remaining:
+                results, partitions, deadline = {}, [], get_time() + COMMIT_INTERVAL
+                while remaining and get_time() < deadline:
+                    index = remaining.pop()
+                    if phase is not Phase.VERIFY:
+                        partitions.append(traversal.get_partition(index))
+                    results[index] = await run_partition_phase(traversal, phase, index)
+                if phase in SWEPT_CATEGORIES and traversal.plan.purpose is Purpose.GC:
+                    # The sweep did not see what an aborted cycle deleted here. A backup may still hold that.
+                    await self._store.delete([], [])
+                await traversal.commit()
+                for partition in partitions:
+                    traversal.check_partition(partition)
+                active.results |= results
         except ClusterUnavailableError as error:
             if not error.has_exhausted_retries:
                 raise
-            traversal.check_placement()
-            # The client counts this wait as progress, so it would repeat the traversal forever.
+            traversal.check_plan()
+            # The client counts this wait as progress, so it would resume the traversal forever.
             raise ClusterError(str(error)) from None
-        traversal.check_placement()
-        return traversal.take_result()
 
-    def _get_active(self, traversal_id: str) -> _ActiveTraversal:
-        if traversal_id not in self._active:
-            raise ClusterUnavailableError(f"traversal {traversal_id} has ended on {self._store.node_id}")
-        return self._active[traversal_id]
-
-    def _schedule_expiry(self, traversal_id: str) -> asyncio.TimerHandle:
-        return asyncio.get_running_loop().call_later(DRIVER_TIMEOUT, self._end_traversal, traversal_id)
+    async def _compact_storage(self) -> int:
+        async with self._compaction_lock:
+            freed_bytes = await compact_packs(self._store.storage)
+        # The log of the next cycle's marks would make the pack with the last moved blobs worth rewriting.
+        self._store.storage.engine.end_pack()
+        return freed_bytes

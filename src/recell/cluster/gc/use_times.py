@@ -1,6 +1,6 @@
 """Last-use times, which decide only how long unreferenced data is retained."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Sequence
 
 from recell.cluster.placement import ObjectName
 from recell.storage.engine import StorageEngine
@@ -8,15 +8,20 @@ from recell.storage.engine import StorageEngine
 # A use this soon after the stored time is not written. Every nonzero retention is longer by as much.
 TIME_RESOLUTION = 3600
 
+_AFTER_ALL_USE_TIMES = float(1 << 40)
 
-def select_outdated(
-    engine: StorageEngine, names: Sequence[ObjectName], duration: float = 0
-) -> list[ObjectName]:
-    """Return the stored `names` whose last-use time is over `duration` + TIME_RESOLUTION seconds old."""
-    cutoff = engine.get_time() - duration - TIME_RESOLUTION
+
+def select_outdated(engine: StorageEngine, names: Sequence[ObjectName]) -> list[ObjectName]:
+    """Return the stored `names` whose last-use time is over TIME_RESOLUTION seconds old."""
+    cutoff = engine.get_time() - TIME_RESOLUTION
     return [name for name, use_time in engine.get_use_times(names).items() if use_time < cutoff]
 
 
-def select_unused(engine: StorageEngine, names: Collection[ObjectName], duration: float) -> set[ObjectName]:
-    """Return those `names` that were certainly not used in the last `duration` seconds."""
-    return set(select_outdated(engine, list(names), duration) if duration else names)
+def compute_cutoff(now: float, keep_unused: float) -> float:
+    """Return the stored time below which an object was certainly not used for `keep_unused` seconds."""
+    return max(now - keep_unused - TIME_RESOLUTION, 1.0) if keep_unused else _AFTER_ALL_USE_TIMES
+
+
+def round_up_time(use_time: int) -> float:
+    """Marks and candidates with equal times share their storage, so those times are whole hours."""
+    return float(-(-use_time // TIME_RESOLUTION) * TIME_RESOLUTION)

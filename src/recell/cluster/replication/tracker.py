@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from recell.cluster.concurrency import Notifier, run_concurrently
 from recell.cluster.coordinator import Coordinator
-from recell.cluster.gc.guard import GC_STATE_KEY, GcGuard, GcState, decode_gc_state
+from recell.cluster.gc.guard import GC_STATE_KEY, GcGuard, decode_gc_state
 from recell.cluster.placement import Member, NodeId, Placement, Probation
 from recell.cluster.replication.holdings import Holdings
 from recell.cluster.store_messages import NotPrimaryError
@@ -126,7 +126,7 @@ class PlacementTracker:
 
         This begins a GC epoch, so that the stamps that `successor` loses are older than any later session.
         """
-        gc_state = GcState(self.guard.state.epoch + 1, self.guard.state.horizon, is_placement_epoch=True)
+        gc_state = replace(self.guard.state, epoch=self.guard.state.epoch + 1, is_placement_epoch=True)
         encode = msgspec.msgpack.encode
         snapshot = await self._coordinator.transact(
             {PLACEMENT_KEY: self._revision, GC_STATE_KEY: self._gc_revision},
@@ -164,7 +164,7 @@ class PlacementTracker:
                 replace(self.placement, is_restored=True, is_node_awaited=placement.is_node_awaited)
             )
             await self._coordinator.transact({PLACEMENT_KEY: revision}, {PLACEMENT_KEY: restored})
-        previous = self.placement
+        previous, previous_indexes = self.placement, self.primary_indexes
         listed_member = placement.members.get(self.node_id)
         is_member = listed_member is not None and listed_member.boot_id == self.member.boot_id
         await self._holdings.adopt_placement(placement, is_member)
@@ -177,10 +177,14 @@ class PlacementTracker:
             if (partition.is_clean or index in self.complete_indexes)
             and all(self.node_id in nodes for nodes in partition.history)
         )
-        is_promoted = any(
-            placement.partitions[index].epoch > previous.version for index in self.primary_indexes
-        )
-        self.guard.observe(decode_gc_state(snapshot.get_value(GC_STATE_KEY)), promoted=is_promoted)
+        # Unless a version lies in between, a primary whose backups have changed still has all stamps.
+        retained_indexes = previous_indexes if placement.version == previous.version + 1 else frozenset()
+        promoted = [
+            index
+            for index in sorted(self.primary_indexes - retained_indexes)
+            if placement.partitions[index].epoch > previous.version or index not in previous_indexes
+        ]
+        self.guard.observe(decode_gc_state(snapshot.get_value(GC_STATE_KEY)), promoted=promoted)
         self._gc_revision = snapshot.get_revision(GC_STATE_KEY)
         if placement.version > previous.version:
             self._engine.set_metadata(_METADATA_NAME, encoded)

@@ -147,6 +147,7 @@ def test_forks_draw_different_random_numbers(notebook):
     assert len(set(samples)) == 4
 
 
+@pytest.mark.libraries
 def test_fork_gets_input_interrupts_and_all_of_its_output_delivered(notebook):
     with notebook.open_forked_kernel() as kernel:
         request_id = kernel.send_cell("print(input('name'))")

@@ -103,9 +103,37 @@ def test_imports_that_precede_the_setup_of_their_cell_are_preloaded(session):
     assert images[0] == images[1] != []
 
 
+LAZY_ARRAY = "array = xr.DataArray([1.0, 2.0], dims='x').chunk(1)"
+
+
+def test_dask_is_preloaded_for_the_lazy_variable_of_a_restored_cell(session):
+    cells = ["import sys, xarray as xr\nfrom distributed import Client", "Client();", LAZY_ARRAY, "limit = 1"]
+    probe = "print('dask.array' in sys.modules)"
+    session.run(cells)
+    origin, result = session.run([*cells, probe, "print(float(array.sum()))"])
+    assert (origin, result.texts[4:6]) == ("libraries", ["True\n", "3.0\n"])
+    assert session.run([*cells, probe, "print(float(array.sum()))"], RECELL_PRELOAD="off")[1].executed == [7]
+    # A cell above that variable must be able to configure Dask before its import.
+    result = session.run([cells[0], f"{probe}\n2;", *cells[2:]])[1]
+    assert result.texts[1] == "False\n"
+    assert session.run([cells[0], f"{probe}\n3;", *cells[2:]])[0] == "libraries"
+
+
+@pytest.mark.parametrize(
+    "source",
+    ["import os\nos.environ['DASK_NUM_WORKERS'] = '1'", "import dask\ndask.config.set(num_workers=1);"],
+)
+def test_dask_is_not_preloaded_for_a_variable_that_follows_its_configuration(session, source):
+    cells = ["import sys, xarray as xr", source, LAZY_ARRAY]
+    session.run(cells)
+    origin, result = session.run([*cells, "print('dask.array' in sys.modules)"])
+    assert (origin, result.texts[3]) == ("libraries", "False\n")
+
+
 def test_engine_modules_keep_no_random_value_that_forks_would_share():
     source = """import sys, recell.notebook.preloading.server as server
-for name in server._ENGINE_MODULES:
+from recell.notebook.preloading.libraries import SUPPORT_MODULES
+for name in (*server._ENGINE_MODULES, *SUPPORT_MODULES):
     __import__(f'recell.{name}')
 for name, module in sorted(sys.modules.items()):
     for key, value in vars(module).items() if name.startswith('recell.') else ():

@@ -78,7 +78,7 @@ def run_cell_process(request_reader: int, event_writer: int, libraries: Preloade
         )
         checkpoint = runner.run_cells()
         event = events.RunEnded("completed", "", checkpoint, bool(checkpoint) and _is_pending(session, name))
-        event.preloadable_modules = () if libraries else runner.list_preloadable_modules()
+        event.preloadable_modules = runner.list_preloadable_modules()
         event.copy_count = session.store.client.config.replicas
     except KeyboardInterrupt:
         event = events.RunEnded("interrupted")

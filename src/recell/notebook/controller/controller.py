@@ -112,8 +112,12 @@ class RunController:
             with contextlib.suppress(OSError):
                 self._servers.start_server()
             if event.preloadable_modules and get_mode() == "libraries":
+                # A run that executed nothing says nothing about the next edit.
+                replaces_server = bool(self._record.report.count_cells("executed"))
                 with contextlib.suppress(OSError):
-                    self._servers.start_server(self._notebook_path, event.preloadable_modules)
+                    self._servers.start_server(
+                        self._notebook_path, event.preloadable_modules, replaces_server
+                    )
 
     def _report_event(self, event: events.Event) -> None:
         self._record.handle_event(event)

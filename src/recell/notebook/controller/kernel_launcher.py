@@ -214,7 +214,7 @@ class KernelLauncher:
             self._servers.start_server()
         if offer := self._get_offer():
             with contextlib.suppress(OSError):
-                self._servers.start_server(offer["notebook_key"], tuple(offer["module_names"]))
+                self._servers.start_server(offer["notebook_key"], tuple(offer["module_names"]), True)
 
     def _handle_signal(self, number: int) -> None:
         if number == signal.SIGINT and self._defers_interrupts:

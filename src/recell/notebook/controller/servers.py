@@ -82,10 +82,15 @@ class Servers:
         finally:
             os.close(directory)
 
-    def start_server(self, notebook_path: str = "", module_names: tuple[str, ...] = ()) -> None:
-        """Start it in the background, unless it runs with these `module_names`. Raises OSError."""
+    def start_server(
+        self, notebook_path: str = "", module_names: tuple[str, ...] = (), replaces_server: bool = False
+    ) -> None:
+        """Start it in the background, unless it runs. Raises OSError.
+
+        If `replaces_server`, one that has other `module_names` exits first.
+        """
         address = self._get_address(notebook_path)
-        if module_names and (connection := connect_to_server(address)):
+        if replaces_server and (connection := connect_to_server(address)):
             connection.send(marshal.dumps(("replace", module_names)))
             connection.recv(1)  # A server with other modules has released its address by now.
             connection.close()

@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 from recell.formats.module_names import get_package
+from recell.tracing.files.threads import map_file_operation
 from recell.tracing.hooks.audit_events import use_audit_handler
 from recell.tracing.hooks.callers import get_library_prefixes
 
@@ -82,7 +83,8 @@ class ImportInputs:
         return all(change_time < start_time_ns for change_time, *_ in signatures)
 
     def has_changed(self) -> bool:
-        return any(read_version(path) != version for read_version, path, version in self._versions)
+        """On a shared file system, each of about 2,000 reads may be a round trip."""
+        return any(map_file_operation(lambda item: item[0](item[1]) != item[2], self._versions))
 
     def list_searched_entries(self, directory: str) -> set[str]:
         """A notebook's directory changes in every run, but mostly in entries that no import searched for."""

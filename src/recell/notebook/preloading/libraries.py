@@ -7,8 +7,10 @@ the run continues in a process without libraries.
 
 import ast
 import contextlib
+import importlib
 import itertools
 import os
+import re
 import sys
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import TYPE_CHECKING, Any
@@ -20,7 +22,7 @@ from recell.notebook.cell_source import CellSource
 from recell.notebook.preloading.entropy import ImportEntropy
 from recell.notebook.preloading.inheritance import copy_variables, replace_variables
 from recell.notebook.process.settings import ProcessSettings, is_process_setting
-from recell.notebook.records import ReadKind
+from recell.notebook.records import CellRecord, ReadKind
 from recell.notebook.replay.lineage import is_state_setting
 from recell.notebook.spools import Spool
 
@@ -31,15 +33,32 @@ if TYPE_CHECKING:
 
 # Their import draws the id that tells the futures of two processes apart.
 DISTRIBUTED_MODULES = ("distributed", "dask.distributed")
+# By a module of a variable, what creating and saving that variable has imported, and loading it will.
+_COLLECTION_MODULES = {
+    "dask.array": ("dask.array", "fsspec.implementations.local"),
+    "dask.dataframe": ("dask.dataframe",),
+}
+# The modules of recell that a server imports, each with all the libraries that it needs.
+SUPPORT_MODULES = {
+    **{f"fingerprint.adapters.{name}": (name,) for name in ("matplotlib", "numpy", "pandas", "xarray")},
+    **dict.fromkeys(
+        ("client.dask.evaluation", "client.dask.layers.arrays"), _COLLECTION_MODULES["dask.array"]
+    ),
+}
 
 
 def list_preloadable_modules(steps: Iterable[Step]) -> tuple[str, ...]:
-    """Return the deferred imports of the first cells with any, up to whatever could affect an import."""
+    """Return the deferred imports of the first cells with any, and the _COLLECTION_MODULES of any variable.
+
+    The list ends at whatever could affect an import.
+    """
     names: dict[str, None] = {}
+    is_past_imports = False
     for step in steps:
         record = step.cell.record
-        if record.volatile_reasons or (names and not record.imports):
+        if record.volatile_reasons:
             break
+        is_past_imports |= bool(names) and not record.imports
         has_changes = record.is_setup or any(
             is_process_setting(name) or is_state_setting(name) for name in record.settings
         )
@@ -50,13 +69,28 @@ def list_preloadable_modules(steps: Iterable[Step]) -> tuple[str, ...]:
             package = get_package(item.module)
             if item.is_replayed or item.environment or package in local_names or not is_audited(package):
                 return tuple(names)
-            if item.module.startswith(DISTRIBUTED_MODULES):
+            if is_past_imports or item.module.startswith(DISTRIBUTED_MODULES):
                 continue
             if package in DEFERRED_PACKAGES and (item.module in leading_names or not has_changes):
                 names[item.module] = None
         if has_changes:
             break
+        if names and not _has_dask_options(step.origin.state.settings | record.settings):
+            names |= dict.fromkeys(_list_collection_modules(record))
     return tuple(names)
+
+
+def _has_dask_options(settings: dict[str, bytes]) -> bool:
+    """Some, such as `array.query-planning`, are read at import. Those of `Client()` are not."""
+    return any(re.match(r"(dask|fsspec) (?!recell ).*options/", name) for name in settings)
+
+
+def _list_collection_modules(record: CellRecord) -> list[str]:
+    used_names = {
+        name for group in record.groups for item in group.variables.values() for name in item.modules
+    }
+    used_names = {".".join(name.split(".")[:2]) for name in used_names}
+    return [name for key, names in _COLLECTION_MODULES.items() if key in used_names for name in names]
 
 
 class PreloadedLibraries:
@@ -77,6 +111,7 @@ class PreloadedLibraries:
                 shell, directory, ProcessSettings(directory), self.is_interactive
             )
             interpreter.preload_modules(module_names, inputs.record_accesses(), self._entropy.record_draws())
+            self.can_fork &= not _import_support_modules()
         # pandas imports numexpr, whose pool a fork would lose. A size of 1 stops its threads.
         numexpr = sys.modules.get("numexpr")
         self._numexpr_thread_count = numexpr.set_num_threads(1) if numexpr else 0
@@ -122,6 +157,15 @@ class PreloadedLibraries:
             yield self._shell
         for spool in spools:
             spool.file.close()
+
+
+def _import_support_modules() -> list[str]:
+    """Return the other modules that they have imported, which a cell might have configured first."""
+    earlier_names = set(sys.modules)
+    for name, library_names in SUPPORT_MODULES.items():
+        if earlier_names.issuperset(library_names):
+            importlib.import_module(f"recell.{name}")
+    return [name for name in sys.modules.keys() - earlier_names if get_package(name) != "recell"]
 
 
 def iterate_leading_imports(source: str) -> Iterator[tuple[str, list[str]]]:

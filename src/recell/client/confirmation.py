@@ -149,6 +149,15 @@ class ReferenceConfirmer:
         assert findings is not None
         return findings
 
+    def is_prepared(self, cell: Entry) -> bool:
+        """Return whether `confirm_cell` would return True without a request. Any thread may call this."""
+        cache = self._cache
+        return (
+            cache.session is not None
+            and cache.session is self._catalog.session
+            and cell in cache.prepared_cells
+        )
+
     def discard_prepared_cells(self) -> None:
         self._cache.prepared_cells = set()
 

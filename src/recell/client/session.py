@@ -87,7 +87,9 @@ class Session:
 
     def confirm_cell(self, cell: Entry) -> bool:
         """Return whether every blob and task result that `cell` references is saved, and protect them."""
-        return self.store.run(self.confirmer.confirm_cell(cell, self.namespace))
+        return self.confirmer.is_prepared(cell) or self.store.run(
+            self.confirmer.confirm_cell(cell, self.namespace)
+        )
 
     def require_contents(self, cell: Entry) -> None:
         """Recompute the missing results that the executed `cell` links, or raise ContentMissingError."""

@@ -17,7 +17,7 @@ from recell.cluster.exchanges import EXCHANGE_TIMEOUT
 from recell.cluster.imports import get_attached_blobs
 from recell.cluster.reachability import find_missing_contents
 from recell.cluster.store_client import StoreClient
-from recell.formats.content import Content, Payload, get_roots
+from recell.formats.content import Content, Payload
 from recell.formats.digest import Buffer
 from recell.formats.entry import Entry, Key
 from recell.formats.errors import ClusterError
@@ -77,9 +77,8 @@ class EventLoopStore:
             self.run(self.contents.put_trees(trees))
 
     def get(self, contents: Sequence[Content]) -> list[list[Buffer]]:
-        if not get_roots(contents):
-            return [[content[1:]] for content in contents]
-        return self.run(self.contents.get(contents))
+        frames = self.contents.read_kept(contents)
+        return self.run(self.contents.get(contents)) if frames is None else frames
 
     def put_file(self, path: str) -> Content:
         return self.run(self.contents.put_file(path))

@@ -36,7 +36,9 @@ STREAM_CONCURRENCY = 4
 MIN_LARGE_BATCH_SIZE = 256 * 1024
 # Threads slow down the hashing of smaller blobs, because each one releases and reacquires the GIL.
 MIN_THREADED_BLOB_SIZE = 32 * 1024
-MAX_KEPT_BLOB_SIZE = 128 * 1024
+# Workers check a larger record of observations, and the client reads a smaller one several times.
+MAX_KEPT_BLOB_SIZE = 512 * 1024
+MAX_KEPT_SIZE = 32 * 2**20
 MAX_KEPT_BLOB_COUNT = 256
 
 T = TypeVar("T")
@@ -96,7 +98,24 @@ class ContentClient:
     def keep_blobs(self, blobs: Iterable[Blob]) -> None:
         """As `prefetch`, for `blobs` that came with another response."""
         small_blobs = {blob.digest: blob for blob in blobs if len(blob.children) <= MAX_KEPT_BLOB_SIZE}
-        self._kept_blobs = dict(list((self._kept_blobs | small_blobs).items())[-MAX_KEPT_BLOB_COUNT:])
+        newest_first = list((self._kept_blobs | small_blobs).values())[: -MAX_KEPT_BLOB_COUNT - 1 : -1]
+        batches = split_by_size(newest_first, lambda blob: len(blob.data) + len(blob.children), MAX_KEPT_SIZE)
+        self._kept_blobs = {blob.digest: blob for blob in reversed(next(batches, []))}
+
+    def read_kept(self, contents: Sequence[Content]) -> list[list[Buffer]] | None:
+        """As `get`, on any thread. Return None unless each of `contents` is inline or one kept blob."""
+        kept_blobs, results = self._kept_blobs, []
+        for content in contents:
+            if not is_stored(content):
+                frames: list[Buffer] | ChunkedLayout = [content[1:]]
+            elif blob := kept_blobs.get(get_digest(content)):
+                frames = read_root(decode_blob(blob))
+            else:
+                return None
+            if isinstance(frames, ChunkedLayout):
+                return None
+            results.append(frames)
+        return results
 
     async def put(self, payloads: Sequence[Payload]) -> list[Content]:
         trees = await asyncio.to_thread(lambda: [build_tree(payload) for payload in payloads])

@@ -25,8 +25,9 @@ from recell.rpc.method import Method
 
 # In seconds. A node then gives an exchange up, and the client makes its requests itself.
 EXCHANGE_TIMEOUT = 3.0
-# The bytes of the blobs that an exchange or a commit carries, and of those that a search returns.
+# The uncompressed bytes of the blobs that an exchange or a commit carries, and that a search returns.
 MAX_CARRIED_SIZE = 2**20
+MAX_RETURNED_SIZE = 2 * 2**20
 
 # The entries of some keys, as one request returned them.
 Listing = dict[Key, list[Entry]]
@@ -122,11 +123,12 @@ async def run_exchange(
 
 
 async def fetch_small_blobs(client: StoreClient, contents: Iterable[Content]) -> list[Blob]:
-    """Return the first available blobs of `contents`, within the limits of what a client keeps."""
+    """Return the smallest available blobs of `contents`, within the limits of what a client keeps."""
     small_contents = [
         item for item in dict.fromkeys(contents) if get_roots([item]) and get_size(item) <= MAX_KEPT_BLOB_SIZE
     ]
-    batch = next(iter(split_by_size(small_contents[:MAX_KEPT_BLOB_COUNT], get_size, MAX_CARRIED_SIZE)), [])
+    small_contents = sorted(small_contents, key=get_size)[:MAX_KEPT_BLOB_COUNT]
+    batch = next(split_by_size(small_contents, get_size, MAX_RETURNED_SIZE), [])
     blobs = await client.get_blobs(get_roots(batch))
     return list(filter(None, blobs))
 

@@ -73,7 +73,6 @@ class Workload:
 @pytest.mark.parametrize("seed", range(12))
 def test_power_loss_at_every_operation_keeps_acknowledged_writes(seed, monkeypatch):
     monkeypatch.setattr(table, "ROWS_PER_STEP", 8)
-    monkeypatch.setattr(table, "STEPS_PER_COMMIT", 2)
     for operation_count in itertools.count():
         disk = SimulatedDisk(seed=operation_count)
         engine = disk.open_engine(pack_size=20_000)

@@ -30,12 +30,10 @@ class SimulatedDisk:
         self.free_bytes = 1 << 40
         self.operations_until_power_loss: int | None = None
         self._random = random.Random(seed)
-        self._staged: dict[bytes, bytes | None] = {}
         self._identity_numbers = itertools.count()
         self._engine: StorageEngine | None = None
 
     def open_engine(self, pack_size: int = 64 * 1024, get_time: Callable[[], float] = lambda: 0.0):
-        self._staged.clear()
         self.operations_until_power_loss = None
         self._engine = StorageEngine(
             self,
@@ -97,28 +95,37 @@ class SimulatedDisk:
     def get_used_bytes(self):
         return sum(map(len, self.packs.values()))
 
-    def get(self, keys: Sequence[bytes], *, checks_misses=True):
+    run_count = size = 0
+
+    def open(self):
+        """A dictionary has no files to load."""
+
+    def get(self, keys: Sequence[bytes], *, is_cached_only=False):
         return list(map(self.rows.get, keys))
 
-    def scan(self, start, stop, limit):
+    def scan(self, start, stop, limit, *, is_cached_only=False):
         return sorted(row for row in self.rows.items() if start <= row[0] < stop)[:limit]
 
-    def verify_keys(self):
-        """A dictionary has no pages that could be stale."""
+    def add_rows(self, batches, row_count):
+        changes = {}
+        for keys, values in batches:
+            changes.update(zip(keys, values, strict=True))
+            yield None
 
-    def stage(self, rows):
-        self._staged.update(rows)
+        def commit_changes():
+            self._count_operation()
+            self.rows = {key: value for key, value in (self.rows | changes).items() if value is not None}
 
-    def commit(self):
-        self._count_operation()
-        self.rows = {key: value for key, value in (self.rows | self._staged).items() if value is not None}
-        self._staged.clear()
+        yield commit_changes
+
+    def plan_merge(self, free_bytes):
+        return None
 
     def shrink(self, free_bytes, pack_bytes):
         yield None
 
     def clear(self):
-        self.rows, self._staged = {}, {}
+        self.rows = {}
 
     def _count_operation(self) -> None:
         if self.operations_until_power_loss == 0:

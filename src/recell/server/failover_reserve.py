@@ -1,7 +1,6 @@
 """Holds disk space for a failover, after which a replica must rewrite an entry before it returns it."""
 
 import asyncio
-import contextlib
 from pathlib import Path
 
 from recell.cluster.store_service import StoreService
@@ -10,7 +9,7 @@ from recell.storage.space_reserve import RESERVE_SIZE, adjust_space_reserve
 
 _RESERVE_NAME = "failover.reserve"
 _MIN_RESERVE_SIZE = 256 << 10
-# A failover adds the lost node's entries to both the log and the index, whose pages are copied on write.
+# A failover adds the lost node's entries to both the log and the index, which merges then copy.
 _INDEX_SIZE_FACTOR = 4
 # The bytes by which a row that is still only in the log will extend the index.
 _ROW_SIZE = 256
@@ -29,13 +28,11 @@ class FailoverReserve:
                 self._store.node_id in partition.replicas and not partition.is_clean
                 for partition in self._store.placement.partitions
             )
-            unflushed_size = _ROW_SIZE * self._storage.engine.table.unflushed_row_count
-            await asyncio.to_thread(self._adjust_reserve, unflushed_size, is_recovering)
+            engine = self._storage.engine
+            index_size = engine.index.size + _ROW_SIZE * engine.table.unflushed_row_count
+            await asyncio.to_thread(self._adjust_reserve, index_size, is_recovering)
             await asyncio.sleep(_CHECK_INTERVAL)
 
-    def _adjust_reserve(self, unflushed_size: int, is_recovering: bool) -> None:
-        size = _MIN_RESERVE_SIZE
-        with contextlib.suppress(OSError):  # A new node has no index yet.
-            index_size = (self._directory / "index/data.mdb").stat().st_size + unflushed_size
-            size = max(size, min(_INDEX_SIZE_FACTOR * index_size, RESERVE_SIZE))
+    def _adjust_reserve(self, index_size: int, is_recovering: bool) -> None:
+        size = max(_MIN_RESERVE_SIZE, min(_INDEX_SIZE_FACTOR * index_size, RESERVE_SIZE))
         adjust_space_reserve(self._directory, _RESERVE_NAME, size, may_release=is_recovering)

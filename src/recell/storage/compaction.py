@@ -67,6 +67,7 @@ async def _rewrite_packs(storage: AsyncStorage, packs: list[int]) -> None:
                 await storage.pacer.pause()
         except UnreadableBlobsError:
             continue  # The pack still holds live blobs.
+        engine.release_pack(pack)
         # A deletion that emptied the pack may not be durable yet.
         await storage.sync()
         await storage.run_blocking(functools.partial(engine.files.remove, pack))

@@ -9,7 +9,7 @@ import uuid
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 
 from recell.formats.blob import Blob
-from recell.formats.digest import DIGEST_SIZE, Buffer, Digest
+from recell.formats.digest import Buffer, Digest
 from recell.formats.entry import EntryKind, Key
 from recell.formats.errors import StorageFullError
 from recell.formats.pack import encode_record_header
@@ -30,6 +30,8 @@ from recell.storage.rows import (
     USE_TIME_SIZE,
     Location,
     decode_location,
+    make_pack_key,
+    make_row_keys,
 )
 
 PACK_SIZE = 64 * 1024 * 1024
@@ -80,7 +82,7 @@ class StorageEngine:
         self.on_write: Callable[[], None] = lambda: None
         # They receive the keys, or the digests, that are about to be put or deleted.
         self.write_observers: list[Callable[[Collection[bytes]], None]] = []
-        self.table, absent_locations = recover_table(files, index)
+        self.table, pack_check = recover_table(files, index)
         # Blobs that failed verification and were dropped. Another node may have them intact.
         self.corrupt_digests = set(self.scan_corrupt_digests(limit=sys.maxsize))
         self._open_group = PendingGroup(LogPosition(self.table.durable_position.pack + 1, 0))
@@ -92,13 +94,15 @@ class StorageEngine:
         self.durable_commit_count = int(commit_count or 0)
         self.is_counting_commits = False
         self.disk_id = disk_id.decode() if disk_id else create_disk_id()
+        # One group holds both, so a pack's row outlives the rows of its absent blobs.
+        self.drop_corrupt_blobs(pack_check.absent_locations)
+        self._apply_changes(pack_check.changes)
         if not disk_id:
             self._write_disk_id()
             self.commit()
-        self.drop_corrupt_blobs(absent_locations)
 
-    def get_records(self, keys: Sequence[Key], *, checks_misses: bool = True) -> list[bytes | None]:
-        values = self.table.get(keys, checks_misses=checks_misses)
+    def get_records(self, keys: Sequence[Key]) -> list[bytes | None]:
+        values = self.table.get(keys)
         return [value and value[:-USE_TIME_SIZE] for value in values]
 
     def put_records(self, records: Iterable[tuple[Key, bytes]]) -> None:
@@ -134,7 +138,7 @@ class StorageEngine:
 
     def get_use_times(self, names: Sequence[Key | Digest]) -> dict[bytes, int]:
         """Return when each stored record or blob was last put or touched, truncated to seconds."""
-        rows = self.table.get([BLOB_PREFIX + name if len(name) == DIGEST_SIZE else name for name in names])
+        rows = self.table.get(make_row_keys(names))
         return {
             name: int.from_bytes(row[-USE_TIME_SIZE:], "little")
             for name, row in zip(names, rows, strict=True)
@@ -194,6 +198,8 @@ class StorageEngine:
             group.blobs[blob.digest] = blob
             if blob.digest in self.corrupt_digests:
                 self.clear_corrupt_digests([blob.digest])
+        if changes:
+            changes[make_pack_key(pack)] = (group_offset + group.size).to_bytes(8)
         self._apply_changes(changes)
 
     def get_blobs(self, digests: Sequence[Digest]) -> list[Blob | None]:
@@ -286,6 +292,10 @@ class StorageEngine:
         self._is_pack_ending = True
         self._write_disk_id()
         return self._open_group.start.pack
+
+    def release_pack(self, pack: int) -> None:
+        """Record that `pack` holds no blob. It may be removed once that is durable."""
+        self._apply_changes({make_pack_key(pack): None})
 
     def begin_commit(self) -> Callable[[], None]:
         """Seal the open group, and return the blocking call that writes it, on any thread.

@@ -86,9 +86,11 @@ class PackDirectory:
 
     def list_packs(self) -> dict[int, int]:
         sizes = {}
-        for path in self._directory.glob("[0-9]*.pack"):
-            with contextlib.suppress(FileNotFoundError):
-                sizes[int(path.stem)] = path.stat().st_size
+        with contextlib.suppress(FileNotFoundError), os.scandir(self._directory) as entries:
+            for entry in entries:
+                if (name := entry.name).endswith(".pack") and name[0].isdigit():
+                    with contextlib.suppress(FileNotFoundError):
+                        sizes[int(name.removesuffix(".pack"))] = entry.stat().st_size
         return sizes
 
     def write(self, pack: int, offset: int, buffers: Sequence[Buffer]) -> None:
@@ -170,7 +172,7 @@ class PackDirectory:
                     with contextlib.suppress(OSError):
                         results[index] = buffer[: read_page_cache(descriptor, buffer, offset)]
                 else:
-                    results[index] = buffer[: _read_fully(descriptor, buffer, offset)]
+                    results[index] = buffer[: read_fully(descriptor, buffer, offset)]
                 if is_cached_only and len(results[index]) < size:
                     break  # Each further attempt could start a readahead, which takes milliseconds.
         return results
@@ -182,7 +184,7 @@ class PackDirectory:
         return f"{self._directory}/{pack:08d}.pack"
 
 
-def _read_fully(descriptor: int, buffer: memoryview, offset: int) -> int:
+def read_fully(descriptor: int, buffer: memoryview, offset: int) -> int:
     """Fill `buffer` unless the file ends. A read that reaches a bad sector is short; the next fails."""
     size = 0
     while size < len(buffer) and (read_size := os.preadv(descriptor, [buffer[size:]], offset + size)):

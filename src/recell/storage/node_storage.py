@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import errno
 import functools
 import logging
 import math
@@ -21,17 +20,20 @@ from recell.formats.memory import retain_freed_buffers
 from recell.formats.pack import RECORD_HEADER_SIZE, get_record_size, parse_record_header
 from recell.storage.engine import StorageEngine
 from recell.storage.files import PackDirectory
-from recell.storage.index import LmdbIndex, Steps
+from recell.storage.index import UncachedReadError
+from recell.storage.index_updates import MAINTENANCE_INTERVAL, IndexUpdater, raise_unless_disk_full
 from recell.storage.latency import LatencyWindow
 from recell.storage.pacing import IterationBudget, Pacer
 from recell.storage.reads import UnreadableBlobsError, parse_records, read_records
 from recell.storage.register import DurableRegister
-from recell.storage.rows import Location
+from recell.storage.rows import Location, make_row_keys
+from recell.storage.run_index import RunIndex
 
-MAX_UNFLUSHED_ROWS = 200_000
-MAX_UNFLUSHED_PACKS = 16
-MAINTENANCE_INTERVAL = 0.5
-IDLE_INTERVALS_BEFORE_FLUSH = 6
+BACKLOG_POLL_INTERVAL = 0.01
+# At most this many index blocks are requested from the disk at once, which its queue takes without blocking.
+ROWS_PER_PREFETCH = 256
+# After this many attempts a read blocks the event loop, so that it ends even if its pages are evicted.
+MAX_INDEX_READ_ATTEMPTS = 8
 DISK_THREAD_COUNT = 16
 # Larger reads take turns, in steps of this many blobs.
 BLOBS_PER_READ_STEP = 64
@@ -64,7 +66,7 @@ class AsyncStorage:
         self._read_budget = IterationBudget(BLOBS_PER_READ_STEP, ITERATIONS_PER_READ_STEP)
         self._waiters: list[tuple[int, asyncio.Future[None]]] = []
         self._commit_requested = asyncio.Event()
-        self._index_lock = asyncio.Lock()
+        self._index_updater = IndexUpdater(engine, self.pacer, lambda function: self.run_blocking(function))
         self._commit_count = 0
         self._commit_latencies = LatencyWindow()
         self._commit_start_time = math.inf
@@ -79,7 +81,7 @@ class AsyncStorage:
         tasks = list(
             map(
                 asyncio.create_task,
-                [self._commit_groups(), self._maintain_index(), self.durable_register.run()],
+                [self._commit_groups(), self._index_updater.run(), self.durable_register.run()],
             )
         )
         try:
@@ -103,12 +105,34 @@ class AsyncStorage:
 
     @property
     def is_updating_index(self) -> bool:
-        return self._index_lock.locked()
+        return self._index_updater.is_updating
 
     def measure_commit_latency(self) -> float:
         """Return the recent duration of a durable write, in seconds."""
         now = asyncio.get_running_loop().time()
         return self._commit_latencies.compute_median(now, self._get_pending_latency(now))
+
+    async def read_index(self, read: Callable[[], T]) -> T:
+        """Return the result of `read`, which only reads the engine's rows. It waits for the disk on a thread.
+
+        `read` may be called several times. The caller resumes without a suspension after the last call.
+        """
+        table = self.engine.table
+        for _ in range(MAX_INDEX_READ_ATTEMPTS):
+            table.is_cached_only = True
+            try:
+                return read()
+            except UncachedReadError as error:
+                load_blocks = error.load_blocks
+            finally:
+                table.is_cached_only = False
+            await self.run_blocking(load_blocks)
+        return read()
+
+    async def prefetch_rows(self, names: Sequence[bytes]) -> None:
+        """Bring the rows of keys or digests into memory, so that reading them does not wait for the disk."""
+        for batch in split_by_length(make_row_keys(names), ROWS_PER_PREFETCH):
+            await self.read_index(functools.partial(self.engine.table.get, batch))
 
     async def read_blobs(self, digests: Sequence[Digest], size: float = math.inf) -> list[Blob | None]:
         """Return each verified blob, or None if it is absent or corrupt.
@@ -128,6 +152,7 @@ class AsyncStorage:
 
     async def read_children(self, digests: Sequence[Digest]) -> dict[Digest, bytes]:
         """Return the packed child digests of each stored blob, without reading its data."""
+        await self.prefetch_rows(digests)
         blobs, locations = self.engine.locate_blobs(digests)
         children = {digest: blob.children for digest, blob in blobs.items()}
         headers = {}
@@ -145,44 +170,21 @@ class AsyncStorage:
         return children | {blob.digest: blob.children for blob in reread if blob}
 
     async def flush_index(self) -> None:
-        await self._update_index(self.engine.table.flush())
+        await self._index_updater.flush_index()
 
     async def shrink_index(self) -> None:
-        files = self.engine.files
-        await self._update_index(
-            self.engine.index.shrink(files.get_free_bytes(), sum(files.list_packs().values()))
-        )
+        await self._index_updater.shrink_index()
 
     def get_metrics(self) -> dict[str, float]:
         return {
-            "storage_pack_bytes": sum(self.engine.files.list_packs().values()),
+            "storage_pack_bytes": self.engine.files.get_used_bytes(),
             "storage_free_bytes": self.engine.files.get_free_bytes(),
             "storage_corrupt_blobs": len(self.engine.corrupt_digests),
             "storage_fsyncs_total": self._commit_count,
         }
 
-    async def _update_index(self, steps: Steps) -> None:
-        async with self._index_lock:
-            with contextlib.closing(steps):
-                for step in steps:
-                    if step is not None:
-                        await self._run_to_completion(step)
-                    elif self.engine.table.unflushed_row_count < MAX_UNFLUSHED_ROWS:
-                        await self.pacer.pause()
-                    else:
-                        await asyncio.sleep(0)
-
-    async def _run_to_completion(self, function: Callable[[], object]) -> None:
-        """Delay cancellation until the thread returns, so that the index never has two writers."""
-        call = asyncio.ensure_future(self.run_blocking(function))
-        try:
-            await asyncio.shield(call)
-        except asyncio.CancelledError:
-            await asyncio.wait([call])
-            raise
-
     async def _read_batch(self, digests: Sequence[Digest], size: float) -> list[Blob | None]:
-        digests, blobs, locations = self.engine.locate_prefix(digests, size)
+        prefix, blobs, locations = await self.read_index(lambda: self.engine.locate_prefix(digests, size))
         while locations:
             intact_blobs = await self._read_intact_blobs(locations)
             blobs |= intact_blobs
@@ -201,7 +203,7 @@ class AsyncStorage:
                 _logger.error("%s", message)
                 raise UnreadableBlobsError(message)
             blobs, locations = blobs | moved_blobs, remaining
-        return list(map(blobs.get, digests))
+        return list(map(blobs.get, prefix))
 
     async def _read_intact_blobs(self, locations: dict[Digest, Location]) -> dict[Digest, Blob]:
         """Also drop the blobs that were read successfully and are corrupt."""
@@ -233,10 +235,15 @@ class AsyncStorage:
                 self._commit_requested.clear()
                 await self._commit_requested.wait()
                 continue
+            if self._index_updater.is_backlogged:
+                if self._index_updater.is_disk_full:
+                    self._fail_waiters(StorageFullError("A store node's disk has no space for its index"))
+                await asyncio.sleep(BACKLOG_POLL_INTERVAL)
+                continue
             try:
                 await self._write_group()
             except OSError as error:
-                _raise_unless_disk_full(error)
+                raise_unless_disk_full(error)
                 self._fail_waiters(StorageFullError(f"A store node's disk is full: {error}"))
                 await asyncio.sleep(MAINTENANCE_INTERVAL)
                 continue
@@ -267,24 +274,6 @@ class AsyncStorage:
                 future.set_exception(error)
         self._waiters = []
 
-    async def _maintain_index(self) -> None:
-        table = self.engine.table
-        idle_interval_count = 0
-        while table.corruption is None:
-            position = table.durable_position
-            await asyncio.sleep(MAINTENANCE_INTERVAL)
-            idle_interval_count = idle_interval_count + 1 if position == table.durable_position else 0
-            if (
-                table.unflushed_row_count >= MAX_UNFLUSHED_ROWS
-                or table.durable_position.pack - table.flushed_position.pack >= MAX_UNFLUSHED_PACKS
-                or (table.unflushed_row_count and idle_interval_count >= IDLE_INTERVALS_BEFORE_FLUSH)
-            ):
-                try:
-                    await self.flush_index()
-                except OSError as error:
-                    _raise_unless_disk_full(error)
-        raise table.corruption
-
 
 class NodeStorage(AsyncStorage):
     """The storage in one data directory. Construction blocks while it recovers from a crash."""
@@ -292,10 +281,7 @@ class NodeStorage(AsyncStorage):
     def __init__(self, directory: str | os.PathLike[str]) -> None:
         with contextlib.ExitStack() as resources:
             files = resources.enter_context(contextlib.closing(PackDirectory(Path(directory, "packs"))))
-            self._index = resources.enter_context(contextlib.closing(LmdbIndex(Path(directory, "index"))))
-            self._corruption_marker = Path(directory, "index", "corrupt")
-            if self._corruption_marker.exists():
-                self._index.clear()
+            self._index = resources.enter_context(contextlib.closing(RunIndex(Path(directory, "index"))))
             super().__init__(StorageEngine(files, self._index))
             self._resources = resources.pop_all()
         self._executor = ThreadPoolExecutor(DISK_THREAD_COUNT, "recell-disk")
@@ -306,17 +292,8 @@ class NodeStorage(AsyncStorage):
         return await asyncio.get_running_loop().run_in_executor(self._executor, function)
 
     def close(self) -> None:
-        """Release the directory, after `run` has ended. A corrupt index is rebuilt at the next start."""
+        """Release the directory, after `run` has ended. After a failed read, the next start checks more."""
         self._executor.shutdown()
         if self.engine.table.corruption is not None:
-            try:
-                self._corruption_marker.touch()
-            except OSError:
-                self._index.clear()
+            self._index.mark_suspect()
         self._resources.close()
-
-
-def _raise_unless_disk_full(error: OSError) -> None:
-    if error.errno not in (errno.ENOSPC, errno.EDQUOT):
-        raise error
-    _logger.warning("Disk is full; the write will be retried: %s", error)

@@ -3,33 +3,45 @@
 import contextlib
 import logging
 import sys
+from typing import NamedTuple
 
 from recell.formats.digest import Digest
 from recell.formats.errors import CorruptDataError, FormatVersionError
 from recell.formats.pack import PACK_HEADER, check_pack_header, parse_record
 from recell.storage.files import PackFiles
-from recell.storage.index import Index
-from recell.storage.log import Group, LogPosition, read_groups
+from recell.storage.index import Index, run_steps
+from recell.storage.log import Changes, Group, LogPosition, read_groups
 from recell.storage.rows import (
     BLOB_PREFIX,
     CORRUPT_BLOB_PREFIX,
     DISK_ID_KEY,
+    HAS_PACK_ROWS_KEY,
     LOG_POSITION,
     LOG_POSITION_KEY,
     METADATA_PREFIX,
+    PACK_PREFIX,
     Location,
     decode_location,
+    make_pack_key,
 )
 from recell.storage.table import Table
 
-GROUPS_PER_SALVAGE_COMMIT = 256
+# More than a running node leaves unflushed, so that only a rebuild needs disk space.
+MAX_REPLAYED_ROWS = 1_500_000
 ROWS_PER_SCAN = 16 * 1024
 
 _logger = logging.getLogger(__name__)
 
 
-def recover_table(files: PackFiles, index: Index) -> tuple[Table, dict[Digest, Location]]:
-    """Return the table of every durable group, and its blob rows that lie outside the packs.
+class PackCheck(NamedTuple):
+    """The blob rows that lie outside the packs, and the changes that make the pack rows fit the others."""
+
+    absent_locations: dict[Digest, Location]
+    changes: Changes
+
+
+def recover_table(files: PackFiles, index: Index) -> tuple[Table, PackCheck]:
+    """Return the table of every durable group. Unless the disk is damaged, no step visits every row.
 
     A torn write is removed from the end of the log. A read error raises OSError and removes nothing.
 
@@ -38,18 +50,18 @@ def recover_table(files: PackFiles, index: Index) -> tuple[Table, dict[Digest, L
     """
     _check_format_version(files)
     try:
-        table, absent_locations = _load_table(files, index)
+        table, pack_check = _load_table(files, index)
     except CorruptDataError as error:
         _logger.error("Storage is damaged; keeping its blobs under a new disk identity: %s", error)
         table = _salvage_blobs(files, index)
-        absent_locations = _find_absent_locations(files, table)
+        pack_check = _check_packs(files, table)
     end = table.durable_position
     for pack, size in files.list_packs().items():
         if pack == end.pack:
             files.truncate(pack, min(size, end.offset))
         elif pack > end.pack:
             files.remove(pack)
-    return table, absent_locations
+    return table, pack_check
 
 
 def _check_format_version(files: PackFiles) -> None:
@@ -63,7 +75,7 @@ def _check_format_version(files: PackFiles) -> None:
                 raise
 
 
-def _load_table(files: PackFiles, index: Index) -> tuple[Table, dict[Digest, Location]]:
+def _load_table(files: PackFiles, index: Index) -> tuple[Table, PackCheck]:
     try:
         return _replay_log(files, index)
     except CorruptDataError as error:
@@ -72,8 +84,8 @@ def _load_table(files: PackFiles, index: Index) -> tuple[Table, dict[Digest, Loc
         return _replay_log(files, index)
 
 
-def _replay_log(files: PackFiles, index: Index) -> tuple[Table, dict[Digest, Location]]:
-    index.verify_keys()
+def _replay_log(files: PackFiles, index: Index) -> tuple[Table, PackCheck]:
+    index.open()
     position, _ = index.get([LOG_POSITION_KEY, DISK_ID_KEY])
     table = Table(index, LogPosition(*LOG_POSITION.unpack(position)) if position else LogPosition(0, 0))
     previous = Group(table.flushed_position, table.flushed_position, {})
@@ -81,24 +93,44 @@ def _replay_log(files: PackFiles, index: Index) -> tuple[Table, dict[Digest, Loc
         if group.changes.pop(LOG_POSITION_KEY) != LOG_POSITION.pack(*previous.end):
             raise CorruptDataError(f"Log groups between {previous.end} and {group.start} are unreadable")
         _apply_group(table, previous)
+        if table.unflushed_row_count >= MAX_REPLAYED_ROWS:
+            run_steps(table.flush())
+            _merge_runs(files, index)
         previous = group
     if _has_intact_blobs(files, previous):
         _apply_group(table, previous)
     # The engine reads these rows at every start, so damage in them must be handled here.
     for prefix in (CORRUPT_BLOB_PREFIX, METADATA_PREFIX):
         table.scan(prefix, prefix + b"\xff" * 33, sys.maxsize)
-    return table, _find_absent_locations(files, table)
+    return table, _check_packs(files, table)
 
 
-def _find_absent_locations(files: PackFiles, table: Table) -> dict[Digest, Location]:
-    pack_sizes, absent_locations, start = files.list_packs(), {}, BLOB_PREFIX
+def _check_packs(files: PackFiles, table: Table) -> PackCheck:
+    """Visit the blob rows only if a pack is shorter than its row, or the table has no such rows yet."""
+    pack_sizes = {make_pack_key(pack): size for pack, size in files.list_packs().items()}
+    pack_rows = table.scan(PACK_PREFIX, PACK_PREFIX + b"\xff" * 5, sys.maxsize)
+    has_rows = table.get([HAS_PACK_ROWS_KEY]) != [None]
+    if has_rows and all(int.from_bytes(value) <= pack_sizes.get(key, 0) for key, value in pack_rows):
+        return PackCheck({}, {})
+    absent_locations, required_sizes, start = {}, dict[bytes, int](), BLOB_PREFIX
     while rows := table.scan(start, BLOB_PREFIX + b"\xff" * 33, ROWS_PER_SCAN):
         for key, row in rows:
             location = decode_location(row)
-            if location.offset + location.size > pack_sizes.get(location.pack, 0):
+            pack_key, end = make_pack_key(location.pack), location.offset + location.size
+            if end > pack_sizes.get(pack_key, 0):
                 absent_locations[key[1:]] = location
+            elif end > required_sizes.get(pack_key, 0):
+                required_sizes[pack_key] = end
         start = rows[-1][0] + b"\0"
-    return absent_locations
+    changes: Changes = {HAS_PACK_ROWS_KEY: b"1", **dict.fromkeys(dict(pack_rows))}
+    return PackCheck(
+        absent_locations, changes | {key: end.to_bytes(8) for key, end in required_sizes.items()}
+    )
+
+
+def _merge_runs(files: PackFiles, index: Index) -> None:
+    while merge := index.plan_merge(files.get_free_bytes()):
+        run_steps(merge)
 
 
 def _apply_group(table: Table, group: Group) -> None:
@@ -121,14 +153,22 @@ def _has_intact_blobs(files: PackFiles, group: Group) -> bool:
 def _salvage_blobs(files: PackFiles, index: Index) -> Table:
     index.clear()
     end = LogPosition(0, 0)
-    for group_count, group in enumerate(read_groups(files, end), 1):
-        index.stage(_get_blob_rows(group))
+    rows: Changes = {}
+    for group in read_groups(files, end):
+        rows.update(_get_blob_rows(group))
         end = group.end
-        if group_count % GROUPS_PER_SALVAGE_COMMIT == 0:
-            index.commit()
-    index.stage([(LOG_POSITION_KEY, LOG_POSITION.pack(*end))])
-    index.commit()
+        if len(rows) >= MAX_REPLAYED_ROWS:
+            _add_rows(files, index, rows)
+            rows = {}
+    # The position is written last, so that the next start repeats an interrupted salvage.
+    _add_rows(files, index, rows | {LOG_POSITION_KEY: LOG_POSITION.pack(*end)})
     return Table(index, end)
+
+
+def _add_rows(files: PackFiles, index: Index, rows: Changes) -> None:
+    keys = sorted(rows)
+    run_steps(index.add_rows([(keys, list(map(rows.__getitem__, keys)))], len(keys)))
+    _merge_runs(files, index)
 
 
 def _get_blob_rows(group: Group) -> list[tuple[bytes, bytes | None]]:

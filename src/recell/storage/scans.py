@@ -1,5 +1,6 @@
 """Whole-store scans in batches that are short enough to share the event loop with requests."""
 
+import functools
 from collections.abc import AsyncIterator, Iterable, Iterator, Mapping
 
 from recell.formats.batches import split_by_size
@@ -17,7 +18,9 @@ async def iterate_records(
 ) -> AsyncIterator[list[tuple[Key, bytes]]]:
     """Yield every record that exists throughout the scan, and possibly others."""
     after = b""
-    while records := storage.engine.scan_records(prefixes, after, BATCH_SIZE, kinds):
+    while records := await storage.read_index(
+        functools.partial(storage.engine.scan_records, prefixes, after, BATCH_SIZE, kinds)
+    ):
         after = records[-1][0]
         yield records
         await storage.pacer.pause()
@@ -28,7 +31,9 @@ async def iterate_locations(
 ) -> AsyncIterator[dict[Digest, Location]]:
     """Yield every blob that exists throughout the scan, and possibly others."""
     after = b""
-    while locations := storage.engine.scan_locations(prefixes, after, BATCH_SIZE):
+    while locations := await storage.read_index(
+        functools.partial(storage.engine.scan_locations, prefixes, after, BATCH_SIZE)
+    ):
         after = max(locations)
         yield locations
         await storage.pacer.pause()

@@ -1,27 +1,26 @@
 """The index rows as callers see them: recent changes in memory over the on-disk index."""
 
 import contextlib
+import errno
 import itertools
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
 from recell.formats.errors import ClusterUnavailableError, CorruptDataError
-from recell.storage.index import Index, Steps
+from recell.storage.index import Index, SortedRows, Steps, UncachedReadError
 from recell.storage.log import Changes, LogPosition
 from recell.storage.recent_rows import RecentRows
+from recell.storage.row_cache import RowCache
 from recell.storage.rows import LOG_POSITION, LOG_POSITION_KEY
 
 ROWS_PER_STEP = 1024
 MAX_ROWS_PER_STEP = 32 * 1024
-STEPS_PER_COMMIT = 16
-# A row is often read several times in succession: by a lookup and a publish, or by a recovery's steps.
-MAX_CACHED_ROWS = 16 * 1024
 
 _UNCHANGED = object()
 
 
 class CorruptIndexError(ClusterUnavailableError, CorruptDataError):
-    """This node's index is damaged and the node is about to exit, so a client retries on another replica."""
+    """A read of this node's index failed and the node is about to exit, so a client retries on another replica."""
 
 
 class Table:
@@ -31,8 +30,10 @@ class Table:
         self.flushed_position = position
         self.durable_position = position
         self.corruption: CorruptDataError | None = None
+        # While this is set, a read that would wait for the disk raises UncachedReadError.
+        self.is_cached_only = False
         self._index = index
-        self._cached_rows: Changes = {}
+        self._cache = RowCache()
         # Both oldest first. The first has two items during a flush, and the second during a log write.
         self._durable = [RecentRows()]
         self._pending: list[Changes] = [{}]
@@ -41,17 +42,18 @@ class Table:
     def unflushed_row_count(self) -> int:
         return len(self._durable[-1].changes)
 
-    def get(self, keys: Sequence[bytes], *, checks_misses: bool = True) -> list[bytes | None]:
-        values = self._get_from_memory(keys, itertools.repeat(_UNCHANGED, len(keys)))
-        stored_keys = [key for key, value in zip(keys, values, strict=True) if value is _UNCHANGED]
-        if not stored_keys:
+    def get(self, keys: Sequence[bytes]) -> list[bytes | None]:
+        values = self._get_from_memory(keys, itertools.repeat(_UNCHANGED, len(keys)), self._cache.generations)
+        if _UNCHANGED not in values:
             return values
-        with self._detect_corruption():
-            stored_values = self._index.get(stored_keys, checks_misses=checks_misses)
-        if len(self._cached_rows) > MAX_CACHED_ROWS:
-            self._cached_rows = {}
-        if checks_misses:
-            self._cached_rows.update(zip(stored_keys, stored_values, strict=True))
+        stored_keys = [key for key, value in zip(keys, values, strict=True) if value is _UNCHANGED]
+        try:
+            with self.detect_corruption():
+                stored_values = self._index.get(stored_keys, is_cached_only=self.is_cached_only)
+        except UncachedReadError as error:
+            self._cache.add_rows(list(error.known_rows), list(error.known_rows.values()))
+            raise
+        self._cache.add_rows(stored_keys, stored_values)
         if len(stored_keys) == len(keys):
             return stored_values
         stored = iter(stored_values)
@@ -61,8 +63,8 @@ class Table:
         """Return the first `limit` rows with start <= key < stop."""
         rows: list[tuple[bytes, bytes]] = []
         while start < stop and len(rows) < limit:
-            with self._detect_corruption():
-                stored = self._index.scan(start, stop, limit)
+            with self.detect_corruption():
+                stored = self._index.scan(start, stop, limit, is_cached_only=self.is_cached_only)
             end = stored[-1][0] + b"\0" if len(stored) == limit else stop
             candidate_keys = {
                 key for recent in self._durable for key in recent.select_keys(start, end, limit)
@@ -97,40 +99,44 @@ class Table:
     def flush(self) -> Steps:
         """Move the durable changes to the index, which shortens the log that recovery reads.
 
-        One flush runs at a time. The log position is written last, so recovery repeats an interrupted one.
+        One flush runs at a time. It is atomic, and includes the log position that its rows reflect.
         """
         (flushed,), position = self._durable, self.durable_position
         self._durable.append(RecentRows())
         try:
-            remaining_keys = itertools.chain.from_iterable(flushed.iterate_buckets())
-            for step in itertools.count(1):
-                keys = list(itertools.islice(remaining_keys, self._compute_step_size()))
-                if not keys:
-                    break
-                with self._detect_corruption():
-                    self._index.stage(list(zip(keys, map(flushed.changes.__getitem__, keys), strict=True)))
-                yield None if step % STEPS_PER_COMMIT else self._index.commit
-            self._index.stage([(LOG_POSITION_KEY, LOG_POSITION.pack(*position))])
-            yield self._index.commit
+            flushed.add_changes({LOG_POSITION_KEY: LOG_POSITION.pack(*position)})
+            yield from self._index.add_rows(self._iterate_batches(flushed), len(flushed.changes))
         except BaseException:
             flushed.add_changes(self._durable.pop().changes)
             raise
         del self._durable[0]
-        self._cached_rows = {}
         self.flushed_position = position
 
     @contextlib.contextmanager
-    def _detect_corruption(self) -> Iterator[None]:
+    def detect_corruption(self) -> Iterator[None]:
+        """Turn a failed read of the index into `corruption`."""
         try:
             yield
-        except CorruptDataError as error:
-            self.corruption = CorruptIndexError(str(error))
+        except (CorruptDataError, OSError) as error:
+            if isinstance(error, OSError) and error.errno != errno.EIO:
+                raise
+            self.corruption = CorruptIndexError(f"The index is damaged or unreadable: {error}")
             raise self.corruption from error
 
-    def _get_from_memory(self, keys: Sequence[bytes], defaults: Iterable[Any]) -> list[Any]:
+    def _iterate_batches(self, rows: RecentRows) -> Iterator[SortedRows]:
+        """Also cache the rows, which replaces any earlier value of theirs in the cache."""
+        remaining_keys = itertools.chain.from_iterable(rows.iterate_buckets())
+        while keys := list(itertools.islice(remaining_keys, self._compute_step_size())):
+            values = list(map(rows.changes.__getitem__, keys))
+            self._cache.add_rows(keys, values)
+            yield keys, values
+
+    def _get_from_memory(
+        self, keys: Sequence[bytes], defaults: Iterable[Any], cached: Iterable[Changes] = ()
+    ) -> list[Any]:
         """Return the value in memory of each key, or its item of `defaults`."""
         values = defaults
-        for changes in [self._cached_rows, *(recent.changes for recent in self._durable), *self._pending]:
+        for changes in [*cached, *(recent.changes for recent in self._durable), *self._pending]:
             if changes:
                 values = map(changes.get, keys, values)
         return list(values)

@@ -85,11 +85,10 @@ class Primary:
     ) -> bytes:
         """Return the entry lists in the encoding of `join_records`, or a prefix of up to `max_size` bytes.
 
-        With `checks_misses`, a key is absent only if the backups agree. No checksum reveals a row that is
-        lost with a stale or misdirected page.
+        With `checks_misses`, a key is absent only if the backups agree.
         """
         operation = await self._reconcile_names(StreamKind.RECORDS, keys, gc_epoch)
-        records = self._engine.get_records(keys, checks_misses=checks_misses)
+        records = self._engine.get_records(keys)
         missed_keys = list(itertools.compress(keys, map(operator.not_, records))) if checks_misses else []
         checks = self._replicator.attach_missed_keys(missed_keys)
         found_keys = list(itertools.compress(keys, records))
@@ -334,6 +333,7 @@ class Primary:
         if len(names) > SMALL_REQUEST_SIZE:
             await self._budget.acquire(len(names))
         _validate_names(kind, names)
+        await self._storage.prefetch_rows(names)
         await self._require_gc_epoch(gc_epoch)
         name_indexes = tracker.placement.get_indexes(names)
         indexes = set(name_indexes)

@@ -9,6 +9,8 @@ For an index of twice the memory, half of its pages are dropped from the page ca
 import argparse
 import asyncio
 import contextlib
+import ctypes
+import mmap
 import os
 import random
 import tempfile
@@ -22,6 +24,7 @@ from blake3 import blake3
 
 from benchmarks.harness import check_equal, print_record
 from recell.formats.blob import create_node, encode_blob
+from recell.formats.system_calls import libc
 from recell.storage.node_storage import NodeStorage
 
 BATCH_SIZE = 500
@@ -58,6 +61,12 @@ async def read_records(storage: NodeStorage, keys: Sequence[bytes]) -> list[byte
     return storage.engine.get_records(keys)
 
 
+async def wait_until_idle(storage: NodeStorage) -> None:
+    await asyncio.sleep(1)
+    while storage.is_updating_index:
+        await asyncio.sleep(1)
+
+
 async def measure_inserts(storage: NodeStorage, numbers: range) -> dict[str, float]:
     starts, latencies, backlogs, setup_seconds = iter(numbers[::BATCH_SIZE]), [], [], []
 
@@ -82,9 +91,7 @@ async def measure_inserts(storage: NodeStorage, numbers: range) -> dict[str, flo
     start_time, start_bytes = time.process_time(), get_index_writes()
     await asyncio.gather(*(insert_batches() for _ in range(WRITER_COUNT)))
     await storage.flush_index()
-    await asyncio.sleep(1)
-    while storage.is_updating_index:
-        await asyncio.sleep(1)
+    await wait_until_idle(storage)
     latencies.sort()
     return {
         "insert_cpu_us": round(
@@ -133,6 +140,14 @@ def draw_popular_numbers(entry_count: int) -> list[int]:
     return [number for start in chosen for number in range(start, start + FAN_OUT_SIZE)]
 
 
+def release_mappings(directory: Path) -> None:
+    """The kernel drops no page that this process has mapped."""
+    for line in Path("/proc/self/maps").read_text().splitlines():
+        if str(directory.resolve()) in line:
+            start, end = (int(address, 16) for address in line.split()[0].split("-"))
+            libc.madvise(ctypes.c_void_p(start), ctypes.c_size_t(end - start), mmap.MADV_DONTNEED)
+
+
 def set_cached_fraction(directory: Path, fraction: float) -> None:
     for path in filter(Path.is_file, directory.iterdir()):
         with open(path, "rb", buffering=0) as file:
@@ -154,13 +169,17 @@ async def measure_reads(directory: Path, entry_count: int) -> None:
             wall_s=round(time.perf_counter() - start_time, 2),
             index_mb=sum(path.stat().st_size for path in index_directory.iterdir()) // 10**6,
         )
+        await wait_until_idle(storage)
+        print_record("verified", entries=entry_count, wall_s=round(time.perf_counter() - start_time))
         for name, numbers, cached_fraction in [
             ("misses", list(range(entry_count, entry_count + UNIFORM_LOOKUP_COUNT)), 1),
             ("uniform_hits", random.sample(range(entry_count), UNIFORM_LOOKUP_COUNT), 1),
-            ("uniform_hits", random.sample(range(entry_count), UNIFORM_LOOKUP_COUNT), 0.5),
             ("popular_hits", draw_popular_numbers(entry_count), 1),
+            ("uniform_hits", random.sample(range(entry_count), UNIFORM_LOOKUP_COUNT), 0.5),
             ("popular_hits", draw_popular_numbers(entry_count), 0.5),
         ]:
+            if cached_fraction < 1:
+                release_mappings(index_directory)
             set_cached_fraction(index_directory, cached_fraction)
             result = await measure_lookups(storage, numbers, entry_count)
             print_record(name, entries=entry_count, cached_fraction=cached_fraction, **result)

@@ -126,7 +126,8 @@ class FaultInjector:
                 shutil.rmtree(f"{data_directory}.old", ignore_errors=True)
                 shutil.copytree(data_directory, f"{data_directory}.old")
             elif action == "corrupt-index":
-                disks.flip_bits(data_directory / "index" / "data.mdb", self._random)
+                for path in sorted(data_directory.glob("index/*.run")):
+                    disks.flip_bits(path, self._random)
             time.sleep(duration)
             self._start_node(node_id, may_exit=action == "corrupt-index")
 

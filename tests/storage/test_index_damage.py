@@ -1,43 +1,89 @@
-"""A damaged index raises an error instead of reporting a stored row as absent."""
+"""A damaged or outdated index raises an error instead of giving another answer, and is then rebuilt."""
 
+import asyncio
 import contextlib
+import errno
+import os
 import random
-import resource
+import zlib
 
-import lmdb
+import msgspec
 import pytest
 
 from recell.formats.blob import create_node, encode_blob
-from recell.formats.errors import ClusterUnavailableError, CorruptDataError
-from recell.storage.index import LmdbIndex
+from recell.formats.errors import ClusterUnavailableError, CorruptDataError, FormatVersionError
+from recell.storage import index_updates, run_index, sorted_run
+from recell.storage.compaction import compact_packs
 from recell.storage.node_storage import NodeStorage
-from tests.storage.test_disk_faults import PAGE_SIZE
-from tests.storage.test_node_storage import run_with_storage
+from tests.storage.test_node_storage import KEY, run_with_storage
+from tests.support.run_indexes import PAGE_SIZE, add_rows, find_run, open_index, overwrite_bytes
 
 
-@pytest.mark.parametrize(("byte_index", "mask"), [(0, 1), (0, 128), (1, 64), (32, 1)])
-def test_flipped_key_bit_never_hides_a_row(tmp_path, byte_index, mask):
+async def flush_records(storage, records):
+    storage.engine.put_records(records)
+    await storage.sync()
+    await storage.flush_index()
+
+
+def read_record(directory, key=KEY):
+    with contextlib.closing(NodeStorage(directory)) as storage:
+        return storage.engine.get_records([key])[0]
+
+
+@pytest.mark.parametrize("mask", [1, 64, 128])
+def test_flipped_bit_in_any_byte_never_changes_an_answer(tmp_path, mask, monkeypatch):
+    """An older run has other values, which must not show through a damaged row or tombstone."""
+    monkeypatch.setattr(run_index, "VERIFIED_SIZE_AT_START", 0)
+    monkeypatch.setattr(sorted_run, "MIN_MAPPED_KEY_COUNT", 8)
     generator = random.Random(0)
-    keys = sorted(b"\1" + generator.randbytes(32) for _ in range(300))
-    with contextlib.closing(LmdbIndex(tmp_path)) as index:
-        index.stage([(key, b"value") for key in keys])
-        index.commit()
-        data = (tmp_path / "data.mdb").read_bytes()
-        # The first key of each leaf page is also in the branch page.
-        offsets = {find(key) for key in keys for find in (data.find, data.rfind) if data.count(key) > 1}
-        assert offsets
-        with open(tmp_path / "data.mdb", "r+b", buffering=0) as file:
-            for offset in sorted(offsets | set(map(data.find, keys[::10]))):
-                file.seek(offset + byte_index)
-                file.write(bytes([data[offset + byte_index] ^ mask]))
-                for key in keys:
-                    with contextlib.suppress(CorruptDataError):
-                        assert index.get([key]) == [b"value"]
+    keys = sorted(b"\1" + generator.randbytes(32) for _ in range(30))
+    rows = {key: generator.choice([None, b"", b"new value"]) for key in keys}
+    index = open_index(tmp_path)
+    add_rows(index, dict.fromkeys(keys, b"old value"))
+    add_rows(index, rows)
+    error_count = 0
+    for path in (find_run(tmp_path, b"new value"), tmp_path / "manifest"):
+        for offset, byte in enumerate(path.read_bytes()):
+            overwrite_bytes(path, offset, bytes([byte ^ mask]))
+            readers = [index]
+            with contextlib.suppress(CorruptDataError):
+                readers.append(open_index(tmp_path))
+            for reader in readers:
+                for batch in (keys, [key for key in keys if rows[key] is not None], keys[offset % 30 :][:1]):
+                    try:
+                        assert reader.get(batch) == list(map(rows.get, batch))
+                    except CorruptDataError:
+                        error_count += 1
                 with contextlib.suppress(CorruptDataError):
-                    assert [key for key, _ in index.scan(b"\1", b"\2", 1000)] == keys
-                file.seek(0)
-                file.write(data)
-        assert index.get([b"\0", keys[0], keys[0] + b"0", b"\2"]) == [None, b"value", None, None]
+                    assert reader.scan(b"\1", b"\2", 1000) == [
+                        row for row in rows.items() if row[1] is not None
+                    ]
+            overwrite_bytes(path, offset, bytes([byte]))
+    assert error_count > 1000
+
+
+@pytest.mark.parametrize("key_count", [1, 200])
+@pytest.mark.parametrize("size", [512, PAGE_SIZE, None], ids=["sector", "page", "file"])
+def test_index_page_that_reverts_while_the_node_runs_is_detected(tmp_path, key_count, size):
+    keys = [b"key %03d" % number for number in range(key_count)]
+    index = open_index(tmp_path)
+    for value in (b"old value", b"new value"):
+        add_rows(index, dict.fromkeys(keys, value))
+    overwrite_bytes(find_run(tmp_path, b"new value"), 0, find_run(tmp_path, b"old value").read_bytes()[:size])
+    with pytest.raises(CorruptDataError, match="outdated"):
+        index.get(keys)
+
+
+def test_misdirected_block_of_the_same_run_is_detected(tmp_path):
+    keys = [b"key %03d" % number for number in range(3)]
+    index = open_index(tmp_path)
+    add_rows(index, dict.fromkeys(keys, bytes(2000)))
+    path = find_run(tmp_path, keys[0])
+    data = path.read_bytes()
+    block_size = data.index(keys[1]) - data.index(keys[0])
+    overwrite_bytes(path, block_size, data[:block_size])
+    with pytest.raises(CorruptDataError):
+        index.get(keys[1:2])
 
 
 @pytest.mark.parametrize(
@@ -51,21 +97,16 @@ def test_flipped_key_bit_never_hides_a_row(tmp_path, byte_index, mask):
 )
 def test_blob_that_an_outdated_page_hides_is_unavailable_and_returns(tmp_path, read_blob_row):
     *old_blobs, blob = [encode_blob(create_node(b"%d" % number)) for number in range(10)]
-    index_file = tmp_path / "index" / "data.mdb"
 
     async def hide_blob(storage):
-        pages = []
+        paths = []
         for blobs in (old_blobs, [blob]):
             storage.engine.put_blobs(blobs)
             await storage.sync()
             await storage.flush_index()
-            data = index_file.read_bytes()
-            offset = data.index(blobs[0].digest) // PAGE_SIZE * PAGE_SIZE
-            pages.append(data[offset : offset + PAGE_SIZE])
-        with open(index_file, "r+b") as file:
-            file.seek(offset)
-            file.write(pages[0])
-        with pytest.raises(ClusterUnavailableError, match="outdated page"):
+            paths.append(find_run(tmp_path / "index", blobs[0].digest))
+        overwrite_bytes(paths[1], 0, paths[0].read_bytes()[:PAGE_SIZE])
+        with pytest.raises(ClusterUnavailableError, match="outdated"):
             read_blob_row(storage.engine, blob.digest)
 
     run_with_storage(tmp_path, hide_blob)
@@ -73,39 +114,84 @@ def test_blob_that_an_outdated_page_hides_is_unavailable_and_returns(tmp_path, r
         assert storage.engine.get_blobs([blob.digest]) == [blob]
 
 
-@pytest.mark.parametrize("seed", range(3))
-def test_intact_index_matches_its_range_checksums(tmp_path, seed):
-    """Reads overlap open transactions, and follow failed commits and shrinking."""
-    generator, committed = random.Random(seed), {}
-    suffixes = [generator.choices([0, 1, 15, 16, 255], k=generator.randint(0, 5)) for _ in range(600)]
-    keys = [bytes([generator.randrange(3), *suffix]) for suffix in suffixes]
-    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+@pytest.mark.parametrize("is_overwrite", [False, True])
+@pytest.mark.parametrize("stale_part", ["page", "manifest", "no run"])
+def test_stale_index_page_is_rebuilt_from_the_log(tmp_path, is_overwrite, stale_part):
+    keys = [b"\1" + bytes([number]) * 32 for number in range(200)]
+    old_records = [(key, b"old" + key) for key in keys if is_overwrite or key != keys[1]]
+    run_with_storage(tmp_path, lambda storage: flush_records(storage, old_records))
+    old_manifest = (tmp_path / "index/manifest").read_bytes()
+    run_with_storage(tmp_path, lambda storage: flush_records(storage, [(keys[1], b"new value")]))
+    path = find_run(tmp_path / "index", b"new value")
+    if stale_part == "page":
+        overwrite_bytes(path, 0, find_run(tmp_path / "index", keys[0]).read_bytes()[:PAGE_SIZE])
+    elif stale_part == "manifest":
+        (tmp_path / "index/manifest").write_bytes(old_manifest)
+    else:
+        path.unlink()
+    assert read_record(tmp_path, keys[1]) == b"new value"
 
-    def check_reads():
-        assert index.get(keys) == list(map(committed.get, keys))
-        start, stop = sorted(generator.sample(keys, 2))
-        limit = generator.choice([1, 20, 1000])
-        expected = sorted(row for row in committed.items() if start <= row[0] < stop)
-        assert index.scan(start, stop, limit) == expected[:limit]
 
-    with contextlib.closing(LmdbIndex(tmp_path)) as index:
-        index.verify_keys()
-        for _ in range(30):
-            staged = {}
-            for _ in range(2):
-                rows = {key: generator.choice([None, generator.randbytes(300)]) for key in keys[::-3]}
-                generator.shuffle(keys)
-                index.stage(list(rows.items()))
-                staged |= rows
-                check_reads()
-            if generator.random() < 0.3:
-                with pytest.raises((OSError, lmdb.Error)), contextlib.ExitStack() as stack:
-                    stack.callback(resource.setrlimit, resource.RLIMIT_FSIZE, limits)
-                    resource.setrlimit(resource.RLIMIT_FSIZE, (2 * PAGE_SIZE, limits[1]))
-                    index.commit()
-            else:
-                index.commit()
-                committed = {key: value for key, value in (committed | staged).items() if value is not None}
-            for step in filter(None, index.shrink(1 << 40, 0)) if generator.random() < 0.3 else ():
-                step()
-                check_reads()
+@pytest.mark.parametrize("finder", ["start", "lookup", "background"])
+def test_corrupt_index_row_stops_the_node_and_is_rebuilt(tmp_path, finder, monkeypatch):
+    async def find_corrupt_record(storage):
+        if finder == "lookup":
+            with pytest.raises(CorruptDataError):
+                storage.engine.get_records([KEY])
+        with pytest.raises(CorruptDataError):
+            await storage.run()
+
+    # The last block of records is next to the rows that each start reads.
+    records = [(KEY, b"original"), (KEY + b"0", bytes(2000)), (KEY + b"1", b"")]
+    run_with_storage(tmp_path, lambda storage: flush_records(storage, records))
+    path = find_run(tmp_path / "index", b"original")
+    path.write_bytes(path.read_bytes().replace(b"original", b"modified"))
+    if finder != "start":
+        monkeypatch.setattr(run_index, "VERIFIED_SIZE_AT_START", 0)
+        monkeypatch.setattr(index_updates, "MAINTENANCE_INTERVAL", 0.01)
+        with contextlib.closing(NodeStorage(tmp_path)) as storage:
+            asyncio.run(find_corrupt_record(storage))
+    assert read_record(tmp_path) == b"original"
+
+
+@contextlib.contextmanager
+def fail_index_reads():
+    def raise_read_error(*_):
+        raise OSError(errno.EIO, os.strerror(errno.EIO))
+
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setattr(sorted_run, "read_fully", raise_read_error)
+        yield
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+def test_one_read_error_stops_the_node_and_keeps_the_only_copy_of_a_row(tmp_path, is_running):
+    async def scenario(storage):
+        await flush_records(storage, [(KEY, b"value")])
+        assert await compact_packs(storage) > 0
+        if is_running:
+            with fail_index_reads(), pytest.raises(ClusterUnavailableError, match="unreadable"):
+                storage.engine.get_records([KEY])
+
+    run_with_storage(tmp_path, scenario)
+    if not is_running:
+        with fail_index_reads(), pytest.raises(OSError, match="Input/output error"):
+            NodeStorage(tmp_path)
+    assert read_record(tmp_path) == b"value"
+
+
+def test_index_that_is_unreadable_at_two_starts_is_rebuilt(tmp_path):
+    run_with_storage(tmp_path, lambda storage: flush_records(storage, [(KEY, b"value")]))
+    with fail_index_reads():
+        with pytest.raises(OSError, match="Input/output error"):
+            NodeStorage(tmp_path)
+        assert read_record(tmp_path) == b"value"
+
+
+def test_manifest_of_a_later_release_is_refused_and_left_alone(tmp_path):
+    run_with_storage(tmp_path, lambda storage: flush_records(storage, [(KEY, b"value")]))
+    data = msgspec.msgpack.encode([2, "unknown"])
+    (tmp_path / "index/manifest").write_bytes(zlib.crc32(data).to_bytes(4, "little") + data)
+    with pytest.raises(FormatVersionError, match="version 2"):
+        NodeStorage(tmp_path)
+    assert find_run(tmp_path / "index", b"value")

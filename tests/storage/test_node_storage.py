@@ -12,7 +12,7 @@ import threading
 import pytest
 
 from recell.formats.entry import EntryKind
-from recell.formats.errors import CorruptDataError, InvalidInputError, StorageFullError
+from recell.formats.errors import InvalidInputError, StorageFullError
 from recell.storage.compaction import compact_packs
 from recell.storage.node_storage import NodeStorage
 from tests.support.blobs import create_random_blob
@@ -132,38 +132,16 @@ def test_corrupt_blobs_are_misses_and_can_be_stored_again(tmp_path):
     run_with_storage(tmp_path, scenario)
 
 
-@pytest.mark.parametrize("is_read_at_startup", [False, True])
-def test_corrupt_index_row_stops_the_node_and_is_rebuilt(tmp_path, is_read_at_startup):
-    async def write_record(storage):
-        # A starting node verifies the last record, as the neighbor of the rows that it scans.
-        storage.engine.put_records([(KEY, b"original"), *([] if is_read_at_startup else [(KEY + b"0", b"")])])
-        await storage.sync()
-        await storage.flush_index()
-
-    async def read_corrupt_record(storage):
-        with pytest.raises(CorruptDataError):
-            storage.engine.get_records([KEY])
-        with pytest.raises(CorruptDataError):
-            await storage.run()
-
-    run_with_storage(tmp_path, write_record)
-    index_file = tmp_path / "index" / "data.mdb"
-    index_file.write_bytes(index_file.read_bytes().replace(b"original", b"modified"))
-    if not is_read_at_startup:
-        run_with_storage(tmp_path, read_corrupt_record)
-    with contextlib.closing(NodeStorage(tmp_path)) as storage:
-        assert storage.engine.get_records([KEY]) == [b"original"]
-
-
 @pytest.mark.parametrize("damage", [lambda data: bytes(len(data)), lambda data: data[: len(data) // 2]])
-def test_unreadable_index_file_is_rebuilt(tmp_path, damage):
+@pytest.mark.parametrize("pattern", ["*.run", "manifest"])
+def test_unreadable_index_file_is_rebuilt(tmp_path, damage, pattern):
     async def write_and_flush(storage):
         written = await write_blobs(storage, 2000, 100)
         await storage.flush_index()
         return written
 
     blobs, digests = run_with_storage(tmp_path, write_and_flush)
-    index_file = tmp_path / "index" / "data.mdb"
+    (index_file,) = (tmp_path / "index").glob(pattern)
     index_file.write_bytes(damage(index_file.read_bytes()))
     assert run_with_storage(tmp_path, lambda storage: storage.read_blobs(digests)) == blobs
 
@@ -185,15 +163,17 @@ def test_compaction_returns_space_while_readers_never_miss(tmp_path):
 
 def test_compaction_shrinks_the_index(tmp_path):
     keys = [b"\1" + index.to_bytes(32, "little") for index in range(20_000)]
-    index_file = tmp_path / "index" / "data.mdb"
+
+    def get_index_size():
+        return sum(path.stat().st_size for path in (tmp_path / "index").iterdir())
 
     async def scenario(storage):
         storage.engine.put_records((key, key) for key in keys)
         await compact_packs(storage)
-        full_size = index_file.stat().st_size
+        full_size = get_index_size()
         storage.engine.delete_records(keys[1000:])
         await compact_packs(storage)
-        assert index_file.stat().st_size < full_size / 10
+        assert get_index_size() < full_size / 10
 
     run_with_storage(tmp_path, scenario)
     with contextlib.closing(NodeStorage(tmp_path)) as storage:
@@ -204,13 +184,12 @@ def test_cancelled_flush_waits_for_its_commit(tmp_path):
     async def scenario(storage):
         index, started, released = storage.engine.index, threading.Event(), threading.Event()
 
-        def commit_slowly():
-            del index.commit
-            started.set()
-            released.wait()
-            index.commit()
+        def add_rows_slowly(batches, row_count):
+            del index.add_rows
+            yield lambda: (started.set(), released.wait())
+            yield from index.add_rows(batches, row_count)
 
-        index.commit = commit_slowly
+        index.add_rows = add_rows_slowly
         flush = asyncio.create_task(storage.flush_index())
         await asyncio.to_thread(started.wait)
         flush.cancel()

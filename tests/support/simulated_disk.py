@@ -124,6 +124,9 @@ class SimulatedDisk:
     def shrink(self, free_bytes, pack_bytes):
         yield None
 
+    def verify_remaining_runs(self):
+        yield from ()
+
     def clear(self):
         self.rows = {}
 

@@ -8,7 +8,6 @@ kernel. This module makes those calls by number.
 import ctypes
 import os
 import sys
-from collections.abc import Callable, Sequence
 
 MACHINE = os.uname().machine
 HAS_SYSCALL_NUMBERS = sys.platform == "linux" and MACHINE in ("x86_64", "aarch64")
@@ -24,7 +23,7 @@ def select_by_machine(x86_64: int, aarch64: int = -1) -> int:
 _MEMFD_CREATE = select_by_machine(319, 279)
 _PREADV2 = select_by_machine(327, 286)
 _MFD_CLOEXEC = 1
-RWF_NOWAIT = 8
+_RWF_NOWAIT = 8
 
 
 def invoke_syscall(number: int, *arguments: object) -> int:
@@ -52,17 +51,9 @@ def create_anonymous_file(name: str) -> int:
 
 def read_page_cache(descriptor: int, buffer: memoryview, offset: int) -> int:
     """Read into `buffer` without waiting for the disk, and return the size read. May raise OSError."""
-    return get_preadv2()(descriptor, [buffer], offset, RWF_NOWAIT)
-
-
-def get_preadv2() -> Callable[[int, Sequence[memoryview], int, int], int]:
-    """Return `os.preadv` for one buffer and with flags. Where no flag exists, it reads nothing."""
-    return os.preadv if hasattr(os, "RWF_NOWAIT") else _invoke_preadv2
-
-
-def _invoke_preadv2(descriptor: int, buffers: Sequence[memoryview], offset: int, flags: int) -> int:
-    (buffer,) = buffers
+    if hasattr(os, "RWF_NOWAIT"):
+        return os.preadv(descriptor, [buffer], offset, _RWF_NOWAIT)
     if not HAS_SYSCALL_NUMBERS or not buffer:
         return 0
     vector = (ctypes.c_size_t * 2)(ctypes.addressof(ctypes.c_char.from_buffer(buffer)), len(buffer))
-    return invoke_syscall(_PREADV2, descriptor, vector, 1, offset, 0, flags)
+    return invoke_syscall(_PREADV2, descriptor, vector, 1, offset, 0, _RWF_NOWAIT)

@@ -2,8 +2,7 @@
 
 import functools
 import operator
-from collections.abc import Iterable, Sequence
-from typing import TypeAlias
+from collections.abc import Iterable
 from zlib import crc32
 
 from blake3 import blake3
@@ -13,27 +12,29 @@ KEYS_PER_WORD = 4
 _BITS_PER_KEY = 6
 _MASK_COUNT = 1 << 12
 
-# The index of a key in its batch, its CRC-32 and its bits.
-Probe: TypeAlias = tuple[int, int, int]
+
+def hash_keys(keys: Iterable[bytes]) -> list[int]:
+    """Return hashes of 30 bits, the largest integers for which CPython has fast arithmetic."""
+    return [key_crc >> 2 for key_crc in map(crc32, keys)]
 
 
-def create_probes(keys: Sequence[bytes]) -> list[Probe]:
-    """Hash the non-empty `keys` once for all filters."""
+def select_masks(keys: Iterable[bytes], key_hashes: Iterable[int]) -> list[int]:
+    """Return the bits of each of the non-empty `keys`. In a large filter, the hash alone has too few."""
     masks = _create_masks()
-    return [
-        (index, key_hash := crc32(key), masks[key_hash >> 20 ^ key[-1]]) for index, key in enumerate(keys)
-    ]
+    return [masks[key_hash >> 18 ^ key[-1]] for key, key_hash in zip(keys, key_hashes, strict=True)]
 
 
-def add_keys(words: memoryview, keys: Iterable[bytes], key_hashes: Iterable[int]) -> None:
-    masks, word_count = _create_masks(), len(words)
-    for key, key_hash in zip(keys, key_hashes, strict=True):
-        words[key_hash % word_count] |= masks[key_hash >> 20 ^ key[-1]]
-
-
-def select_matches(words: memoryview, probes: Iterable[Probe]) -> list[int]:
-    """Return the indexes of the `probes` whose keys may have been added to `words`."""
+def add_keys(words: memoryview, key_hashes: Iterable[int], masks: Iterable[int]) -> None:
     word_count = len(words)
+    for key_hash, mask in zip(key_hashes, masks, strict=True):
+        words[key_hash % word_count] |= mask
+
+
+def select_matches(
+    words: memoryview, indexes: Iterable[int], key_hashes: Iterable[int], masks: Iterable[int]
+) -> list[int]:
+    """Return the `indexes` whose keys may have been added to `words`."""
+    word_count, probes = len(words), zip(indexes, key_hashes, masks, strict=True)
     return [index for index, key_hash, mask in probes if words[key_hash % word_count] & mask == mask]
 
 

@@ -3,6 +3,7 @@
 import dataclasses
 import logging
 import math
+import struct
 import sys
 import time
 import uuid
@@ -102,7 +103,7 @@ class StorageEngine:
             self.commit()
 
     def get_records(self, keys: Sequence[Key]) -> list[bytes | None]:
-        values = self.table.get(keys)
+        values = self.table.get(list(keys))
         return [value and value[:-USE_TIME_SIZE] for value in values]
 
     def put_records(self, records: Iterable[tuple[Key, bytes]]) -> None:
@@ -144,6 +145,17 @@ class StorageEngine:
             for name, row in zip(names, rows, strict=True)
             if row
         }
+
+    def select_used_before(self, names: Sequence[Key | Digest], cutoff_time: float) -> list[bytes]:
+        """Return the distinct stored `names` whose last use was before `cutoff_time`."""
+        rows = filter(None, self.table.get(make_row_keys(names)))
+        use_times = b"".join([row[-USE_TIME_SIZE:] for row in rows])
+        if (
+            min(struct.unpack(f"<{len(use_times) // USE_TIME_SIZE}I", use_times), default=math.inf)
+            >= cutoff_time
+        ):
+            return []
+        return [name for name, use_time in self.get_use_times(names).items() if use_time < cutoff_time]
 
     def touch_blobs(self, digests: Sequence[Digest]) -> None:
         keys, use_time = [BLOB_PREFIX + digest for digest in digests], self._encode_time()

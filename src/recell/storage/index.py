@@ -48,6 +48,9 @@ class Index(Protocol):
         No merge may be in progress when this begins.
         """
 
+    def verify_remaining_runs(self) -> Steps:
+        """Read what `open` has not verified. A step raises CorruptDataError on damage."""
+
     def clear(self) -> None:
         """Replace the index with an empty one."""
 

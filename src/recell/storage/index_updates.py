@@ -9,6 +9,7 @@ from collections.abc import Awaitable, Callable
 from recell.storage.engine import StorageEngine
 from recell.storage.index import Steps
 from recell.storage.pacing import Pacer
+from recell.storage.table import CorruptIndexError
 
 # A flush begins at this many rows, and writes wait for it at BACKLOG_FACTOR times as many.
 MAX_UNFLUSHED_ROWS = 200_000
@@ -38,11 +39,13 @@ class IndexUpdater:
         self._run_blocking = run_blocking
         self._flush_lock = asyncio.Lock()
         self._shrink_lock = asyncio.Lock()
+        self._is_verifying = False
         self._merges: set[asyncio.Task[None]] = set()
 
     @property
     def is_updating(self) -> bool:
-        return self._flush_lock.locked() or self._shrink_lock.locked() or bool(self._get_running_merges())
+        is_locked = self._flush_lock.locked() or self._shrink_lock.locked()
+        return is_locked or self._is_verifying or bool(self._get_running_merges())
 
     @property
     def is_backlogged(self) -> bool:
@@ -53,6 +56,7 @@ class IndexUpdater:
         """Run until cancelled. Raises if the disk fails or the index is corrupt."""
         table = self._engine.table
         idle_interval_count = 0
+        verification = asyncio.create_task(self._verify_index())
         try:
             while table.corruption is None:
                 position = table.durable_position
@@ -67,7 +71,7 @@ class IndexUpdater:
                     raise_unless_disk_full(error)
                     self.is_disk_full = True
         finally:
-            for task in self._merges:
+            for task in [verification, *self._merges]:
                 task.cancel()
         raise table.corruption
 
@@ -107,6 +111,13 @@ class IndexUpdater:
 
     def _get_running_merges(self) -> list["asyncio.Task[None]"]:
         return [task for task in self._merges if not task.done()]
+
+    async def _verify_index(self) -> None:
+        """Find damage while the other replicas are still intact. It sets `table.corruption`."""
+        self._is_verifying = True
+        with contextlib.suppress(CorruptIndexError), self._engine.table.detect_corruption():
+            await self._run_steps(self._engine.index.verify_remaining_runs(), lambda: False)
+        self._is_verifying = False
 
     async def _run_merge(self, steps: Steps) -> None:
         with self._engine.table.detect_corruption():

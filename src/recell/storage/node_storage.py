@@ -28,10 +28,9 @@ from recell.storage.reads import UnreadableBlobsError, parse_records, read_recor
 from recell.storage.register import DurableRegister
 from recell.storage.rows import Location, make_row_keys
 from recell.storage.run_index import RunIndex
+from recell.storage.run_merging import MAX_PENDING_READS
 
 BACKLOG_POLL_INTERVAL = 0.01
-# At most this many index blocks are requested from the disk at once, which its queue takes without blocking.
-ROWS_PER_PREFETCH = 256
 # After this many attempts a read blocks the event loop, so that it ends even if its pages are evicted.
 MAX_INDEX_READ_ATTEMPTS = 8
 DISK_THREAD_COUNT = 16
@@ -117,22 +116,22 @@ class AsyncStorage:
 
         `read` may be called several times. The caller resumes without a suspension after the last call.
         """
-        table = self.engine.table
         for _ in range(MAX_INDEX_READ_ATTEMPTS):
-            table.is_cached_only = True
             try:
-                return read()
+                return self._read_cached_rows(read)
             except UncachedReadError as error:
-                load_blocks = error.load_blocks
-            finally:
-                table.is_cached_only = False
-            await self.run_blocking(load_blocks)
+                await self.run_blocking(error.load_blocks)
         return read()
 
     async def prefetch_rows(self, names: Sequence[bytes]) -> None:
         """Bring the rows of keys or digests into memory, so that reading them does not wait for the disk."""
-        for batch in split_by_length(make_row_keys(names), ROWS_PER_PREFETCH):
-            await self.read_index(functools.partial(self.engine.table.get, batch))
+        keys, table = make_row_keys(names), self.engine.table
+        try:
+            self._read_cached_rows(lambda: table.get(keys))
+        except UncachedReadError as error:
+            await self.run_blocking(error.load_blocks)
+            for batch in split_by_length(keys, MAX_PENDING_READS):
+                await self.read_index(functools.partial(table.get, batch))
 
     async def read_blobs(self, digests: Sequence[Digest], size: float = math.inf) -> list[Blob | None]:
         """Return each verified blob, or None if it is absent or corrupt.
@@ -182,6 +181,13 @@ class AsyncStorage:
             "storage_corrupt_blobs": len(self.engine.corrupt_digests),
             "storage_fsyncs_total": self._commit_count,
         }
+
+    def _read_cached_rows(self, read: Callable[[], T]) -> T:
+        self.engine.table.is_cached_only = True
+        try:
+            return read()
+        finally:
+            self.engine.table.is_cached_only = False
 
     async def _read_batch(self, digests: Sequence[Digest], size: float) -> list[Blob | None]:
         prefix, blobs, locations = await self.read_index(lambda: self.engine.locate_prefix(digests, size))

@@ -5,7 +5,7 @@ of record and blob rows end with the last-use time.
 """
 
 import struct
-from collections.abc import Iterable
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from recell.formats.digest import DIGEST_SIZE
@@ -38,7 +38,7 @@ class Location(NamedTuple):
     use_time: int
 
 
-def make_row_keys(names: Iterable[bytes]) -> list[bytes]:
+def make_row_keys(names: Sequence[bytes]) -> list[bytes]:
     """Return the row key of each index key or blob digest."""
     return [BLOB_PREFIX + name if len(name) == DIGEST_SIZE else name for name in names]
 

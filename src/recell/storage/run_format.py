@@ -1,6 +1,6 @@
 """The layout of a sorted run, which is an immutable file of index rows (journal/index-engine.md).
 
-    file      blocks, Bloom filter words, fence prefixes, block offsets, long fences
+    file      blocks, row directory, Bloom filter words, fence prefixes, block offsets, long fences
     block     a MessagePack map, then the CRC-32 of the block
     value     nil for a tombstone, or the row's value followed by the CRC-32 of the row
 
@@ -19,8 +19,6 @@ from recell.storage.log import Changes
 BLOCK_SIZE = 1024
 CRC_SIZE = 4
 WORD_SIZE = 8
-# The bytes that a typical row needs in a block besides its key and value.
-ROW_OVERHEAD = 8
 # The CRC-32 of any message followed by its own little-endian CRC-32.
 CRC_RESIDUE = 0x2144DF1C
 
@@ -34,6 +32,7 @@ class RunInfo(msgspec.Struct, frozen=True):
     run_id: int
     row_count: int
     block_count: int
+    slot_count: int
     filter_word_count: int
     metadata_offset: int
     metadata_crc: int

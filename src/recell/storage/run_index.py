@@ -27,8 +27,8 @@ from recell.storage.run_writer import RunWriter
 from recell.storage.sorted_run import SortedRun
 
 MANIFEST_VERSION = 1
-# A start verifies this much of the newest runs. Older blocks are verified when they are read or scrubbed.
-VERIFIED_BLOCKS_AT_START = 32 * 1024
+# A start verifies the newest runs up to this size. `verify_remaining_runs` does the rest.
+VERIFIED_SIZE_AT_START = 64 << 20
 MERGED_BLOCKS_PER_STEP = 256
 MAX_SCANNED_BLOCKS = 1024
 WRITE_SIZE = 4 << 20
@@ -53,6 +53,7 @@ class RunIndex:
         # Oldest first. Disk threads replace the tuple, holding the lock.
         self._runs: tuple[SortedRun, ...] = ()
         self._manifest_lock = threading.Lock()
+        self._unverified_runs: list[SortedRun] = []
         self._merging_runs: set[SortedRun] = set()
 
     @property
@@ -71,7 +72,7 @@ class RunIndex:
         is_suspect = (self._directory / _SUSPECT_NAME).exists()
         try:
             self._runs = tuple(SortedRun(self._directory, info) for info in self._read_manifest())
-            self._verify_newest_blocks(sys.maxsize if is_suspect else VERIFIED_BLOCKS_AT_START)
+            self._verify_newest_runs(sys.maxsize if is_suspect else VERIFIED_SIZE_AT_START)
         except OSError as error:
             if error.errno != errno.EIO:
                 raise
@@ -89,7 +90,7 @@ class RunIndex:
             (self._directory / _SUSPECT_NAME).touch()
 
     def close(self) -> None:
-        self._runs = ()
+        self._runs, self._unverified_runs = (), []
 
     def get(self, keys: Sequence[bytes], *, is_cached_only: bool = False) -> list[bytes | None]:
         return run_merging.find_rows(self._runs, keys, is_cached_only)[0]
@@ -133,18 +134,35 @@ class RunIndex:
             margin = sum(run.info.row_count for run in runs) // SAMPLED_BLOCKS_PER_RUN
             yield from self._merge_runs(runs, int(sum(live_counts)) + margin)
 
+    def verify_remaining_runs(self) -> Steps:
+        while self._unverified_runs:
+            run = self._unverified_runs.pop()
+            for verify_blocks in run.verify_file():
+                if run not in self._runs:
+                    break
+                yield functools.partial(self._verify_listed_blocks, run, verify_blocks)
+                yield None
+
     def clear(self) -> None:
-        self._runs = ()
+        self.close()
         for name in (_MANIFEST_NAME, _LMDB_NAME):
             if (self._directory / name).is_file():
                 (self._directory / name).unlink()
         sync_directory(self._directory)
         self._remove_unlisted_files()
 
-    def _verify_newest_blocks(self, block_count: int) -> None:
-        for run in reversed(self._runs):
-            run.verify_blocks(range(min(block_count, run.info.block_count)))
-            block_count -= run.info.block_count
+    def _verify_newest_runs(self, max_size: int) -> None:
+        self._unverified_runs = list(self._runs)
+        while self._unverified_runs and (max_size := max_size - self._unverified_runs[-1].info.size) >= 0:
+            for verify_blocks in self._unverified_runs.pop().verify_file():
+                verify_blocks()
+
+    def _verify_listed_blocks(self, run: SortedRun, verify_blocks: Callable[[], object]) -> None:
+        try:
+            verify_blocks()
+        except CorruptDataError:
+            if run in self._runs:  # Otherwise a merge has just removed the file.
+                raise
 
     def _migrate_lmdb(self) -> None:
         """The LMDB file stays valid until it is unlinked, so an interrupted migration begins again."""
@@ -206,6 +224,8 @@ class RunIndex:
 
     def _install_run(self, writer: RunWriter, replaced_runs: Sequence[SortedRun]) -> None:
         new_runs = [SortedRun(self._directory, writer.finish())] if writer.row_count else []
+        for run in new_runs:
+            run.mark_cached()
         with self._manifest_lock:
             start = self._runs.index(replaced_runs[0]) if replaced_runs else len(self._runs)
             runs = (*self._runs[:start], *new_runs, *self._runs[start + len(replaced_runs) :])

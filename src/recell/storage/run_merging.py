@@ -15,6 +15,8 @@ from recell.storage.sorted_run import Extent, SortedRun
 FAN_IN = 4
 # Smaller runs count as this size, which keeps a trickle of writes from creating many tiers.
 MIN_RUN_SIZE = 256 * 1024
+# The disk's queue takes this many reads without blocking their sender.
+MAX_PENDING_READS = 256
 # Above every key, since a key starts with the byte of its key space.
 END_KEY = b"\xff"
 
@@ -23,15 +25,22 @@ def find_rows(
     runs: Sequence[SortedRun], keys: Sequence[bytes], is_cached_only: bool
 ) -> tuple[list[bytes | None], list[int]]:
     """Return the newest value of each key, and the indexes of the keys whose newest row is a tombstone."""
+    if not runs:
+        return [None] * len(keys), []
     uncached: list[Extent] | None = [] if is_cached_only else None
-    probes = remaining_probes = bloom_filter.create_probes(keys) if runs else []
+    key_hashes = bloom_filter.hash_keys(keys)
+    # The indexes, hashes and masks of the keys that may still be unresolved.
+    probes = [list(range(len(key_hashes))), key_hashes, bloom_filter.select_masks(keys, key_hashes)]
     values: list[bytes | None] = [None] * len(keys)
     deleted_indexes, deferred_indexes = [], set()
+    has_resolved_probes = False
     for run in reversed(runs):
-        indexes = bloom_filter.select_matches(run.filter_words, remaining_probes)
-        for index in run.find_rows(keys, probes, indexes, values, uncached) if indexes else ():
-            block_index = run.find_block(keys[index])
-            if (rows := run.read_rows(range(block_index, block_index + 1), uncached)) is None:
+        matches = bloom_filter.select_matches(run.filter_words, *probes)
+        if has_resolved_probes:
+            matches = [index for index in matches if values[index] is None]
+        for index in run.find_mapped_rows(keys, key_hashes, matches, values):
+            is_disk_busy = uncached is not None and len(uncached) >= MAX_PENDING_READS
+            if is_disk_busy or (rows := run.find_block_rows(keys[index], uncached)) is None:
                 deferred_indexes.add(index)
             elif keys[index] not in rows:
                 continue
@@ -41,8 +50,11 @@ def find_rows(
             else:
                 deleted_indexes.append(index)
             values[index] = b""  # Hides the older runs' rows.
-        if 4 * len(indexes) > len(remaining_probes) and run is not runs[0]:
-            remaining_probes = [probe for probe in remaining_probes if values[probe[0]] is None]
+        has_resolved_probes = has_resolved_probes or bool(matches)
+        if 4 * len(matches) > len(probes[0]) and run is not runs[0]:
+            is_unresolved = [values[index] is None for index in probes[0]]
+            probes = [list(itertools.compress(column, is_unresolved)) for column in probes]
+            has_resolved_probes = False
     for index in deleted_indexes:
         values[index] = None
     if uncached:

@@ -2,42 +2,39 @@
 
 import bisect
 import contextlib
+import functools
+import mmap
 import os
-import threading
+import random
 import weakref
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 from zlib import crc32
 
 import msgspec
 
+from recell.formats.digest import Buffer
 from recell.formats.errors import CorruptDataError
 from recell.formats.memory import allocate_uninitialized
-from recell.formats.system_calls import RWF_NOWAIT, get_preadv2, read_page_cache
-from recell.storage import run_format
-from recell.storage.bloom_filter import Probe
+from recell.formats.system_calls import read_page_cache
+from recell.storage import row_directory, run_format
 from recell.storage.files import read_fully
 from recell.storage.log import Changes
-from recell.storage.run_format import CRC_RESIDUE, CRC_SIZE, WORD_SIZE, RunInfo
+from recell.storage.run_format import WORD_SIZE, RunInfo
 
 BLOCKS_PER_VERIFICATION = 1024
+# A read of the mapped file is four times as fast as a system call, but a page fault would block. So one
+# random page is tested for every KEYS_PER_SAMPLE keys, and the mapping is used only after
+# MIN_CACHED_SAMPLE_COUNT successive ones were in the page cache (journal/index-engine.md).
+KEYS_PER_SAMPLE = 32
+MIN_CACHED_SAMPLE_COUNT = 256
+# Fewer keys would have too few samples.
+MIN_MAPPED_KEY_COUNT = 32
+MIN_SAMPLE_COUNT = 4
 
-_MSGPACK_BIN8 = 0xC4
-_BUFFER_STEP = 64
-
-
-class _ReadBuffer(threading.local):
-    """One block's bytes, and the arguments of `preadv` for each multiple of _BUFFER_STEP."""
-
-    def __init__(self) -> None:
-        self.data = bytearray(2 * run_format.BLOCK_SIZE)
-        self.vectors = [
-            [memoryview(self.data)[:size]] for size in range(_BUFFER_STEP, len(self.data), _BUFFER_STEP)
-        ]
-
-
-_read_buffer = _ReadBuffer()
+_LOAD_SIZE = 1 << 20
+_generator = random.Random()
 
 
 class Extent(NamedTuple):
@@ -62,7 +59,7 @@ class SortedRun:
             raise CorruptDataError(f"Index file {self.path} is missing") from None
         # A thread may still be loading blocks when the index drops the run.
         weakref.finalize(self, os.close, self._descriptor)
-        metadata = self._read(info.metadata_offset, info.size - info.metadata_offset)
+        metadata = memoryview(self._read(info.metadata_offset, info.size - info.metadata_offset))
         if crc32(metadata, self._seed) != info.metadata_crc:
             raise CorruptDataError(f"The metadata of index file {self.path} does not match its CRC")
         words_size = WORD_SIZE * (info.filter_word_count + 2 * info.block_count + 1)
@@ -73,8 +70,12 @@ class SortedRun:
         self._long_fences = msgspec.msgpack.decode(metadata[words_size:], type=dict[int, bytes])
         # Some file systems cannot read from the page cache alone.
         self._has_cached_reads = self._read_cached(memoryview(bytearray(1)), info.size - 1) == 1
-        self._advise(info.metadata_offset, 0, "POSIX_FADV_DONTNEED")
         self._advise(0, 0, "POSIX_FADV_RANDOM")
+        self._mapping = mmap.mmap(self._descriptor, info.metadata_offset, prot=mmap.PROT_READ)
+        self._mapping.madvise(mmap.MADV_RANDOM)
+        slots_offset = info.metadata_offset - WORD_SIZE * info.slot_count
+        self._slots = memoryview(self._mapping)[slots_offset:].cast("Q")
+        self._cached_sample_count = 0
 
     def find_block(self, key: bytes) -> int:
         """Return the index of the only block that can hold `key`."""
@@ -86,46 +87,32 @@ class SortedRun:
     def get_fence(self, block_index: int) -> bytes:
         return self._long_fences.get(block_index) or run_format.get_first_key(self._prefixes[block_index])
 
-    def find_rows(
-        self,
-        keys: Sequence[bytes],
-        probes: Sequence[Probe],
-        indexes: Iterable[int],
-        values: list[bytes | None],
-        uncached: list[Extent] | None,
+    def find_mapped_rows(
+        self, keys: Sequence[bytes], key_hashes: Sequence[int], indexes: list[int], values: list[bytes | None]
     ) -> list[int]:
-        """Set those of the `indexes` of `values` that are None to this run's value for the key.
+        """Set those `indexes` of `values` that the mapped file yields, and return the others."""
+        if len(indexes) < MIN_MAPPED_KEY_COUNT or not self.info.slot_count:
+            return indexes
+        sample_count = MIN_SAMPLE_COUNT + len(indexes) // KEYS_PER_SAMPLE
+        if self._has_cached_reads and not self._sample_pages(sample_count):
+            return indexes
+        return row_directory.find_rows(
+            self._mapping, self._slots, self._seed, keys, key_hashes, indexes, values
+        )
 
-        This is the hot path, so it verifies only the row that it finds. Return the indexes for which that
-        fails: false matches of the filter, tombstones, large or damaged rows, and uncached blocks.
-        """
-        prefixes, offsets, seed, descriptor = self._prefixes, self._offsets, self._seed, self._descriptor
-        block, vectors, unresolved = _read_buffer.data, _read_buffer.vectors, []
-        flags = RWF_NOWAIT if uncached is not None and self._has_cached_reads else 0
-        preadv = get_preadv2() if flags else os.preadv
-        search, from_bytes, find = bisect.bisect, int.from_bytes, block.index
-        for index in indexes:
-            if values[index] is not None:
-                continue
-            key = keys[index]
-            block_number = search(prefixes, from_bytes(key[:WORD_SIZE]))
-            offset = offsets[block_number - 1]
-            try:
-                size = preadv(
-                    descriptor, vectors[(offsets[block_number] - offset) // _BUFFER_STEP], offset, flags
-                )
-                start = find(key, 0, size) + len(key) + 2
-                if block[start - 2] == _MSGPACK_BIN8:
-                    value = bytes(block[start : start + block[start - 1]])
-                else:
-                    value = bytes(block[start + 1 : start + 1 + (block[start - 1] << 8 | block[start])])
-                if crc32(value, probes[index][1] ^ seed) == CRC_RESIDUE and len(value) >= CRC_SIZE:
-                    values[index] = value[:-CRC_SIZE]
-                    continue
-            except (LookupError, OSError, ValueError):
-                pass
-            unresolved.append(index)
-        return unresolved
+    def mark_cached(self) -> None:
+        """Record that the whole file was just written or read."""
+        self._cached_sample_count = MIN_CACHED_SAMPLE_COUNT
+
+    def find_block_rows(self, key: bytes, uncached: list[Extent] | None) -> Changes | None:
+        """Return at least the row of `key` if it exists, or None if its block is appended to `uncached`."""
+        block_index = self.find_block(key)
+        offset = self._offsets[block_index]
+        block = self._read_unless_uncached(offset, self._offsets[block_index + 1] - offset, uncached)
+        if block is None:
+            return None
+        self._verify_block(block_index, block)
+        return run_format.decode_block(block) if key in block else {}
 
     def read_rows(self, block_indexes: range, uncached: list[Extent] | None = None) -> Changes | None:
         """Return the rows of consecutive blocks in order, or None if they are appended to `uncached`."""
@@ -136,12 +123,14 @@ class SortedRun:
             rows.update(run_format.decode_block(block))
         return rows
 
-    def verify_blocks(self, block_indexes: range) -> None:
-        """Verify consecutive blocks, or those of them that exist."""
-        for start in range(block_indexes.start, block_indexes.stop, BLOCKS_PER_VERIFICATION):
-            stop = min(start + BLOCKS_PER_VERIFICATION, block_indexes.stop, self.info.block_count)
-            if start < stop:
-                self._read_blocks(range(start, stop), None)
+    def verify_file(self) -> Iterator[Callable[[], object]]:
+        """Yield the blocking calls that verify every block, and bring the file into the page cache."""
+        for start in range(0, self.info.block_count, BLOCKS_PER_VERIFICATION):
+            stop = min(start + BLOCKS_PER_VERIFICATION, self.info.block_count)
+            yield functools.partial(self._verify_blocks, range(start, stop))
+        for offset in range(self._offsets[-1], self.info.metadata_offset, _LOAD_SIZE):
+            yield functools.partial(self.load_extent, offset, _LOAD_SIZE)
+        self.mark_cached()
 
     def load_extent(self, offset: int, size: int) -> None:
         """Wait until the bytes are in the page cache. The repeated read reports any error."""
@@ -149,6 +138,7 @@ class SortedRun:
             os.pread(self._descriptor, size, offset)
 
     def drop_cached_pages(self) -> None:
+        self._mapping.madvise(mmap.MADV_DONTNEED)
         self._advise(0, 0, "POSIX_FADV_DONTNEED")
 
     def remove(self) -> None:
@@ -157,28 +147,49 @@ class SortedRun:
             os.truncate(self.path, 0)
             self.path.unlink()
 
+    def _sample_pages(self, sample_count: int) -> bool:
+        """Return whether the mapped file seems to be in the page cache."""
+        buffer = memoryview(bytearray(1))
+        for _ in range(sample_count):
+            if not self._read_cached(buffer, _generator.randrange(self.info.metadata_offset)):
+                self._cached_sample_count = 0
+                return False
+        self._cached_sample_count += sample_count
+        return self._cached_sample_count >= MIN_CACHED_SAMPLE_COUNT
+
     def _read_blocks(self, block_indexes: range, uncached: list[Extent] | None) -> list[memoryview] | None:
         offsets = self._offsets[block_indexes.start : block_indexes.stop + 1].tolist()
-        start, size = offsets[0], offsets[-1] - offsets[0]
-        if uncached is None or not self._has_cached_reads:
-            data = self._read(start, size)
-        elif self._read_cached(data := memoryview(allocate_uninitialized(size)), start) < size:
-            self._advise(start, size, "POSIX_FADV_WILLNEED")  # The disk then reads all extents in parallel.
-            uncached.append(Extent(self, start, size))
+        start = offsets[0]
+        if (data := self._read_unless_uncached(start, offsets[-1] - start, uncached)) is None:
             return None
-        blocks = [data[offsets[index] - start : end - start] for index, end in enumerate(offsets[1:])]
+        view = memoryview(data)
+        blocks = [view[offsets[index] - start : end - start] for index, end in enumerate(offsets[1:])]
         for block_index, block in zip(block_indexes, blocks, strict=True):
-            if not run_format.is_block_intact(self._seed, block_index, block):
-                raise CorruptDataError(
-                    f"Block {block_index} of index file {self.path} is damaged or outdated"
-                )
+            self._verify_block(block_index, block)
         return blocks
 
-    def _read(self, offset: int, size: int) -> memoryview:
-        buffer = memoryview(allocate_uninitialized(size))
-        if read_fully(self._descriptor, buffer, offset) < size:
+    def _verify_blocks(self, block_indexes: range) -> None:
+        self._read_blocks(block_indexes, None)
+
+    def _verify_block(self, block_index: int, block: Buffer) -> None:
+        if not run_format.is_block_intact(self._seed, block_index, block):
+            raise CorruptDataError(f"Block {block_index} of index file {self.path} is damaged or outdated")
+
+    def _read_unless_uncached(
+        self, offset: int, size: int, uncached: list[Extent] | None
+    ) -> bytearray | None:
+        if uncached is None or not self._has_cached_reads:
+            return self._read(offset, size)
+        if self._read_cached(memoryview(data := allocate_uninitialized(size)), offset) == size:
+            return data
+        self._advise(offset, size, "POSIX_FADV_WILLNEED")  # The disk then reads all extents in parallel.
+        uncached.append(Extent(self, offset, size))
+        return None
+
+    def _read(self, offset: int, size: int) -> bytearray:
+        if read_fully(self._descriptor, memoryview(data := allocate_uninitialized(size)), offset) < size:
             raise CorruptDataError(f"Index file {self.path} is truncated")
-        return buffer
+        return data
 
     def _read_cached(self, buffer: memoryview, offset: int) -> int:
         try:

@@ -10,17 +10,18 @@ from recell.formats.errors import ClusterUnavailableError, CorruptDataError
 from recell.storage.index import Index, SortedRows, Steps, UncachedReadError
 from recell.storage.log import Changes, LogPosition
 from recell.storage.recent_rows import RecentRows
-from recell.storage.row_cache import RowCache
 from recell.storage.rows import LOG_POSITION, LOG_POSITION_KEY
 
 ROWS_PER_STEP = 1024
 MAX_ROWS_PER_STEP = 32 * 1024
+# A row is often read several times in succession: by a prefetch, a lookup and a publish.
+MAX_CACHED_ROWS = 16 * 1024
 
 _UNCHANGED = object()
 
 
 class CorruptIndexError(ClusterUnavailableError, CorruptDataError):
-    """A read of this node's index failed and the node is about to exit, so a client retries on another replica."""
+    """A read of this node's index failed and the node is about to exit, so a client tries another replica."""
 
 
 class Table:
@@ -33,7 +34,10 @@ class Table:
         # While this is set, a read that would wait for the disk raises UncachedReadError.
         self.is_cached_only = False
         self._index = index
-        self._cache = RowCache()
+        self._cached_rows: Changes = {}
+        # A request reads the same keys up to three times.
+        self._last_keys: list[bytes] = []
+        self._last_values: list[bytes | None] = []
         # Both oldest first. The first has two items during a flush, and the second during a log write.
         self._durable = [RecentRows()]
         self._pending: list[Changes] = [{}]
@@ -42,18 +46,23 @@ class Table:
     def unflushed_row_count(self) -> int:
         return len(self._durable[-1].changes)
 
-    def get(self, keys: Sequence[bytes]) -> list[bytes | None]:
-        values = self._get_from_memory(keys, itertools.repeat(_UNCHANGED, len(keys)), self._cache.generations)
-        if _UNCHANGED not in values:
-            return values
+    def get(self, keys: list[bytes]) -> list[bytes | None]:
+        if keys != self._last_keys:
+            self._last_values, self._last_keys = self._read_values(keys), keys.copy()
+        return self._last_values.copy()
+
+    def _read_values(self, keys: list[bytes]) -> list[bytes | None]:
+        values = self._get_from_memory(keys, itertools.repeat(_UNCHANGED, len(keys)))
         stored_keys = [key for key, value in zip(keys, values, strict=True) if value is _UNCHANGED]
+        if not stored_keys:
+            return values
         try:
             with self.detect_corruption():
                 stored_values = self._index.get(stored_keys, is_cached_only=self.is_cached_only)
         except UncachedReadError as error:
-            self._cache.add_rows(list(error.known_rows), list(error.known_rows.values()))
+            self._cache_rows(error.known_rows.items())
             raise
-        self._cache.add_rows(stored_keys, stored_values)
+        self._cache_rows(zip(stored_keys, stored_values, strict=True))
         if len(stored_keys) == len(keys):
             return stored_values
         stored = iter(stored_values)
@@ -85,6 +94,7 @@ class Table:
 
     def apply(self, changes: Changes) -> None:
         self._pending[-1].update(changes)
+        self._last_keys, self._last_values = [], []
 
     def seal_changes(self) -> Changes:
         """Return the changes applied since the last call."""
@@ -110,6 +120,7 @@ class Table:
             flushed.add_changes(self._durable.pop().changes)
             raise
         del self._durable[0]
+        self._cached_rows = {}
         self.flushed_position = position
 
     @contextlib.contextmanager
@@ -123,20 +134,20 @@ class Table:
             self.corruption = CorruptIndexError(f"The index is damaged or unreadable: {error}")
             raise self.corruption from error
 
+    def _cache_rows(self, rows: Iterable[tuple[bytes, bytes | None]]) -> None:
+        if len(self._cached_rows) > MAX_CACHED_ROWS:
+            self._cached_rows = {}
+        self._cached_rows.update(rows)
+
     def _iterate_batches(self, rows: RecentRows) -> Iterator[SortedRows]:
-        """Also cache the rows, which replaces any earlier value of theirs in the cache."""
         remaining_keys = itertools.chain.from_iterable(rows.iterate_buckets())
         while keys := list(itertools.islice(remaining_keys, self._compute_step_size())):
-            values = list(map(rows.changes.__getitem__, keys))
-            self._cache.add_rows(keys, values)
-            yield keys, values
+            yield keys, list(map(rows.changes.__getitem__, keys))
 
-    def _get_from_memory(
-        self, keys: Sequence[bytes], defaults: Iterable[Any], cached: Iterable[Changes] = ()
-    ) -> list[Any]:
+    def _get_from_memory(self, keys: Sequence[bytes], defaults: Iterable[Any]) -> list[Any]:
         """Return the value in memory of each key, or its item of `defaults`."""
         values = defaults
-        for changes in [*cached, *(recent.changes for recent in self._durable), *self._pending]:
+        for changes in [self._cached_rows, *(recent.changes for recent in self._durable), *self._pending]:
             if changes:
                 values = map(changes.get, keys, values)
         return list(values)

@@ -46,7 +46,7 @@ def get_category(name: ObjectName) -> Category:
 def measure_objects(engine: StorageEngine, names: Sequence[ObjectName]) -> dict[ObjectName, int]:
     """Return the size of each stored object. `names` are all keys or all digests."""
     if names and len(names[0]) == KEY_SIZE:
-        records = zip(names, engine.get_records(names, checks_misses=False), strict=True)
+        records = zip(names, engine.get_records(names), strict=True)
         return {key: KEY_SIZE + len(record) for key, record in records if record}
     blobs, locations = engine.locate_blobs(names)
     sizes = {digest: location.size for digest, location in locations.items()}

@@ -14,7 +14,7 @@ _AFTER_ALL_USE_TIMES = float(1 << 40)
 def select_outdated(engine: StorageEngine, names: Sequence[ObjectName]) -> list[ObjectName]:
     """Return the stored `names` whose last-use time is over TIME_RESOLUTION seconds old."""
     cutoff = engine.get_time() - TIME_RESOLUTION
-    return [name for name, use_time in engine.get_use_times(names).items() if use_time < cutoff]
+    return engine.select_used_before(names, cutoff)
 
 
 def compute_cutoff(now: float, keep_unused: float) -> float:

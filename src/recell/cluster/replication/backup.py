@@ -96,6 +96,7 @@ class Backup:
         elif batch.kind != StreamKind.EPOCH_CHECKS:
             await self._apply_batch(batch)
             await self._storage.sync()
+        await self._storage.prefetch_rows(batch.missed_keys)
         await self._require_membership(batch.version)
         space_error = self._get_space_error(may_use_reserve=False)
         has_reserve = not (space_error and self._get_space_error(may_use_reserve=True))
@@ -121,6 +122,7 @@ class Backup:
         async with stream.lock:
             if batch.blobs:
                 await verification
+            await self._storage.prefetch_rows([*batch.blobs, *batch.used_digests])
             await self._require_membership(batch.version)
             if batch.stream_id > stream.stream_id:
                 stream.stream_id, stream.applied_sequence = batch.stream_id, 0
@@ -162,10 +164,12 @@ class Backup:
         self._tracker.check_holder(set(self._tracker.placement.get_indexes(request.names)), request.version)
 
     async def _read_records(self, request: ReadRequest, peer: Connection) -> list[Record | None]:
+        await self._storage.prefetch_rows(request.names)
         await self._fence_partitions(request)
         return self._engine.get_records(request.names)
 
     async def _find_missing(self, request: ReadRequest, peer: Connection) -> list[Digest]:
+        await self._storage.prefetch_rows(request.names)
         await self._fence_partitions(request)
         return self._engine.find_missing(request.names)
 
@@ -186,7 +190,10 @@ class Backup:
         return self._tracker.placement.get_prefixes(request.partition_index)
 
     async def _scan_partition(self, request: ScanRequest, peer: Connection) -> dict[ObjectName, bytes]:
-        return scan_versions(self._engine, await self._fence_scan(request), request)
+        prefixes = await self._fence_scan(request)
+        versions = await self._storage.read_index(lambda: scan_versions(self._engine, prefixes, request))
+        await self._fence_scan(request)  # The partition may have been released while the disk was read.
+        return versions
 
     async def _list_writes(self, request: ScanRequest, peer: Connection) -> bytes | None:
         return list_written_names(self._engine, self._recent_writes, await self._fence_scan(request), request)

@@ -1,0 +1,117 @@
+"""The LMDB index of an earlier release becomes a sorted run, whole or not at all."""
+
+import contextlib
+import resource
+import shutil
+import struct
+import tarfile
+from pathlib import Path
+from zlib import crc32
+
+import lmdb
+import pytest
+
+from recell.storage.compaction import compact_packs
+from recell.storage.node_storage import NodeStorage
+from recell.storage.rows import HAS_PACK_ROWS_KEY, LOG_POSITION_KEY, PACK_PREFIX
+from tests.storage.test_index_damage import flush_records
+from tests.storage.test_node_storage import run_with_storage
+from tests.support.run_indexes import copy_before_file_operations, open_index
+
+FIXTURES_DIRECTORY = Path(__file__).parents[1] / "compatibility" / "fixtures"
+KEYS = [b"\1" + bytes([number]) * 32 for number in range(200)]
+LMDB_PAGE_SIZE = resource.getpagesize()
+
+
+def read_rows(directory):
+    """Return the rows that earlier releases also have, and check that every blob is readable."""
+    with contextlib.closing(NodeStorage(directory)) as storage:
+        engine = storage.engine
+        assert None not in engine.get_blobs(engine.scan_digests(limit=10**6)) and not engine.corrupt_digests
+        rows = engine.table.scan(b"\0", b"\xff", 10**6)
+    return {key: value for key, value in rows if key != HAS_PACK_ROWS_KEY and not key.startswith(PACK_PREFIX)}
+
+
+def write_lmdb_index(directory, rows):
+    """Write `rows` as 0.3.0 does, in place of the current index."""
+    shutil.rmtree(directory / "index")
+
+    def append_crc(key, value):
+        return value + crc32(value, crc32(key)).to_bytes(4, "little")
+
+    with (
+        lmdb.open(str(directory / "index"), lock=False) as environment,
+        environment.begin(write=True) as transaction,
+    ):
+        for key, value in rows.items():
+            transaction.put(key, append_crc(key, value))
+        checksum = struct.pack("<Qq", transaction.id(), sum(crc32(key + rows[key]) for key in rows))
+        transaction.put(b"s/row-checksum", append_crc(b"s/row-checksum", checksum))
+    return bytearray((directory / "index/data.mdb").read_bytes())
+
+
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0"])
+def test_store_is_whole_after_a_crash_at_each_step_of_its_migration(tmp_path, release):
+    with tarfile.open(FIXTURES_DIRECTORY / release / "store.tar.xz") as archive:
+        archive.extractall(tmp_path / "store", filter="data")
+    directory = min((tmp_path / "store").glob("**/index/data.mdb")).parents[1]
+    # These stores have not flushed. After a flush and a compaction, only the index has their records.
+    run_with_storage(directory, compact_packs)
+    rows = read_rows(directory)
+    write_lmdb_index(directory, rows)
+    with copy_before_file_operations(directory, tmp_path / "copies") as copies:
+        open_index(directory / "index")
+    assert len(copies) > 5 and len(rows) > 10
+    for copy in [*copies, directory]:
+        assert read_rows(copy) == rows
+        assert (copy / "index/data.mdb").is_dir()
+
+
+def damage_value(data, old_data):
+    data[data.index(b"new value")] ^= 1
+
+
+def damage_row_offset(data, old_data):
+    """The first row's offset follows the 16-byte page header. Beyond the file's end, it crashes LMDB."""
+    data[data.index(b"old" + KEYS[0]) // LMDB_PAGE_SIZE * LMDB_PAGE_SIZE + 17] ^= 0x80
+
+
+def truncate_file(data, old_data):
+    del data[3 * LMDB_PAGE_SIZE :]
+
+
+def revert_page(data, old_data):
+    offset = data.index(b"new value") // LMDB_PAGE_SIZE * LMDB_PAGE_SIZE
+    data[offset : offset + LMDB_PAGE_SIZE] = old_data[offset : offset + LMDB_PAGE_SIZE]
+
+
+@pytest.mark.parametrize("damage", [damage_value, damage_row_offset, truncate_file, revert_page])
+def test_damaged_lmdb_index_is_rebuilt_at_the_first_start(tmp_path, damage):
+    records = [(key, b"new value" if key == KEYS[1] else b"old" + key) for key in KEYS]
+    run_with_storage(tmp_path, lambda storage: flush_records(storage, records))
+    rows = read_rows(tmp_path)
+    old_data = write_lmdb_index(tmp_path, rows | {KEYS[1]: rows[KEYS[1]].replace(b"new", b"old")})
+    data = write_lmdb_index(tmp_path, rows)
+    damage(data, old_data)
+    (tmp_path / "index/data.mdb").write_bytes(data)
+    assert read_rows(tmp_path) == {key: value for key, value in rows.items() if key != LOG_POSITION_KEY}
+
+
+def test_migration_on_a_full_disk_fails_and_keeps_the_lmdb_index(tmp_path):
+    run_with_storage(tmp_path, lambda storage: flush_records(storage, [(key, key) for key in KEYS]))
+    rows = read_rows(tmp_path)
+    data = write_lmdb_index(tmp_path, rows)
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    with pytest.raises(OSError, match="too large"), contextlib.ExitStack() as stack:
+        stack.callback(resource.setrlimit, resource.RLIMIT_FSIZE, limits)
+        resource.setrlimit(resource.RLIMIT_FSIZE, (LMDB_PAGE_SIZE, limits[1]))
+        NodeStorage(tmp_path)
+    assert {path.name: path.read_bytes() for path in (tmp_path / "index").iterdir()} == {"data.mdb": data}
+    assert read_rows(tmp_path) == rows
+
+
+def test_lmdb_cannot_open_the_new_index(tmp_path):
+    """An earlier release must fail, instead of starting with an empty index."""
+    open_index(tmp_path)
+    with pytest.raises(lmdb.Error, match="directory"):
+        lmdb.open(str(tmp_path), lock=False)

@@ -81,11 +81,7 @@ One stopped record process cost every later run 20 s (21.0 and 21.3 s against 0.
 still answered pings, so nothing replaced the process. It is now killed after 10 s, plus time for decoding. Paused workers still delay a check
 of local files that needs no worker: 2.9 and 3.2 s with both paused, on a heavily loaded machine.
 
-## What is left
-
-- Before the first cell executes, the client still fetches the record and copies it into the log that protects inputs from being rewritten: 13 ms for 20,000 files.
-- An early check is repeated if a cell above it executes or restores a file. A kernel starts none.
-- Restoring a lazily opened dataset still asks about each of its files in the client.
+[hedged-file-checks.md](hedged-file-checks.md) continues with slow and replaced workers, and the [last section](#what-still-grew-with-the-files-in-an-edit) with the client.
 
 ## The first run's calls per file
 
@@ -94,3 +90,32 @@ open, one looks for a known digest, two enclose the hashing, and the last shows 
 guards against a change at another time, and together they cost less than the two thread switches with which each file was hashed on an
 [isolated thread](bugs/hashing-released-posix-locks.md). One switch now serves up to 32 files. For 3,000 files, three alternating runs of three at a
 load above 300, hashing took a median of 59 µs of CPU time per file before (41-155) and 34 µs after (29-122).
+
+## What still grew with the files in an edit
+
+A sampling profile of the archive edit of one member on MooseFS, with 20,000 files, and of a local edit below 200,000 files. Single runs on a shared machine.
+
+| Found | Cost | Change | Afterwards |
+| --- | --- | --- | --- |
+| The first cell's few probes waited for the lock of the large check, so the notebook's imports could not overlap that check. | Cell 1 took 1.3 to 1.45 s | Fewer than 200 paths do not wait for it. Only existing files count towards the 32 that may skip MooseFS's wait. | 0.5 s; 0.83 s of imports ran during the check |
+| Two records had the same files: the opening cell's, and that of an earlier edit. Whichever began second was checked in the client. | Two records decoded and compared: about 0.1 s | A worker computes the *difference* of the two records, which the stores keep. The client checks only that. | No work per file |
+| The record was fetched for the log of inputs, for guarded files, for a dataset's versions and for remembered stamps. | Four downloads; 25 to 50 ms to decode it for each computing cell | It is fetched once, during the check, and searched by bisection (`observation_tables.py`). | One download, off the critical path |
+| A directory whose signature differs from a record's was listed and hashed in each run. | 0.65 to 0.9 s for 200,000 entries | The index keeps the state of a large listing by signature. | 0.04 s, after one run |
+| The listings of a deep tree were all checked by the client. | Not timed | From 200 on, they are part of the shards. | |
+| A cell that read a restored RefList serialized it twice. | 20 to 35 ms each for 20,000 | It is immutable, so it is not examined. | Not timed |
+| An early check of the wrong record returned 199,000 differences, whose decoding held the GIL. | 0.56 to 0.76 s in a cell with 1,000 files | An early check leaves large responses to the lookup. | 0.3 s |
+| A partner without the 40,000 inputs had workers report each absence, checked it again and applied the assumption item by item. | Edit of 1.92 to 1.99 s | An absent directory answers for its files, and assumptions are applied in bulk. | 1.50 to 1.59 s |
+
+The first design for overlapping records was a digest of each record's files. It fails as soon as one cell also reads a mask, so it was not built.
+
+The first version let any later lookup of a local record use an early check's proof. A replay looks its cell up while another cell runs, whose local writes
+nothing reports. A local proof therefore serves one lookup of each record, as before. That was found by reading the callers, and has a test.
+
+What remains per file or item:
+
+- 0.3 µs to copy the record into the log of inputs, and to search that log when the run overwrites a file. A bound on change times would be constant, but would
+  make a run keep copies of old outputs.
+- 0.2 to 0.5 µs to load a list of paths or Refs that the edited cell reads, and to rehash the list of paths, which is mutable.
+- About 15 µs under an import without the inputs, because the assumptions are a list of files.
+- The whole record, up to three times, if the inputs have returned to an *older* version than the newest saved one: 0.4 s for each cell of 6,000 files on MooseFS.
+  The key of an archived entry is a digest of all its states.

@@ -218,6 +218,8 @@ class FileSnapshot:
                 if is_early:
                     raise PostponedCheckError
                 return self.tables.load_table(store, record).decode_observations()
+            if not is_early:
+                self.tables.start_prefetch(store, record)
             lock = self._record_lock if plan.mount else contextlib.nullcontext()
             with report_activity("checking", plan.file_count), lock:
                 for base, changed_names in self._list_checked_records(plan, local_records):
@@ -231,7 +233,8 @@ class FileSnapshot:
                         )
                         if difference is not None or plan.mount:
                             return difference
-                self.tables.start_prefetch(store, record)
+                if is_early:
+                    self.tables.start_prefetch(store, record)
                 if plan.mount:
                     return self._check_shared_record(workers, plan, mapper, store, is_early)
                 if response := check_record_shards(

@@ -319,3 +319,11 @@ def test_prediction_has_the_leading_deferred_imports():
     source = "%matplotlib inline\nimport os, numpy.linalg\nfrom scipy import stats, __version__"
     assert predict_modules(f"{source}\nimport local, pandas") == ["numpy.linalg", "scipy", "scipy.stats"]
     assert predict_modules("import os\nos.chdir('..')\nimport numpy") == predict_modules("import (") == []
+
+
+def test_unknown_mode_is_an_error():
+    command = [sys.executable, "-P", "-m", "recell.notebook.jupyter"]
+    process = subprocess.run(
+        command, env=os.environ | {"RECELL_PRELOAD": "yes"}, capture_output=True, timeout=60
+    )
+    assert process.returncode == 1 and b"RECELL_PRELOAD is 'yes'" in process.stderr

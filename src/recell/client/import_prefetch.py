@@ -17,6 +17,7 @@ import sys
 import threading
 import time
 from concurrent.futures import CancelledError, ThreadPoolExecutor
+from types import ModuleType
 from typing import Any
 
 from recell.cluster.blocking_store import EventLoopStore
@@ -50,6 +51,18 @@ def is_installation_shared() -> bool:
     return any(StatusReader().locate_directory(prefix.rstrip("/"))[1] for prefix in get_library_prefixes())
 
 
+def _list_mapped_libraries() -> list[str]:
+    maps = os.fsdecode(read_directly("/proc/self/maps"))
+    return list(dict.fromkeys(reversed(_MAPPED_LIBRARY.findall(maps))))
+
+
+def _list_loaded_files() -> set[str | None]:
+    """Any attribute of a lazy module, which has another type, would import it."""
+    modules = [module for module in list(sys.modules.values()) if type(module) is ModuleType]
+    specs = filter(None, (vars(module).get("__spec__") for module in modules))
+    return {*(getattr(spec, "cached", None) for spec in specs), *_list_mapped_libraries()}
+
+
 class ImportPrefetcher:
     """Construction starts the reads. `notebook_id` is equal for notebooks that import about the same."""
 
@@ -79,10 +92,8 @@ class ImportPrefetcher:
         if bucket > self._saved_bucket:
             self._saved_bucket = bucket
             requests = [item for item in list(self._prefetch.requests) if item[0].startswith(self._prefixes)]
-            maps = os.fsdecode(untraced_files.read_untraced("/proc/self/maps"))
-            libraries = list(dict.fromkeys(reversed(_MAPPED_LIBRARY.findall(maps))))
             with contextlib.suppress(RecellError, UnicodeEncodeError):
-                (content,) = self._store.put([encode_record((requests, libraries))])
+                (content,) = self._store.put([encode_record((requests, _list_mapped_libraries()))])
                 self._store.publish([(self._keys[bucket], Entry(b"", content))])
 
     def _fetch_files(self) -> None:
@@ -96,6 +107,11 @@ class ImportPrefetcher:
             if entries:
                 content = entries[max(entries)].result
                 requests, libraries = load_record(self._store, content, tuple[list[Request], list[str]])
+                loaded_paths = _list_loaded_files()  # A fork of a preload server has most of them.
+                requests = [
+                    (path, is_read) for path, is_read in requests if not (is_read and path in loaded_paths)
+                ]
+                libraries = [path for path in libraries if path not in loaded_paths]
                 with ThreadPoolExecutor(1, "recell-prefetch") as pool:
                     pool.submit(map_on_threads, self._load_library, libraries, THREAD_COUNT // 2)
                     map_on_threads(self._fetch_file, requests, THREAD_COUNT)

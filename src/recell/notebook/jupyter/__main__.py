@@ -4,7 +4,7 @@ import os
 import sys
 
 from recell.notebook.controller.launcher import DESCRIPTORS_VARIABLE, CellProcess, exit_with_controller
-from recell.notebook.controller.servers import SERVER_VARIABLE, find_servers
+from recell.notebook.controller.servers import MODE_VARIABLE, MODES, SERVER_VARIABLE, find_servers, get_mode
 
 TYPE_CHECKING = False
 
@@ -33,6 +33,8 @@ def main() -> None:
 
 def _run_launcher() -> None:
     """Return unless a Jupyter server has started this process, with a complete connection file."""
+    if (mode := get_mode()) not in MODES:
+        sys.exit(f"Error: {MODE_VARIABLE} is {mode!r}; expected one of {', '.join(MODES)}")
     jupyter_id, is_leader = os.getppid(), os.getsid(0) == os.getpid()
     if os.environ.get("JPY_PARENT_PID") != str(jupyter_id) or not is_leader or sys.argv[1:2] != ["-f"]:
         return

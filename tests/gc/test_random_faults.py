@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import os
 
 import pytest
@@ -119,9 +120,10 @@ async def test_gc_under_faults_keeps_checkpoints_and_finally_frees_everything(se
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
 @simulated
 async def test_entries_that_move_throughout_each_phase_keep_their_blobs(monkeypatch, seed):
-    run_phase = TraversalDriver.run_phase
+    run_phase, phase_numbers = TraversalDriver.run_phase, itertools.count()
 
     async def run_phase_and_move(self, phase):
+        assert next(phase_numbers) < 120, "the moves keep a trace from ending"
         moves = [asyncio.create_task(workload.move_variants(user)) for user in users]
         await asyncio.wait(moves, timeout=cluster.random.choice([0, 0.02, None]))
         await asyncio.gather(run_phase(self, phase), *moves)

@@ -45,6 +45,7 @@ async def run_partition_phase(traversal: Traversal, phase: Phase, index: int) ->
     if phase is Phase.SWEEP_CELL_ENTRIES:
         await sweeper.mark_parent_tasks()
     if phase is not Phase.SWEEP_BLOBS:
+        traversal.release_barrier_marks()
         return PartitionResult()
     is_unswept = traversal.store.guard.get_floor(index) >= plan.horizon
     return PartitionResult({**inventory.totals, UNSWEPT_PARTITIONS: int(is_unswept)})

@@ -85,6 +85,7 @@ class Traversal:
         self.counts: Counter[str] = Counter()
         self._partitions: dict[int, PartitionState] = {}
         self._is_closed = False
+        self._barrier_marks: dict[Mark, None] = {}
         # A load must not queue these chunks, or each would be traced and rewritten twice.
         self._arriving_keys: set[Key] = set()
         self._chunk_numbers = chunk_numbers
@@ -103,6 +104,7 @@ class Traversal:
             self.store.guard.deletion_barriers.append(self._mark_removed_entries)
 
     def end_cycle(self) -> None:
+        self._barrier_marks = {}
         if self._mark_removed_entries in self.store.guard.deletion_barriers:
             self.store.guard.deletion_barriers.remove(self._mark_removed_entries)
 
@@ -215,6 +217,11 @@ class Traversal:
             if len(batch) == 4 * MARKS_PER_CHUNK or self.is_outbox_full:
                 await self.pause()
 
+    def release_barrier_marks(self) -> None:
+        """Only a sweep of entries calls this. A trace that did would never end while clients are busy."""
+        self.outbox.add_marks(self.plan.cutoff, list(self._barrier_marks))
+        self._barrier_marks = {}
+
     async def pause(self) -> None:
         """Leave the event loop to requests, and keep the outbox within MAX_UNSENT_MARKS."""
         if self.is_outbox_full:
@@ -292,4 +299,4 @@ class Traversal:
 
     def _mark_removed_entries(self, entries: list[Entry]) -> None:
         for entry in entries:
-            self.outbox.add_marks(self.plan.cutoff, marks.make_reference_marks(entry, marks.OPTIONAL_BLOB))
+            self._barrier_marks.update(dict.fromkeys(marks.make_reference_marks(entry, marks.OPTIONAL_BLOB)))

@@ -7,8 +7,9 @@ import pytest
 from msgspec.structs import replace
 
 from recell.cluster.config import load_config, save_config
-from recell.cluster.credentials import create_authority, sign_message
+from recell.cluster.credentials import create_authority
 from recell.cluster.key_access import KeyProof, can_read_keys, create_key_proof, is_valid_proof
+from recell.cluster.signatures import sign_message
 from tests.support.cluster import run_recell
 from tests.support.notebooks import Project
 

@@ -83,12 +83,6 @@ def get_expiry(credential: Credential) -> datetime.datetime:
     return x509.load_pem_x509_certificate(credential.certificate.encode()).not_valid_after_utc
 
 
-def sign_message(credential: Credential, message: bytes) -> bytes:
-    key = serialization.load_pem_private_key(credential.private_key.encode(), None)
-    assert isinstance(key, ec.EllipticCurvePrivateKey)
-    return key.sign(message, ec.ECDSA(hashes.SHA256()))
-
-
 def find_signer(authority: str, certificate: str, message: bytes, signature: bytes) -> Signer | None:
     """Describe `certificate`, if it is from `authority` and `signature` of `message` is its own."""
     try:

@@ -51,7 +51,7 @@ def create_key_proof(config: ClusterConfig) -> KeyProof | None:
     credential = credential or next(_iterate_credentials(_list_directories(config), config.cluster_id), None)
     if credential is None:
         return None
-    from recell.cluster.credentials import sign_message
+    from recell.cluster.signatures import sign_message
 
     message = _PROOF_PREFIX + config.credential.user.encode()
     return KeyProof(credential.certificate, sign_message(credential, message))

@@ -7,6 +7,7 @@ Control: no packet is lost.
 
 # requires: faults
 
+import sys
 import time
 
 from tests.support.scenarios.faults import Cluster, delay_requests, release_requests, run_with_faults
@@ -15,6 +16,15 @@ from tests.support.scenarios.script import require_condition, wait_until
 from tests.support.scenarios.workspace import write_notebook
 
 GROUP_ID = 54321  # Identifies the packets of the first run.
+# The first run makes the steps of its exchanges itself, so that only its own publish request is delayed.
+DIRECT_PROGRAM = """
+from recell.__main__ import main
+from recell.libraries.import_hooks import call_after_import
+def disable_exchanges(module):
+    module.send_exchange = lambda client, exchange: module.run_exchange(client, exchange, None)
+call_after_import("recell.cluster.exchanges", disable_exchanges)
+main()
+"""
 CELL = """
 try:
     os.mkdir(f"{markers}/first")
@@ -44,8 +54,10 @@ def check_race(root, is_control):
     cluster.require_command("run", path)
     markers, path = create_notebook("race")
     clients = []
-    for name, prefix in ("left", ["setpriv", f"--regid={GROUP_ID}", "--keep-groups"]), ("right", []):
-        clients.append(cluster.start_client(*prefix, "recell", "run", path, "--name", name))
+    (program := root / "direct.py").write_text(DIRECT_PROGRAM)
+    first_command = ["setpriv", f"--regid={GROUP_ID}", "--keep-groups", sys.executable, "-P", program]
+    for name, command in ("left", first_command), ("right", ["recell"]):
+        clients.append(cluster.start_client(*command, "run", path, "--name", name))
         require_condition(wait_until((markers / f"ready-{name}").exists, 60), f"the run {name} did not start")
     time.sleep(1)
     delay_requests("store.publish", f"meta skgid {GROUP_ID + is_control}")

@@ -10,6 +10,7 @@ from recell.client.refs import Ref, RefList
 from recell.client.samples import SampleSequence
 from recell.client.session import get_session
 from recell.client.task import Task
+from recell.fingerprint.values import serialize_many
 
 
 class ProgramTask(Task[..., Any]):
@@ -42,16 +43,21 @@ class ProgramTask(Task[..., Any]):
             return PendingComposite(templates[len(arguments)].template, refs)
 
         def capture_options(item: CallOptions | None) -> Unhashed:
+            """A recipe's code is an input of the template, because the blocks of one array differ in it."""
             recipes, *fields = item or ({},)
-            refs = [argument for _, arguments in recipes.values() for argument in arguments]
+            refs = [ref for code, arguments in recipes.values() for ref in (code_refs[code], *arguments)]
             if not {Ref}.issuperset(map(type, refs)):
                 return Unhashed(capture.capture_arguments([item])[0])
-            shapes = [(index, code, len(arguments)) for index, (code, arguments) in recipes.items()]
+            shapes = [(index, len(arguments)) for index, (_, arguments) in recipes.items()]
             if (key := item and (*shapes, *fields)) not in templates:
-                (templates[key],) = capture.capture_arguments([item])
+                slots = {index: (code_refs[code], arguments) for index, (code, arguments) in recipes.items()}
+                (templates[key],) = capture.capture_arguments([item and (slots, *fields)])
             template = templates[key]
             return Unhashed(PendingComposite(template.template, _merge_refs(refs)) if refs else template)
 
+        recipe_codes = list({code: None for item in options if item for code, _ in item[0].values()})
+        recipe_contents = capture.capture_payloads(serialize_many(recipe_codes))
+        code_refs = dict(zip(recipe_codes, RefList.from_contents(recipe_contents), strict=True))
         columns: list[Sequence[CapturedArgument]] = [
             list(map(code_contents.__getitem__, codes)),
             list(map(capture_inputs, inputs)),

@@ -9,7 +9,7 @@ from collections import Counter
 from collections.abc import Sequence
 
 from recell.client.dask.planning.constants import CapturedConstant
-from recell.client.dask.planning.stages import Stage
+from recell.client.dask.planning.stages import Part, Stage, is_transient_part
 from recell.client.dask.program import ResultMode
 
 # The blocks of a file with more are spread over the workers.
@@ -32,8 +32,19 @@ def assign_affinities(stages: Sequence[Stage]) -> list[tuple[int, int] | None]:
             readers = (
                 item for item in stage.inputs if type(item) is Stage and item.mode is ResultMode.DIGEST
             )
-            stage.affinity = next((reader.affinity for reader in readers), None)
+            stage.affinity = next((reader.affinity for reader in readers), None) or _follow_transients(stage)
     return [stage.affinity for stage in stages]
+
+
+def _follow_transients(stage: Stage) -> tuple[int, int] | None:
+    """Prefer the worker that keeps most transient inputs. A producer without one gets any fixed worker."""
+    sizes = Counter[int]()
+    for item in stage.inputs:
+        if type(item) is Part and is_transient_part(item) and item.stage.affinity:
+            sizes[item.stage.affinity[0]] += item.stage.root.size
+    if sizes and 2 * (best := sizes.most_common(1)[0])[1] >= sizes.total():
+        return best
+    return (zlib.crc32(stage.digest), stage.root.size) if stage.transient_positions else None
 
 
 def _get_path_hash(stage: Stage) -> int:

@@ -15,6 +15,7 @@ from recell.client.dask.graph.translation import translate_graph
 from recell.client.dask.internals import optimize_collection
 from recell.client.dask.planning.grouping import group_saved_nodes
 from recell.client.dask.planning.saved_nodes import plan_graph
+from recell.client.dask.submission import Submission
 from recell.client.failures import InputMismatchError
 from recell.client.refs import Ref, RefList
 from recell.formats.content import get_size
@@ -186,3 +187,36 @@ def test_calls_of_a_user_function_share_a_process(session):
     blocks = da.from_array(np.random.default_rng().random(40), chunks=1)
     process_ids = blocks.map_blocks(get_process_id, meta=np.empty(0, int)).compute()
     assert len(set(process_ids)) < 20
+
+
+def test_inexact_input_of_a_library_call_is_not_saved(session, source):
+    array = da.from_zarr(source, chunks=(64, -1, -1))
+    waves = array - array.mean(2, keepdims=True)
+    maxima = waves.map_blocks(np.ptp, axis=1, drop_axis=1, meta=np.empty((0, 0), "f4"))
+    assert measure_saved_size(session, maxima) < source.nbytes / 10
+    np.testing.assert_array_equal(maxima.compute(), maxima.compute(scheduler="sync"))
+
+
+@pytest.mark.parametrize("ending", ["reduction", "write"])
+def test_calls_start_during_translation_with_the_tasks_of_a_whole_plan(session, source, monkeypatch, ending):
+    def sort_block(block):
+        return np.sort(block[:, :1])
+
+    blocks = da.from_zarr(source).map_blocks(sort_block, chunks=(4, 1, SHAPE[2]), dtype="f4")
+    result = (
+        (blocks > 0.5).sum() if ending == "reduction" else blocks.store(np.empty(blocks.shape), compute=False)
+    )
+    early_counts, run_tasks = [], Submission.run_tasks
+
+    def count_early_tasks(submission, *arguments, **options):
+        early_counts.append(sum(len(batch.results) for batch in submission.list_batches()))
+        return run_tasks(submission, *arguments, **options)
+
+    monkeypatch.setattr(Submission, "run_tasks", count_early_tasks)
+    with monkeypatch.context() as patch:
+        patch.setattr(costs, "WINDOW_LENGTH", 30)
+        result.compute()
+    with session.submitter.record_tasks() as log:
+        result.compute()
+    assert early_counts[0] > blocks.npartitions and early_counts[1] == 0
+    assert log.get_counts().executed == 0 < log.get_counts().reused

@@ -12,10 +12,9 @@ from recell.client.batch import Batch
 from recell.client.dask.annotations import Annotations
 from recell.client.dask.futures import wait_for_failure
 from recell.client.dask.graph.costs import Kind
-from recell.client.dask.graph.nodes import Graph, Node, collect_unsaved_nodes
+from recell.client.dask.graph.nodes import Graph, Node
 from recell.client.dask.graph.source import GraphSource
 from recell.client.dask.hooks.progress import report_progress
-from recell.client.dask.internals import is_finalize_key
 from recell.client.dask.local.fallback import report_local_fallback, withdraw_tasks
 from recell.client.dask.local.process_use import SharedProcess
 from recell.client.dask.local.steps import load_finished_results
@@ -25,8 +24,6 @@ from recell.client.dask.planning.grouping import group_saved_nodes
 from recell.client.dask.planning.local_blocks import replace_cheap_blocks
 from recell.client.dask.planning.program_task import ProgramTask
 from recell.client.dask.planning.saved_nodes import (
-    can_plan_separately,
-    is_tree_level,
     mark_always_saved,
     plan_graph,
     propagate_local_nodes,
@@ -41,6 +38,7 @@ from recell.client.dask.planning.stages import (
 )
 from recell.client.dask.planning.subtrees import SubtreePlanner, UntranslatedSubtreeError
 from recell.client.dask.planning.tiles import group_small_results
+from recell.client.dask.planning.windows import select_window_nodes
 from recell.client.dask.program import CallOptions, ProgramRunner, ResultMode
 from recell.client.dask.sample_counts import sample_counts
 from recell.client.dask.summaries.extension import extend_summaries
@@ -81,12 +79,11 @@ class Submission:
         """Start the tasks of the newest nodes of an unfinished graph. Return False if that could mislead."""
         self._add_saved_results(window)
         self._submit_stages()
-        if not any(map(is_tree_level, window.nodes)):
-            return True
-        nodes = [node for node in window.nodes if not is_finalize_key(node.key)]
-        window.nodes = _list_unsubmitted_nodes(nodes, self._builder.sources)
-        if not can_plan_separately(window):
-            return False
+        # An outdated summary restarts the submission, whose random calls would then draw other samples.
+        nodes = select_window_nodes(window, self._builder.sources, allows_calls=not self._saved_blocks.layers)
+        if not nodes:
+            return nodes is not None
+        window.nodes = nodes
         if errors := self._constants.capture_graph(window):
             report_local_fallback(errors[0])
             return False
@@ -230,19 +227,6 @@ class Submission:
             if isinstance(source, Stage) and source.mode is ResultMode.DIGEST
         }
         return recipes, tuple(self._shared) if self._shared else None, ()
-
-
-def _list_unsubmitted_nodes(nodes: list[Node], submitted: Container[Node]) -> list[Node]:
-    """Return `nodes`, which are in postorder, after the unsaved earlier nodes that they use."""
-    members = set(nodes)
-    earlier = {
-        operand: None
-        for node in nodes
-        for operand in node.operands
-        if operand not in members and not operand.is_saved
-    }
-    root = Node(None, nodes[0].operation, tuple(earlier), Kind.LOCAL, 0, is_block=False)
-    return [*collect_unsaved_nodes([root], ())[0][:-1], *(node for node in nodes if node not in submitted)]
 
 
 def _list_remaining_nodes(graph: Graph, submitted: Container[Node]) -> list[Node]:

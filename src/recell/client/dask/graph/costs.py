@@ -267,6 +267,11 @@ def estimate_einsum_profile(subscripts: str) -> Profile:
     return Profile(Kind.INEXACT, 4) if set().union(*operands) in operands else OPAQUE_PROFILE
 
 
+def has_only_library_code(constants: Iterable[Any]) -> bool:
+    """Return whether each callable in `constants` is a function or class of an installed package."""
+    return all(package and not is_user_module(package) for package, _ in iterate_function_names(constants))
+
+
 def is_opaque_function(value: Any) -> bool:
     """Return whether `value` calls any code but the listed library functions."""
     return not all(map(_PROFILES.__contains__, iterate_function_names([value])))

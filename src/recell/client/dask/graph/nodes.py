@@ -6,7 +6,7 @@ from typing import Any, TypeAlias
 
 import msgspec
 
-from recell.client.dask.graph.costs import Kind, Profile, is_library_array
+from recell.client.dask.graph.costs import Kind, Profile, has_only_library_code, is_library_array
 from recell.client.dask.graph.expressions import compile_code
 from recell.client.dask.layers.packed_layer import UnloadedArray
 
@@ -132,6 +132,12 @@ def list_read_constants(nodes: Iterable[Node]) -> list[Any]:
     reads = [item for node in nodes if node.kind is Kind.READ for item in (node, *node.operands)]
     constants = dict.fromkeys(constant for node in reads for constant in node.operation.constants)
     return [constant.value for constant in constants]
+
+
+def is_library_call(node: Node) -> bool:
+    """Return whether the OPAQUE `node` calls no user code, also through its literal operands."""
+    operations = [node.operation, *(operand.operation for operand in node.operands if not operand.kind)]
+    return has_only_library_code(constant.embedded for item in operations for constant in item.constants)
 
 
 def evaluate_node(node: Node, *first_operands: Any) -> Any:

@@ -13,7 +13,7 @@ from typing import Any
 
 from recell.client.dask.graph import costs
 from recell.client.dask.graph.costs import Kind
-from recell.client.dask.graph.nodes import Graph, Node, Operation
+from recell.client.dask.graph.nodes import Graph, Node, Operation, is_library_call
 from recell.client.dask.layers.writer import get_key_name
 from recell.client.dask.planning.implicit_variables import (
     SampledVariables,
@@ -50,13 +50,14 @@ def propagate_local_nodes(graph: Graph) -> None:
 
 
 def can_plan_separately(part: Graph) -> bool:
-    """How an opaque call gets its operands, and how a block with many slices is cut, depend on all nodes."""
-    sliced = [
-        node.operands[0] for node in part.nodes if node.kind is _SLICE and not node.operands[0].is_saved
-    ]
-    return (
-        len(set(sliced)) == len(sliced) and max((node.kind for node in part.nodes), default=0) < Kind.OPAQUE
-    )
+    """How an opaque call gets its operands depends on all nodes."""
+    return not has_shared_slices(part.nodes) and all(node.kind < Kind.OPAQUE for node in part.nodes)
+
+
+def has_shared_slices(nodes: list[Node]) -> bool:
+    """How an unsaved block with several slices is cut depends on all of them."""
+    sliced = [node.operands[0] for node in nodes if node.kind is _SLICE and not node.operands[0].is_saved]
+    return len(set(sliced)) < len(sliced)
 
 
 def plan_graph(graph: Graph, combined_nodes: Iterable[Node] = ()) -> dict[Node, list[Node]]:
@@ -102,6 +103,9 @@ def plan_graph(graph: Graph, combined_nodes: Iterable[Node] = ()) -> dict[Node, 
 
     for node in nodes:
         if node.kind >= persisted_kind:
+            for operand in node.operands:
+                if not operand.is_exact and use_counts[operand] == 1 and can_pass_transiently(operand, node):
+                    mark_transient(operand)
             mark_always_saved(node, graph)
             continue
         if node.kind is slice_kind:
@@ -167,6 +171,13 @@ def _reduces_saved_results(node: Node) -> bool:
 def can_be_transient(node: Node) -> bool:
     """Return whether the unsaved library step `node` would be large for the store."""
     return node.size >= costs.MIN_TRANSIENT_SIZE and not is_reduced(node) and not node.is_legacy
+
+
+def can_pass_transiently(operand: Node, call: Node) -> bool:
+    """The inexact input of a user function is saved, so that no other rounding can repeat that call."""
+    if operand.is_saved or operand.size < costs.MIN_DIGEST_ONLY_SIZE or not can_be_transient(operand):
+        return False
+    return is_library_call(call)
 
 
 def mark_transient(node: Node) -> None:

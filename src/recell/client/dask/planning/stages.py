@@ -9,7 +9,7 @@ import msgspec
 
 from recell.client.dask.graph import costs
 from recell.client.dask.graph.costs import Kind
-from recell.client.dask.graph.nodes import Constant, Node, Operation, collect_unsaved_nodes
+from recell.client.dask.graph.nodes import Constant, Node, Operation, collect_unsaved_nodes, is_library_call
 from recell.client.dask.local.mutation import Watch
 from recell.client.dask.planning.constants import CapturedConstant
 from recell.client.dask.planning.read_windows import find_read_windows
@@ -148,7 +148,7 @@ class StageBuilder:
     def _build_opaque_stage(self, node: Node) -> Stage:
         """Return a stage whose identity has the content of each operand, not the steps that compute it."""
         operand_sources = {
-            operand: self._get_operand_source(operand)
+            operand: self._get_operand_source(operand, node)
             for operand in node.operands
             if operand.kind is not Kind.LITERAL and not _is_text_file(operand)
         }
@@ -164,7 +164,7 @@ class StageBuilder:
         self.stages.append(stage)
         return stage
 
-    def _get_operand_source(self, operand: Node) -> Source:
+    def _get_operand_source(self, operand: Node, call: Node) -> Source:
         """A large block counts by its digest even if it is saved, so that no boundary affects a call."""
         if operand.is_legacy and operand.size >= costs.MIN_DIGEST_ONLY_SIZE:
             if operand.is_recomputable if operand.is_saved else operand.is_exact:
@@ -175,8 +175,8 @@ class StageBuilder:
             return self.get_source(operand)
         if operand.is_exact and not operand.is_saved:
             return self._build_pure_stage([operand], ResultMode.DIGEST)
-        if operand.is_exact and operand.is_transient:  # Its part is a BlockDigest.
-            return self.sources[operand]
+        if operand.is_transient and (operand.is_exact or is_library_call(call)):
+            return self.sources[operand]  # That part is a BlockDigest.
         return self._build_copying_stage(operand, self.get_source(operand), ResultMode.DIGEST)
 
     def _get_packed_items(self, saved_nodes: list[Node]) -> dict[Node, Node]:

@@ -85,10 +85,21 @@ def _get_scheduler_type(original: Any) -> Any:
 
 
 def _hook_xarray(xarray: Any) -> None:
-    """Both names of `open_mfdataset` must be one object, or it could not be pickled."""
+    """Both names of a function must be one object, or it could not be pickled."""
     patch_function("xarray.backends.api", "open_mfdataset", _open_datasets)
     if api := sys.modules.get("xarray.backends.api"):
         xarray.open_mfdataset = api.open_mfdataset
+        patch_function(module_name := xarray.save_mfdataset.__module__, "save_mfdataset", _save_datasets)
+        xarray.save_mfdataset = sys.modules[module_name].save_mfdataset
+
+
+def _save_datasets(original: Any, /, *args: Any, **kwargs: Any) -> Any:
+    if "dask.array" in sys.modules:
+        from recell.client.dask.hooks.netcdf_files import write_files_in_tasks
+
+        if write_files_in_tasks(original, *args, **kwargs):
+            return None
+    return original(*args, **kwargs)
 
 
 def _open_datasets(original: Any, /, *args: Any, **kwargs: Any) -> Any:

@@ -74,8 +74,7 @@ def distribute_writes(graph: Graph, writes: list[Write]) -> None:
     writers: dict[Node, Node] = {}
     with suspend_tracing():
         list_names = functools.cache(list_directory)
-        # A task saves no file of an untracked directory, so reusing it would write nothing.
-        untracked = {"/dev", *map(os.path.realpath, get_session().file_view.get_view().ignored_paths)}
+        untracked = list_untracked_paths()
         writes = [
             write
             for write in writes
@@ -94,6 +93,11 @@ def distribute_writes(graph: Graph, writes: list[Write]) -> None:
         node.operation, node.operands = _RETURN_OPERAND, (writers[node],)
     if writers:
         graph.nodes = [item for node in graph.nodes for item in (writers.get(node), node) if item]
+
+
+def list_untracked_paths() -> set[str]:
+    """A task saves no file below these, so reusing it would write nothing."""
+    return {"/dev", *map(os.path.realpath, get_session().file_view.get_view().ignored_paths)}
 
 
 def find_concurrent_writes(steps: Iterable[Node]) -> set[Node]:

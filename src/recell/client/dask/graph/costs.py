@@ -176,6 +176,7 @@ _FUNCTION_NAMES: dict[Profile, dict[str, str]] = {
     Profile(Kind.INEXACT, 4, size_factor=1 / 64): {
         "dask": "_groupby_apply_funcs _mean_chunk _var_chunk aggregate chunk combine percentiles_summary",
     },
+    Profile(Kind.INEXACT, 64): {"recell": "write_netcdf_file"},
     Profile(Kind.PERSISTED): {"recell": "load_persisted_block"},
     Profile(Kind.LOCAL): {"dask": "load_chunk load_store_chunk"},
 }

@@ -22,7 +22,7 @@ def guard_to_zarr(to_zarr: Callable[..., Any]) -> Callable[..., Any]:
         if bound.get("mode") == "w" and "dask" in sys.modules and (root := locate_store(bound.get("store"))):
             _wait_for_dask_tasks()
             target = locate_store(root / (bound.get("group") or "").strip("/")) or root
-            for source in _iterate_source_paths(dataset):
+            for source in iterate_source_paths(dataset):
                 if source.is_relative_to(target):
                     raise ValueError(
                         f"to_zarr(mode='w') would delete {source} before the dataset has read it. "
@@ -43,7 +43,7 @@ def _wait_for_dask_tasks() -> None:
             RefList.from_column(batch).wait()
 
 
-def _iterate_source_paths(dataset: Any) -> Iterator[Path]:
+def iterate_source_paths(dataset: Any) -> Iterator[Path]:
     """Yield the path of each local array that the Dask graph of `dataset` reads."""
     is_tree = hasattr(type(dataset), "subtree")
     for item in [node.to_dataset() for node in dataset.subtree] if is_tree else [dataset]:

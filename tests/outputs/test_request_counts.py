@@ -35,4 +35,4 @@ def test_requests_per_chunk_of_a_zarr_store(cluster, tmp_path):
 
         first_run, unchanged_run, overwriting_run = map(count_requests, (1, 1, 2), (13, 2.5, 13))
     # A chunk is one file and two directories.
-    assert first_run <= 18 and unchanged_run <= 14.5 and overwriting_run <= 26.5
+    assert first_run <= 18 and unchanged_run <= 14.5 and overwriting_run <= 22

@@ -48,6 +48,7 @@ def _empty_tree_first(original: Function, path: Any, *args: Any, **kwargs: Any) 
         return original(path, *args, **kwargs)
     root = make_absolute(path) if os.fspath(path) else ""
     with suspend_tracing():
+        from recell.tracing.outputs.input_backups import InputBackups
         from recell.tracing.outputs.trees import list_removals, remove_paths
 
         try:
@@ -56,9 +57,13 @@ def _empty_tree_first(original: Function, path: Any, *args: Any, **kwargs: Any) 
         except OSError:
             types = {}
     if len(types) >= MIN_PARALLEL_REMOVAL_COUNT:
+        # The note names the backups that get this listing, so that the supervisor need not repeat it.
+        backups, directory = InputBackups.current, os.path.normpath(make_absolute(""))
         state.send_note(
-            Note(NoteKind.TREE_REMOVAL, os.fsdecode(path), "", os.path.normpath(make_absolute("")))
+            Note(NoteKind.TREE_REMOVAL, os.fsdecode(path), backups.directory if backups else "", directory)
         )
+        if backups:
+            call_untraced(backups.save_paths, types)
         try:
             call_untraced(remove_paths, types)
         except OSError as error:

@@ -169,7 +169,8 @@ class Recorder:
             elif note.kind == NoteKind.TREE_REMOVAL and self._close_watch:
                 self.outputs.change_times[path + "/"] = time.monotonic()
                 for backups in self._input_backups:
-                    backups.save_tree(path)
+                    if not (isinstance(backups, InputBackups) and backups.directory == note.detail):
+                        backups.save_tree(path)
                 self.outputs.add_untraced_removal(path)
                 self._close_watch.add_tree_removal(self.outputs.resolve_parents(path))
             elif note.kind == NoteKind.OPTIONAL_FILE:

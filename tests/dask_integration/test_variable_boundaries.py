@@ -147,3 +147,20 @@ def test_anomaly_that_is_only_reduced_or_weighted_is_not_saved_again():
     variable = da.sin(da.sin(source))
     weighted = variable * da.from_array(np.arange(128, dtype="f4"))
     assert sum(node.size for node in list_stored_nodes((weighted > 1).sum(), variable)) < 1.1 * source.nbytes
+
+
+@pytest.mark.parametrize("output_count", [1, 2])
+def test_variable_below_a_function_of_core_dimensions_is_saved(output_count):
+    def copy_fields(block):
+        return block if output_count == 1 else (block, block)
+
+    signature = "(y,x)->" + ",".join(["(y,x)"] * output_count)
+    outputs = da.apply_gufunc(
+        copy_fields,
+        signature,
+        create_source(),
+        output_dtypes=["f4"] * output_count if output_count > 1 else "f4",
+    )
+    variable = da.sin(da.sin(outputs if output_count == 1 else outputs[0]))
+    nodes = list_stored_nodes((variable > 0.5).sum(), variable)
+    assert sum(node.key[0] == variable.name for node in nodes) == variable.npartitions

@@ -67,6 +67,8 @@ def translate_source(
                 node = operands[0]
                 if node.kind is Kind.OPAQUE and not node.is_block:  # As `from_delayed` makes it one.
                     node.size, node.is_block = costs.DEFAULT_BLOCK_SIZE if size < 0 else size, bool(size)
+                elif node.kind is Kind.OPAQUE and size > node.size and not source.is_legacy:
+                    node.size = size  # The layer of `apply_gufunc` omits the core dimensions.
             else:
                 nodes.append(node := create_node(key, operation, tuple(operands), size))
                 node.is_legacy = source.is_legacy

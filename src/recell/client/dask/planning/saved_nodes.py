@@ -225,6 +225,8 @@ def _plan_slice(node: Node, sibling_count: int) -> None:
     if 3 * node.size < source.size:  # Obtaining a small part costs at least a transfer.
         node.work_cost += node.size * costs.FETCH_COST_PER_BYTE
     node.source_size = source.source_size * min(node.size, source.size) // max(source.size, 1)
+    if source.kind >= Kind.PERSISTED and node.size > source.size and not node.is_legacy:
+        node.source_size = node.size  # One output of `apply_gufunc`, whose layer omits the core dimensions.
     node.read_size = source.read_size * min(node.size, source.size) // max(source.size, 1)
     node.is_exact = source.is_exact
     # Grouping makes such a block, or its slices, transient.

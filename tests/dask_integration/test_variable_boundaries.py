@@ -164,3 +164,15 @@ def test_variable_below_a_function_of_core_dimensions_is_saved(output_count):
     variable = da.sin(da.sin(outputs if output_count == 1 else outputs[0]))
     nodes = list_stored_nodes((variable > 0.5).sum(), variable)
     assert sum(node.key[0] == variable.name for node in nodes) == variable.npartitions
+
+
+def test_mask_is_saved_only_if_a_second_threshold_needs_nothing_else_of_the_input():
+    source = create_source()
+    mask = source > 300
+    for result, is_saved in [
+        (mask[1:].astype("i1") + mask[:-1] >= 2, True),
+        (mask.sum(0) > 10, False),
+        (da.where(mask, source, 0) > 310, False),
+    ]:
+        saved_count = sum(node.key[0] == mask.name for node in list_stored_nodes(result.sum()))
+        assert saved_count == mask.npartitions * is_saved

@@ -48,6 +48,32 @@ def find_compared_variables(nodes: list[Node]) -> set[Node]:
     return variables
 
 
+def find_input_masks(nodes: list[Node]) -> set[Node]:
+    """Return the comparisons among `nodes` that are all that a later one of their size needs of the files.
+
+    The length of a heat wave is such a second threshold.
+    """
+    unmasked: set[Node] = set()
+    masks: set[Node] = set()
+    for node in nodes:
+        if node.kind is Kind.READ and node.size >= costs.MIN_TRANSIENT_SIZE:
+            unmasked.add(node)
+        elif node.kind < Kind.PERSISTED and not unmasked.isdisjoint(node.operands):
+            (masks if node.operation.profile.is_comparison else unmasked).add(node)
+    compared_sizes = Counter[Node]()
+    for node in reversed(nodes):
+        if node.kind < Kind.PERSISTED and node not in masks and node not in unmasked:
+            size = max(compared_sizes[node], node.size * node.operation.profile.is_comparison)
+            for operand in node.operands if size else ():
+                compared_sizes[operand] = max(compared_sizes[operand], size)
+    # The blocks at an edge are smaller.
+    return {
+        node
+        for node in masks
+        if node.size >= costs.MIN_TRANSIENT_SIZE and compared_sizes[node] * 2 > node.size
+    }
+
+
 def find_defining_nodes(graph: Graph) -> set[Node]:
     """Return the ancestors of the variables of `graph`, which are steps of earlier cells."""
     nodes: set[Node] = set()

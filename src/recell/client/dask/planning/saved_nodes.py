@@ -19,6 +19,7 @@ from recell.client.dask.planning.implicit_variables import (
     SampledVariables,
     find_compared_variables,
     find_defining_nodes,
+    find_input_masks,
 )
 from recell.client.dask.planning.read_windows import estimate_slice_sizes
 from recell.client.dask.planning.tiles import find_tile, is_reduced
@@ -73,6 +74,7 @@ def plan_graph(graph: Graph, combined_nodes: Iterable[Node] = ()) -> dict[Node, 
     partial_results: set[Node] = set()
     saved_names: set[str] = set()
     compared: set[Node] = set()
+    comparisons: set[Operation] = set()
     for node in nodes:
         if node.kind is slice_kind:
             slices[node.operands[0]].append(node)
@@ -80,8 +82,11 @@ def plan_graph(graph: Graph, combined_nodes: Iterable[Node] = ()) -> dict[Node, 
             whole_operands += node.operands
             if node.kind is _INEXACT:
                 (partial_results if is_tree_level(node) else combined).update(node.operands)
-            if node.operation.profile.is_comparison and sum(bool(item.kind) for item in node.operands) == 1:
-                compared.update(node.operands)
+            if node.operation.profile.is_comparison and not node.is_legacy:
+                comparisons.add(node.operation)
+                if sum(bool(item.kind) for item in node.operands) == 1:
+                    compared.update(node.operands)
+    masks = find_input_masks(nodes) if len(comparisons) > 1 else set()
     use_counts, extents = Counter(whole_operands), dict[Operation, Any]()
     samples = SampledVariables(graph, slices)
     get_defining_nodes = functools.cache(functools.partial(find_defining_nodes, graph))
@@ -91,9 +96,11 @@ def plan_graph(graph: Graph, combined_nodes: Iterable[Node] = ()) -> dict[Node, 
         # One small unsaved block of a variable, as at an edge, could make an edit read a whole input block.
         if get_key_name(node.key) in saved_names:
             return True
+        if node in masks and node.read_size:
+            return True
         if node.is_variable:
             return is_faster_to_load(node) or (combines_input(node) and node in get_compared_variables())
-        if node.is_legacy or not node.is_block:
+        if node not in compared or not node.is_block:
             return False
         if node.follows_stored:
             return node.kind is Kind.EXACT and combines_input(node)
@@ -123,7 +130,7 @@ def plan_graph(graph: Graph, combined_nodes: Iterable[Node] = ()) -> dict[Node, 
             node.is_variable = False
             for part in slices[node] if is_faster_to_load(node) else ():
                 part.is_variable = True
-        elif (node.is_variable or node in compared) and should_save_as_variable(node):
+        elif (node.is_variable or node in compared or node in masks) and should_save_as_variable(node):
             saved_names.add(get_key_name(node.key))
             node.task_tile = find_task_tile(node, graph)
             mark_always_saved(node, graph)

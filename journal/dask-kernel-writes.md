@@ -44,3 +44,13 @@ Dask's concurrency grows with its workers, and the kernel's does not, so Dask sh
 The limit of 10 is the size of botocore's default connection pool, and was not tuned.
 
 An independent test stored blocks that mix whole and partial chunks and shards, locally and on S3, also with `return_stored=True`. All values were right, and a copy without the local stores restored them.
+
+## A task for each file of `save_mfdataset`
+
+The objection above holds only if xarray creates the file in the kernel. A task now gets the dataset without its graph, and its blocks, and calls `save_mfdataset` for that one file,
+so the file is an ordinary staged output. The variables become lazy again first, because xarray chooses other units for a loaded array of dates.
+The step is a listed one, not a call: a call's blocks would each be hashed by another task and then read again.
+
+Six zlib files of 105 MB on four slots, once each on a shared machine: the cell took 7.4 s instead of 16.0 s. dask.distributed fills one file after another, and its whole run took 25.3 s against 11.8 s.
+Tasks also replace existing files. Leaving those to the kernel, as for Zarr chunks, could lay out a rewritten file differently, and so rerun its readers.
+`to_netcdf` has one file, so a task would gain nothing.

@@ -55,3 +55,26 @@ mean is compared, because the threshold could as well be in that mean.
   With only scalar comparisons that no stored value precedes, no plan of `benchmarks/geoscience` changes. The price: the `min_periods` test of a
   rolling mean is such a comparison, so its counts can be saved too. Treating the cell's named arrays as variables was not built, because it would save every rechunk that only feeds a user function.
 - **Unchanged.** An anomaly or z-score of two passes reads its input again, by the rule above, as do the first block of a `cumsum` and a dataframe after `set_index`.
+
+## Anomalies, masks and core dimensions
+
+The rule priced a read as one pass. On a shared file system it is the slowest step: one chunk server gave 200 MB/s ([xarray-first-run.md](xarray-first-run.md)), whereas
+saved blocks come from the workers' caches. I did not time both ways on such a mount, so the rules below rest on that figure. The plans are those of `benchmarks.geoscience.plans --scale 0.3`, with 631 MB of input.
+
+| Rule | Outcome |
+| --- | --- |
+| Price every read at that rate | Not built. `celsius` would copy the archive, although a threshold of the raw variable has to read it anyway. |
+| Save each variable that combines files with a saved value | Not built. An anomaly that is only averaged would be stored for nothing. |
+| The same, if only exact steps separate it from a comparison, or if it is the unnamed operand of one with a scalar | Chosen. A daily or monthly anomaly, a z-score, and `abs(z) > t` start at saved blocks. `anomaly_mean` stores its anomaly. |
+| Also an unnamed operand in a wider type | Dropped. `day_of_year_quantile` planned a float64 excess of twice its input, and a rechunk of that input. A named one is saved. |
+
+My first test of "reads files" was `fetch_count == 0`. By reading, that also holds for a saved variable times a small vector of weights, so a node now counts the bytes that come from files.
+
+- **A second threshold.** An edit of the `window` of xclim's warm spell index repeated the rechunk of the input, because the mask `tasmax > percentile` has several uses and was recomputed.
+  A mask is now saved if a later comparison of its size needs nothing else of the files. `(x > t).sum("time") > n` and `x.where(x > 0) > t` save none.
+  At `--scale 0.1` the edit's transient data fell from 974 to 210 MB, and no rechunk executes. 7 of the 18 tasks of the mask's batch still executed with "new arguments", although
+  planning both graphs without a summary gives equal groups. I did not find why.
+- **Core dimensions.** The layer of `apply_gufunc` declares its blocks without them, so `regrid`'s 1,265 MB were planned as 4 MB. Every variable below such a call then looked
+  expanded, and was never saved. The call now takes the size of its output layer.
+- **`set_index`.** Dask's optimizer moves a filter such as `frame[frame.x > t]` below the shuffle and into the reader, so the edited graph has no shuffle in common with the first.
+  Preventing that would change the partitions, and with them the order of equal keys and the rounding of sums, so it was not done. `(frame.x > t).sum()` stays above the shuffle.

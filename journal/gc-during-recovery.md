@@ -56,5 +56,5 @@ Those runs had one caller. With 60 users on 24 machines, only 7 of 17 commands f
 
 ## Limits
 
-Failures of different nodes still restart a cycle. A cycle sweeps only the blobs that the primary has received. A node
+Failures of different nodes restarted a cycle until [marks were replicated](incremental-gc.md). A cycle sweeps only the blobs that the primary has received. A node
 restarted twice within an hour waits for a running cycle before it rejoins.

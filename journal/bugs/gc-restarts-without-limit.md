@@ -33,4 +33,5 @@ and no concurrent clients. A cycle without faults took 8.5 s. All 22 `recell gc 
 | SIGSTOP | 4, 4 | 33, 13 |
 | SIGSTOP | 6, 8 | 38 |
 
-**Status of the open case.** `test_gc_finishes_while_different_nodes_keep_failing` is expected to fail.
+**Status of the open case.** Fixed by [replicated marks](../incremental-gc.md); `test_gc_finishes_while_different_nodes_keep_failing` passes. The limit of eight
+now applies only to `usage` and dry runs (`test_dry_run_gives_up_while_different_nodes_keep_failing`).

@@ -110,6 +110,7 @@ It failed in two of six CI stages: an unchanged run made 15.38 requests per chun
 - Threads repeat requests for the three directories above all chunks, by an amount that follows their timing. In eight runs each, an unchanged run made 1,047 to 1,081
   status requests at e679f642, and 1,031 to 1,077 afterwards. The count for the chunks' own paths was 14.08 in every run.
 - **An overwrite became more expensive,** from 31.2 to 35.5 requests per chunk. It lists the old tree once more, by my reading because a cell now captures every tree that it
-  removes, so that a partner's failed cell can restore it. Capturing only under an import would probably recover that, and was not tried.
+  removes, so that a partner's failed cell can restore it. That reading was wrong, since a cell captures only under an import.
+  The listing was that of the backups of a run's inputs. They now get the removing process's own listing, and the count for the chunks' paths is 20.8, with a limit of 22.
 
 The test now limits the two kinds of path apart. The limits for the chunks are within 3 to 12% of the measured counts. The sums are 31, 17 and 39.5, where they were 30, 15 and 36.

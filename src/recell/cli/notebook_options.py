@@ -1,14 +1,29 @@
 """Opening a notebook, and the output fields that the notebook subcommands share."""
 
 import datetime
-from collections.abc import Sequence
+import re
+from collections.abc import Collection, Mapping, Sequence
 from typing import Any
+
+import click
 
 from recell.client.session import Session
 from recell.cluster.catalog_messages import Run, is_run_pending
 from recell.formats.content import get_digest
-from recell.notebook.checkpoints import start_notebook_session
+from recell.notebook.checkpoints import StoredCheckpoint, start_notebook_session
+from recell.notebook.dependencies import join_phrases
 from recell.notebook.document import Document, read_document
+
+_NUMPY_SCALAR = re.compile(r"^np\.(?:u?int|float)\d+\((.*)\)$")
+
+show_option = click.option(
+    "--show",
+    "shown_names",
+    metavar="NAMES",
+    multiple=True,
+    callback=lambda context, option, texts: [name.strip() for text in texts for name in text.split(",")],
+    help="Comma-separated variables to print for each run.",
+)
 
 
 def open_notebook(
@@ -45,3 +60,22 @@ def format_checkpoint(fields: dict[str, Any]) -> str:
         None, ["attached, pending" * fields["is_attached"], fields["early_end"], *fields["remarks"]]
     )
     return " ".join([fields["checkpoint"][:12], *(f"({remark})" for remark in remarks)])
+
+
+def format_parameters(parameters: Mapping[str, str]) -> str:
+    return ", ".join(map("=".join, parameters.items()))
+
+
+def get_previews(checkpoint: StoredCheckpoint) -> dict[str, str]:
+    """Return the value of each small variable, and the type of every other."""
+    variables = checkpoint.build_state().get_variables()
+    return {
+        name: _NUMPY_SCALAR.sub(r"\1", variable.preview) or f"<{variable.type_name}>"
+        for name, variable in variables.items()
+    }
+
+
+def report_lost_runs(revisions: Collection[str]) -> None:
+    if revisions:
+        names = join_phrases(sorted(revisions))
+        click.echo(f"recell: The store lacks records of {names}, which were not searched", err=True)

@@ -170,6 +170,10 @@ def load_checkpoint(name: str, cell: int | None = None) -> Mapping[str, Any]:
     mark_volatile(f"loaded the checkpoint {name}")
     checkpoint = find_checkpoint(session, name)
     checkpoint.report_early_release()
+    return open_checkpoint(checkpoint, cell, session)
+
+
+def open_checkpoint(checkpoint: StoredCheckpoint, cell: int | None, session: Session) -> CheckpointMapping:
     if not all(item.record.cell_version for item in checkpoint.cells):
         install_legacy_store_hook()
     return CheckpointMapping(checkpoint, cell, session)

@@ -13,6 +13,7 @@ from recell.storage.durability import stage_replacement
 
 _PARAMETERS_TAG = "parameters"
 INJECTED_TAG = "injected-parameters"
+_INJECTED_HEADER = "# Parameters"
 
 
 class Document:
@@ -47,7 +48,7 @@ class Document:
         """Assign `parameters` in a new cell, after the cell tagged `parameters` or else at the top."""
         if not parameters:
             return
-        lines = ["# Parameters"]
+        lines = [_INJECTED_HEADER]
         for name, text in parameters:
             if not name.isidentifier() or keyword.iskeyword(name):
                 raise InvalidInputError(f"Parameter name {name!r} is not a Python identifier")
@@ -76,6 +77,17 @@ class Document:
 
     def _find_tag(self, tag: str) -> int | None:
         return next((index for index, cell in enumerate(self.data["cells"]) if has_tag(cell, tag)), None)
+
+
+def read_injected_parameters(sources: Iterable[str]) -> dict[str, str]:
+    """Return the literals that `-p` or papermill assigned in one of the code cells `sources`, by name."""
+    parameters: dict[str, str] = {}
+    for source in sources:
+        header, *lines = source.splitlines() or [""]
+        if header == _INJECTED_HEADER:
+            assignments = (line.partition(" = ") for line in lines)
+            parameters |= {name: text for name, _, text in assignments if text and name.isidentifier()}
+    return parameters
 
 
 def has_tag(cell: dict[str, Any], tag: str) -> bool:

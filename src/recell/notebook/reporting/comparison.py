@@ -9,6 +9,7 @@ from recell.formats.content import ContentStore
 from recell.formats.records import load_record
 from recell.formats.trace import Effects, Observation, ObservationKind
 from recell.notebook.checkpoints import StoredCheckpoint
+from recell.notebook.reporting.array_differences import ArrayDifference
 from recell.tracing.locations.paths import format_subject
 
 # Name -> (identity, preview)
@@ -33,7 +34,7 @@ class CellDifference(msgspec.Struct):
 
 
 class Differences(msgspec.Struct):
-    """Each dictionary maps a name or path to "added", "removed", "changed" or "OLD -> NEW"."""
+    """Each dictionary but `arrays` maps a name or path to "added", "removed", "changed" or "OLD -> NEW"."""
 
     old: str
     new: str
@@ -41,6 +42,7 @@ class Differences(msgspec.Struct):
     variables: dict[str, str]
     inputs: dict[str, str]
     files: dict[str, str]
+    arrays: dict[str, ArrayDifference] = {}
 
 
 def compare_checkpoints(store: ContentStore, old: StoredCheckpoint, new: StoredCheckpoint) -> Differences:

@@ -1,0 +1,31 @@
+# Answers from the record
+
+## Problem
+
+Checkpoints had every cell's reads and writes, but no command led from a file to its run or from an input to its notebooks. Twenty thresholds gave twenty equal-looking rows in `log`.
+Only the chosen options were built. The others were rejected by reasoning.
+
+## Finding a file
+
+| Option | Outcome |
+| --- | --- |
+| A reverse index from digests to runs | One lookup, but 40,000 more writes per commit, and nothing for existing checkpoints. |
+| Record each notebook's absolute directory | Exact paths, but a colleague's equal run would get another checkpoint, and a figure in a paper has long been copied. |
+| Scan the checkpoints, and match by content first and by a path's last components second | Chosen. It adds nothing to a run and works for old stores. Its time grows with the distinct records of all runs. |
+
+The runs of a notebook share most records, so each is examined once per pass. `uses` repeats its pass until no further output is found. A derived output must match in its name and its directory's name too,
+because unrelated Zarr stores have equal metadata files, which would connect every notebook.
+
+A task's own entry would say which of a cell's 40,000 outputs came from which input. That is not used: the cell is the unit, which errs towards listing too much for a retraction.
+
+## Sweeps
+
+Starting all variants at once would share tasks, which merge in the queues, but every variant would execute the upstream cells and write their files at the same time. So the first runs alone.
+
+Most notebooks write a fixed path. Concurrent variants could then read each other's file, and the table would be wrong without any error. Running the second variant alone shows whether paths depend on the
+parameters, and a check afterwards covers the variants that differ from those two. The first version compared the recorded contents. Two racing cells can both record the later write's content, so it now
+compares which saved cells wrote the path, and counts each execution of a volatile cell as another.
+
+## Array differences
+
+`diff` never unpickled, so it was safe on a stranger's bundle. A variable's recorded type is the author's claim and cannot make loading safe. The comparison is therefore an option.

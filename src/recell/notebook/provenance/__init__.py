@@ -1,0 +1,1 @@
+"""Answers from the committed checkpoints which work wrote or read a file (journal/provenance.md)."""

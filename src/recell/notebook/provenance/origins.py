@@ -1,0 +1,141 @@
+"""`recell why`: the run, cells, inputs and versions behind an output."""
+
+import functools
+import os
+from typing import NamedTuple
+
+import msgspec
+
+from recell.formats.content import Content
+from recell.formats.errors import RecellError
+from recell.formats.trace import ObservationKind
+from recell.formats.volatility import format_reasons
+from recell.notebook.checkpoints import StoredCheckpoint
+from recell.notebook.provenance.files import NamedPath, compute_file_digest
+from recell.notebook.provenance.history import History
+from recell.notebook.provenance.lineage import Lineage
+from recell.notebook.records import ReadKind
+from recell.tracing.locations.paths import format_subject
+from recell.tracing.observations.urls import get_url
+
+# A directory is identified by an even sample of this many of its files.
+MAX_HASHED_FILE_COUNT = 100
+
+
+class OriginCell(msgspec.Struct):
+    """`values` has the previews of the small variables that the cell read."""
+
+    index: int | None
+    source: str
+    is_writer: bool
+    values: dict[str, str]
+    volatile_reasons: list[str]
+
+
+class Origin(msgspec.Struct):
+    """`inputs` has the digest of each file that the `cells` read and none of them had written."""
+
+    cells: list[OriginCell]
+    inputs: dict[str, str]
+    urls: list[str]
+    programs: list[str]
+    environment_variables: list[str]
+    local_modules: list[str]
+    versions: dict[str, str]
+
+
+class Match(NamedTuple):
+    """The cells at `positions` wrote `subjects`, which equal `equal_count` of the hashed files."""
+
+    checkpoint: StoredCheckpoint
+    positions: frozenset[int]
+    subjects: list[str]
+    equal_count: int
+    has_same_path: bool
+
+
+def hash_output(path: NamedPath) -> dict[str, bytes]:
+    """Return digests by path relative to `path`, with "" for a file. An absent path has none."""
+    if not os.path.isdir(path.path):
+        return {"": compute_file_digest(path.path)} if os.path.isfile(path.path) else {}
+    paths = sorted(os.path.join(parent, name) for parent, _, names in os.walk(path.path) for name in names)
+    sample = filter(os.path.isfile, paths[:: len(paths) // MAX_HASHED_FILE_COUNT + 1])
+    return {os.path.relpath(item, path.path): compute_file_digest(item) for item in sample}
+
+
+def find_writers(history: History, path: NamedPath, digests: dict[str, bytes]) -> list[Match]:
+    """Return the runs that best explain `path`, newest first. Equal content counts more than an equal path.
+
+    Raises RecellError unless some run wrote one of `digests`, or wrote `path` and that is absent.
+    """
+
+    @functools.cache
+    def select_writes(effects: Content) -> list[tuple[str, str | None, bytes]]:
+        writes = history.load_writes(effects).items()
+        members = ((subject, path.find_member(subject), digest) for subject, digest in writes)
+        return [item for item in members if item[1] is not None or item[2] == digests.get("")]
+
+    matches = []
+    for checkpoint in history.checkpoints:
+        with history.tolerate_loss(checkpoint):
+            writes = [
+                (position, *item)
+                for position, entry in enumerate(checkpoint.manifest.cells)
+                for item in select_writes(entry.effects)
+            ]
+            equal = [item for item in writes if item[3] == digests.get(item[2] or "")]
+            selected = [item for item in equal if item[2] is not None] or equal
+            equal_count = len({item[2] for item in selected})
+            if selected := writes if "" not in digests or not selected else selected:
+                positions, subjects = frozenset(item[0] for item in selected), {item[1] for item in selected}
+                has_same_path = selected[0][2] is not None
+                matches.append(Match(checkpoint, positions, sorted(subjects), equal_count, has_same_path))
+    if not matches:
+        raise RecellError(f"No committed run wrote {path.path}, or a file with its content")
+    best = max(matches, key=lambda match: (match.equal_count, match.has_same_path))
+    if digests and not best.equal_count:
+        raise RecellError(
+            f"No committed run wrote the present content of {path.path}. "
+            f"{best.checkpoint.revision} last wrote other content to {format_subject(best.subjects[0])}"
+        )
+    return [item for item in matches if item[3:] == best[3:]]
+
+
+def trace_origin(history: History, match: Match) -> Origin:
+    checkpoint, lineage = match.checkpoint, Lineage(history, match.checkpoint)
+    cells, written_subjects = [], set[str]()
+    inputs: dict[str, str] = {}
+    states: dict[ObservationKind, dict[str, bytes]] = {kind: {} for kind in ObservationKind}
+    modules: set[str] = set()
+    for position in lineage.list_ancestors(match.positions):
+        record, entry = checkpoint.cells[position].record, checkpoint.cells[position].entry
+        reads = history.load_reads(entry.observations).items()
+        inputs |= {format_subject(key): state.hex() for key, state in reads if key not in written_subjects}
+        written_subjects.update(history.load_writes(entry.effects))
+        for item in history.load_observations(entry.observations):
+            if item.state:
+                states[item.kind][item.subject] = item.state
+        modules.update(name.partition(" ")[0] for name in record.list_reads(ReadKind.LOCAL_MODULE))
+        values = {
+            item.read.name: item.preview
+            for item in record.dependencies
+            if item.read.kind in (ReadKind.VALUE, ReadKind.PART) and item.preview
+        }
+        cells.append(
+            OriginCell(
+                lineage.get_cell_number(position),
+                checkpoint.sources[position],
+                position in match.positions,
+                values,
+                format_reasons(record.volatile_reasons),
+            )
+        )
+    return Origin(
+        cells,
+        dict(sorted(inputs.items())),
+        sorted(map(get_url, states[ObservationKind.URL])),
+        sorted(map(format_subject, states[ObservationKind.PROGRAM])),
+        sorted(states[ObservationKind.ENVIRONMENT_VARIABLE]),
+        sorted(modules),
+        {name: version.decode() for name, version in sorted(states[ObservationKind.DISTRIBUTION].items())},
+    )

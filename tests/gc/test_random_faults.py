@@ -14,6 +14,7 @@ from recell.cluster.gc.driver import TraversalDriver
 from recell.formats.entry import Entry, EntryKind, make_key
 from recell.formats.errors import ClusterUnavailableError, SessionExpiredError
 from tests.support.gc_simulation import SimulatedUser, compute_fingerprint, create_gc_cluster
+from tests.support.simulated_disk import simulate_cold_index
 from tests.support.simulation.faults import FaultInjector
 from tests.support.simulation.loop import simulated
 
@@ -115,6 +116,12 @@ async def test_gc_under_faults_keeps_checkpoints_and_finally_frees_everything(se
         for node in cluster.nodes.values():
             keys = {key for key, _ in node.storage.engine.scan_records() if key[0] != EntryKind.GC_MARKS}
             assert node.storage.engine.scan_digests() == [] and keys <= log_keys
+
+
+@pytest.mark.parametrize("seed", range(SEED_COUNT // 6))
+def test_gc_that_waits_for_index_pages_keeps_checkpoints(seed, monkeypatch):
+    simulate_cold_index(monkeypatch)
+    test_gc_under_faults_keeps_checkpoints_and_finally_frees_everything(seed)
 
 
 @pytest.mark.parametrize("seed", range(SEED_COUNT))

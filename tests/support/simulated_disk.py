@@ -8,6 +8,7 @@ import random
 from collections.abc import Callable, Sequence
 
 from recell.storage.engine import StorageEngine
+from recell.storage.index import UncachedReadError
 from recell.storage.node_storage import AsyncStorage
 
 SECTOR_SIZE = 512
@@ -21,6 +22,10 @@ class PowerLoss(Exception):
 
 class SimulatedDisk:
     """Implements both PackFiles and Index. Disk identities derive from `name`, for seeded runs."""
+
+    run_count = size = 0
+    # How often a read of the index has to wait for the disk.
+    uncached_probability = 0.0
 
     def __init__(self, name: str | None = None, seed: int = 0) -> None:
         self.name = name or f"disk-{next(_disk_numbers)}"
@@ -95,15 +100,15 @@ class SimulatedDisk:
     def get_used_bytes(self):
         return sum(map(len, self.packs.values()))
 
-    run_count = size = 0
-
     def open(self):
         """A dictionary has no files to load."""
 
     def get(self, keys: Sequence[bytes], *, is_cached_only=False):
+        self._check_page_cache(is_cached_only)
         return list(map(self.rows.get, keys))
 
     def scan(self, start, stop, limit, *, is_cached_only=False):
+        self._check_page_cache(is_cached_only)
         return sorted(row for row in self.rows.items() if start <= row[0] < stop)[:limit]
 
     def add_rows(self, batches, row_count):
@@ -130,6 +135,10 @@ class SimulatedDisk:
     def clear(self):
         self.rows = {}
 
+    def _check_page_cache(self, is_cached_only: bool) -> None:
+        if is_cached_only and self.uncached_probability and self._random.random() < self.uncached_probability:
+            raise UncachedReadError(lambda: None)
+
     def _count_operation(self) -> None:
         if self.operations_until_power_loss == 0:
             raise PowerLoss
@@ -149,3 +158,10 @@ class SimulatedStorage(AsyncStorage):
         result = function()
         await asyncio.sleep(self._get_delay())
         return result
+
+
+def simulate_cold_index(monkeypatch) -> None:
+    """Make half of all reads of stored rows wait for the disk."""
+    monkeypatch.setattr(SimulatedDisk, "uncached_probability", 0.5)
+    monkeypatch.setattr("recell.storage.table.MAX_CACHED_ROWS", 0)
+    monkeypatch.setattr("recell.storage.index_updates.MAX_UNFLUSHED_PACKS", 0)

@@ -10,6 +10,7 @@ from recell.cluster.replication.recent_writes import RecentWrites
 from recell.cluster.replication.replicator import Replicator
 from recell.storage.engine import StorageEngine
 from recell.storage.node_storage import AsyncStorage
+from tests.support.simulated_disk import simulate_cold_index
 from tests.support.simulation.loop import run_simulation
 from tests.support.simulation.store_workload import simulate_catch_up, simulate_faults
 
@@ -50,6 +51,12 @@ def test_slow_nodes_cost_no_right_answer(seed):
 @pytest.mark.parametrize("seed", range(6))
 def test_catching_up_from_logs_loses_nothing(seed):
     run_simulation(simulate_catch_up(seed))
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_requests_that_wait_for_index_pages_stay_linearizable(seed, monkeypatch):
+    simulate_cold_index(monkeypatch)
+    run_simulation(simulate_faults(seed))
 
 
 def test_seed_determines_the_history():

@@ -1,7 +1,9 @@
 """The phase in which a primary accounts for what was written to a partition since its last GC cycle."""
 
+import functools
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from typing import TypeVar
 
 from recell.cluster.gc import marks
 from recell.cluster.gc.inventory import (
@@ -24,6 +26,8 @@ from recell.formats.errors import ClusterUnavailableError
 
 ROWS_PER_STEP = 512
 MAX_BUFFERED_CANDIDATES = 64 * 1024
+
+T = TypeVar("T")
 
 
 class Scanner:
@@ -55,7 +59,8 @@ class Scanner:
     async def _scan_entries(self, inventory: PartitionInventory, category: Category) -> None:
         partition, after = self._partition, b""
         kinds = CELL_KINDS if category is Category.CELL_ENTRIES else TASK_KINDS
-        while rows := self._engine.scan_timed_records(partition.prefixes, after, ROWS_PER_STEP, kinds):
+        scan_records = functools.partial(self._engine.scan_timed_records, partition.prefixes)
+        while rows := await self._read_index(functools.partial(scan_records, after, ROWS_PER_STEP, kinds)):
             after, old_sizes, version = rows[-1][0], inventory.changed_sizes, partition.scanned_version
             inventory.count_objects(category, [old_sizes.get(row[0], KEY_SIZE + len(row[1])) for row in rows])
             if self._traversal.plan.purpose is Purpose.GC:
@@ -68,7 +73,8 @@ class Scanner:
 
     async def _scan_blobs(self, inventory: PartitionInventory) -> None:
         after = b""
-        while locations := self._engine.scan_locations(self._partition.prefixes, after, ROWS_PER_STEP):
+        scan_locations = functools.partial(self._engine.scan_locations, self._partition.prefixes)
+        while locations := await self._read_index(functools.partial(scan_locations, after, ROWS_PER_STEP)):
             after, old_sizes, rows = next(reversed(locations)), inventory.changed_sizes, locations.items()
             inventory.count_objects(Category.BLOBS, [old_sizes.get(name, item.size) for name, item in rows])
             self._add_candidates(Category.BLOBS, [(name, item.use_time) for name, item in rows])
@@ -81,7 +87,7 @@ class Scanner:
             names_by_category[get_category(name)].append(name)
         for category, changed_names in names_by_category.items():
             for names in split_by_length(changed_names, ROWS_PER_STEP):
-                use_times = self._engine.get_use_times(names)
+                use_times = await self._read_index(functools.partial(self._engine.get_use_times, names))
                 inventory.settle_changes(
                     category, dict.fromkeys(names, 0) | measure_objects(self._engine, names)
                 )
@@ -129,8 +135,16 @@ class Scanner:
         self._traversal.inventory.add_candidates(self._partition.index, category, self._candidates)
         self._candidates.clear()
 
+    async def _read_index(self, read: Callable[[], T]) -> T:
+        result = await self._traversal.store.storage.read_index(read)
+        self._check_partition()
+        return result
+
     async def _pause(self) -> None:
         await self._traversal.pause()
+        self._check_partition()
+
+    def _check_partition(self) -> None:
         self._traversal.check_partition(self._partition)
         if self._partition.index not in self._traversal.inventory.partitions:
             raise ClusterUnavailableError(f"partition {self._partition.index} changed faster than its scan")

@@ -40,7 +40,7 @@ class GcSchedule:
             try:
                 if free_bytes < 2 * RESERVED_BYTES:
                     await self._collect_if_due(LOW_SPACE_CYCLE_INTERVAL, GcRequest(FULL_DISK_KEEP_UNUSED))
-                elif free_bytes < LOW_SPACE_FRACTION * sum(self._engine.files.list_packs().values()):
+                elif free_bytes < LOW_SPACE_FRACTION * self._engine.files.get_used_bytes():
                     await self._collect_if_due(LOW_SPACE_CYCLE_INTERVAL, GcRequest())
                 elif self._store.is_primary(COLLECTOR_NAME):
                     await self._resume_routine_cycle()

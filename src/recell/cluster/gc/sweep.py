@@ -33,6 +33,8 @@ class Sweeper:
         """The entries that survive without a mark are roots for the later phases."""
         traversal, index = self._traversal, self._partition.index
         for row_id, names in traversal.inventory.iterate_due_rows(index, category, self._cutoff):
+            await traversal.store.storage.prefetch_rows(names)
+            traversal.check_partition(self._partition)
             traversal.counts[EXAMINED_OBJECTS] += len(names)
             due_times, variant_times = self._find_marks(category, names)
             use_times = self._engine.get_use_times([name for name in names if name not in due_times])

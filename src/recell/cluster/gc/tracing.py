@@ -135,6 +135,8 @@ class Tracer:
         return bool(rows)
 
     async def _trace_marks(self, value: MarkValue, new_marks: list[Mark]) -> None:
+        keys = [mark[-KEY_SIZE:] for mark in new_marks if mark[:1] in (marks.ENTRY, marks.VARIANT)]
+        await self._store.storage.prefetch_rows(keys)
         self._traversal.check_partition(self._partition)
         if isinstance(value, float) and value < self._traversal.plan.cutoff:
             return  # No later cycle of this generation has a lower cutoff.

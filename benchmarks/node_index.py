@@ -33,6 +33,7 @@ READER_COUNT = 2
 ENTRIES_PER_BLOB = 10
 FAN_OUT_SIZE = 1000
 POPULAR_LOOKUP_COUNT = 400_000
+WARMUP_LOOKUP_COUNT = 300_000
 # Few enough that they bring only a small part of the dropped pages back.
 UNIFORM_LOOKUP_COUNT = 20_000
 # The largest unit of the page cache.
@@ -171,6 +172,8 @@ async def measure_reads(directory: Path, entry_count: int) -> None:
         )
         await wait_until_idle(storage)
         print_record("verified", entries=entry_count, wall_s=round(time.perf_counter() - start_time))
+        # The first read of each mapped page costs a minor fault.
+        await measure_lookups(storage, random.choices(range(entry_count), k=WARMUP_LOOKUP_COUNT), entry_count)
         for name, numbers, cached_fraction in [
             ("misses", list(range(entry_count, entry_count + UNIFORM_LOOKUP_COUNT)), 1),
             ("uniform_hits", random.sample(range(entry_count), UNIFORM_LOOKUP_COUNT), 1),

@@ -163,7 +163,8 @@ def test_batched_hits_read_no_block_if_the_run_has_a_directory(tmp_path, monkeyp
 @pytest.mark.parametrize("is_scan", [False, True])
 def test_event_loop_runs_while_a_read_waits_for_the_disk(tmp_path, monkeypatch, is_scan):
     keys = sorted(create_keys(random.Random(0), 3000))
-    cached_pages, is_disk_ready, read, preadv = set(), threading.Event(), os.pread, os.preadv
+    cached_pages, requested_pages, is_disk_ready = set(), set(), threading.Event()
+    read, preadv = os.pread, os.preadv
 
     def get_pages(offset, size):
         return range(offset // PAGE_SIZE, (offset + size - 1) // PAGE_SIZE + 1)
@@ -174,8 +175,11 @@ def test_event_loop_runs_while_a_read_waits_for_the_disk(tmp_path, monkeypatch, 
 
     def read_from_disk(descriptor, size, offset):
         assert threading.current_thread() is not threading.main_thread() and is_disk_ready.wait(30)
-        cached_pages.update(get_pages(offset, size))
+        cached_pages.update(requested_pages)
         return read(descriptor, size, offset)
+
+    def request_pages(descriptor, offset, size, advice):
+        requested_pages.update(get_pages(offset, size))
 
     async def read_keys(storage):
         if is_scan:
@@ -191,6 +195,7 @@ def test_event_loop_runs_while_a_read_waits_for_the_disk(tmp_path, monkeypatch, 
         await storage.flush_index()
         monkeypatch.setattr(sorted_run, "read_page_cache", read_page_cache)
         monkeypatch.setattr(os, "pread", read_from_disk)
+        monkeypatch.setattr(os, "posix_fadvise", request_pages)
         monkeypatch.setattr(sorted_run, "read_fully", lambda *_: pytest.fail("a read blocked the event loop"))
         reading = asyncio.create_task(read_keys(storage))
         storage.engine.set_metadata("name", b"value")

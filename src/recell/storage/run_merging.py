@@ -17,6 +17,8 @@ FAN_IN = 4
 MIN_RUN_SIZE = 256 * 1024
 # The disk's queue takes this many reads without blocking their sender.
 MAX_PENDING_READS = 256
+# Reads end roughly in order, and each wait costs a switch of the GIL, so a lookup waits only for its last.
+AWAITED_READ_COUNT = 8
 # Above every key, since a key starts with the byte of its key space.
 END_KEY = b"\xff"
 
@@ -59,7 +61,7 @@ def find_rows(
         values[index] = None
     if uncached:
         known_rows = {key: values[index] for index, key in enumerate(keys) if index not in deferred_indexes}
-        raise UncachedReadError(functools.partial(_load_extents, uncached), known_rows)
+        raise UncachedReadError(functools.partial(_load_extents, uncached[-AWAITED_READ_COUNT:]), known_rows)
     return values, deleted_indexes
 
 

@@ -16,7 +16,7 @@ import msgspec
 
 from recell.formats.digest import Buffer
 from recell.formats.errors import CorruptDataError
-from recell.formats.memory import allocate_uninitialized
+from recell.formats.memory import allocate_buffer, allocate_uninitialized
 from recell.formats.system_calls import read_page_cache
 from recell.storage import row_directory, run_format
 from recell.storage.files import read_fully
@@ -24,7 +24,7 @@ from recell.storage.log import Changes
 from recell.storage.run_format import WORD_SIZE, RunInfo
 
 BLOCKS_PER_VERIFICATION = 1024
-# A read of the mapped file is four times as fast as a system call, but a page fault would block. So one
+# A read of the mapped file is three times as fast as one of a block, but a page fault would block. So one
 # random page is tested for every KEYS_PER_SAMPLE keys, and the mapping is used only after
 # MIN_CACHED_SAMPLE_COUNT successive ones were in the page cache (journal/index-engine.md).
 KEYS_PER_SAMPLE = 32
@@ -59,7 +59,9 @@ class SortedRun:
             raise CorruptDataError(f"Index file {self.path} is missing") from None
         # A thread may still be loading blocks when the index drops the run.
         weakref.finalize(self, os.close, self._descriptor)
-        metadata = memoryview(self._read(info.metadata_offset, info.size - info.metadata_offset))
+        # Huge pages spare each probe of the filter a TLB miss.
+        metadata = memoryview(allocate_buffer(info.size - info.metadata_offset))
+        self._fill_buffer(metadata, info.metadata_offset)
         if crc32(metadata, self._seed) != info.metadata_crc:
             raise CorruptDataError(f"The metadata of index file {self.path} does not match its CRC")
         words_size = WORD_SIZE * (info.filter_word_count + 2 * info.block_count + 1)
@@ -187,9 +189,12 @@ class SortedRun:
         return None
 
     def _read(self, offset: int, size: int) -> bytearray:
-        if read_fully(self._descriptor, memoryview(data := allocate_uninitialized(size)), offset) < size:
-            raise CorruptDataError(f"Index file {self.path} is truncated")
+        self._fill_buffer(memoryview(data := allocate_uninitialized(size)), offset)
         return data
+
+    def _fill_buffer(self, buffer: memoryview, offset: int) -> None:
+        if read_fully(self._descriptor, buffer, offset) < len(buffer):
+            raise CorruptDataError(f"Index file {self.path} is truncated")
 
     def _read_cached(self, buffer: memoryview, offset: int) -> int:
         try:

@@ -40,3 +40,32 @@ The guess comes from the text of the cell, so it needs no cluster. Only the reco
 | An interrupt during the trial ends it, and is delivered once the kernel reports that it is inside `do_execute` | An idle kernel ignores SIGINT. Delivering it at `execute_input` hit the lines of ipykernel in which an interrupt loses the reply. |
 
 A wrong guess cost five test runs: forks seemed to be refused at random. The test's probe cell had been restored, with the output of another test's kernel.
+
+## Measurements
+
+`python -m benchmarks.kernel_edit --files 2000 --edits 3 --pause 4 --stores 2 --workers 3`, alternately, with every answer checked. Overhead in seconds up to the commit, median (range).
+
+| Run All | One process, as before | Fork of the engine | With libraries |
+| --- | --- | --- | --- |
+| Right after a restart, including the kernel's start | 4.22 (3.93-4.26) | 3.47 (3.46-4.24) | 2.55 (2.39-2.92) |
+| In a first kernel, 4 s after it was ready | 3.33 (3.15-3.39) | | 2.25 (2.14-2.33) |
+| In a first kernel at once, including its start | 4.22 | 4.18 (4.10-4.38) with the launcher and no server | |
+
+| Stage after a restart, s | One process | With libraries |
+| --- | --- | --- |
+| Until the client is ready, of which 0.2 s is jupyter_client's wait | 0.91 | 0.46 |
+| Cell 1: the engine's start, and in a trial the check of the server's files | 0.15 | 0.21 |
+| Restoring cells 2 to 8 | 0.16 | 0.21 |
+| The edit and its tasks | 0.51 | 0.40 |
+| Cells 11 to 14 | 0.89 | 0.43 |
+| The figure | 1.46 | 0.82 |
+
+The limit is the cells' own code, about 1.2 s as a plain script without its imports on that machine. A first kernel is at 1.9 times that.
+
+At first, the fork was made at the request, and imported debugpy. Cell 1 then took 0.49 to 0.53 s. The server now imports debugpy, and the fork is made as soon as its server is ready: 0.21 to 0.22 s. I did not time those two apart.
+
+## What stands in the way
+
+- Only the first cell's imports are preloaded. A trial over several cells would have to withhold their progress and outputs, and repeat them after a miss. So a kernel still imports `dask.array`
+  for a lazy dataset, which takes 0.8 s unless a check of files hides it. A notebook that starts with `%load_ext` or with parameters gets no libraries.
+- Run All within about 3 s of opening the notebook finds no server yet.

@@ -86,7 +86,58 @@ An independent test compared edit sequences in forks and in new interpreters, an
 - **A stopped run outlived a killed shell.** The monitor was a parent in the same session, so the process group was not orphaned and got no SIGHUP. The monitor now starts its own session.
 - Not changed: numcodecs records the importing process's id, so Blosc probably uses one thread in a fork. This was not measured.
 
+## Lazy datasets
+
+A notebook that only imports xarray gets `dask.array` from `open_mfdataset`. No record lists that import, so a forked edit made it while it loaded a variable.
+A server now also imports it if a restored cell has such a variable, and nothing up to that cell could have affected the import. An edit above that cell
+costs one run without libraries, but it also executes the tasks. A run that executes nothing replaces no server.
+
+An edit of the threshold in a notebook of 40 files with `Client()` and a plot, on a shared machine at loads of 35 to 65. Medians of two and three runs, not alternating:
+
+| Server | Whole command, s | Loading variables, s |
+| --- | --- | --- |
+| The first cell's imports | 2.09 | 0.91 |
+| With Dask, and recell's modules for it | 1.44 | 0.26 |
+
+`Client()` sets an option of Dask, which at first ended the list. One of recell's modules imports fsspec, which reads its variables at import. A server therefore imports such a module only
+if its libraries are loaded, and does not fork if that imports anything else. `distributed` is not imported in that edit at all, so preloading it would gain nothing.
+
+## Python on a shared file system
+
+| Change | Its own measurement |
+| --- | --- |
+| The server checks its files on threads once the calls prove slow | 860 files on a FUSE mount with 1 ms of latency: 1.53-1.61 s before, 0.59-0.64 s after, alternately. The mount's own Python is probably the limit. |
+| The [prefetch](shared-installations.md) skips loaded modules | A fork read the bytecode and native libraries of its server again. Not timed. |
+
+A notebook whose directory is on such a mount gets its server. The check of the server's files still precedes the run, and could overlap only the connection: outdated code must show no output.
+
+## What is left
+
+An unchanged run of 800 files took 397 ms at a load of 36. Medians of seven runs, in ms from its start:
+
+| Event | ms |
+| --- | --- |
+| The launcher asks for a fork | 21 |
+| The fork is ready | 70 |
+| The controller has imported click and msgspec, and sends the request | 119 |
+| Connected | 187 |
+| Cells looked up and inputs checked | 354 |
+| Committed | 366 |
+| The fork has freed its memory, and the command exits | 397 |
+
+Start-up is 150 ms of that, and 70 ms would remain with a forked controller. So it cannot halve the run by itself.
+
+| Option | Result |
+| --- | --- |
+| Copying the fork's heap ahead, with `MADV_POPULATE_WRITE` on a thread | The main thread's page faults fell from 18,600 to 10,600, and its system time by about 40 ms. Five alternating edits: 2.07 s against 2.07 s. It costs 70 MB. Dropped. |
+| Drawing a figure in the server | In plain Python, three equal figures took 0.42, 0.37 and 0.32 s of CPU time. The gain is at most 0.1 s, and a cell would find the backend loaded and would not open its fonts. Not built. |
+| Preloading cryptography, 60 ms | Only a user who can read a privileged key imports it. |
+| Loading native libraries on another thread in a first edit | `dlopen` is 0.06 of the imports' 1.01 s. The rest needs the GIL. Not built. |
+| A server for a command that leads its session | Not built. Over ssh its parent and control group are new each time, and `--detach` is for long runs. |
+
+**A first edit cannot reach 1.25 times the warm target in one interpreter.** The plain script took 3.31 s (3.12-3.48), so that is 2.07 s. The same script without garbage collection and finalization, and with
+IPython, took 2.44 s (2.30-2.54). In a first edit of 3.58 s, the libraries took 1.25 s, recell and the shell 0.46 s, and the cells 0.72 s, all under one GIL.
+
 ## Jupyter
 
-Not built. Jupyter starts each kernel as the leader of a new session and signals that group, so a kernel needs a server across sessions and a launcher that forwards signals. Its shell exists only once
-ipykernel has opened its sockets, so libraries could not be imported under it beforehand. The engine's imports alone are paid when the notebook opens, before any edit.
+See [forked-kernels.md](forked-kernels.md).

@@ -7,7 +7,7 @@ import math
 MIN_PAUSE = 0.001
 # Within ACTIVITY_TIMEOUT of a request, a pause lasts this multiple of the step before it.
 PAUSE_RATIO = 4.0
-ACTIVITY_TIMEOUT = 0.02
+ACTIVITY_TIMEOUT = 0.1
 # On a saturated node a step mostly waits for the event loop. This bound keeps maintenance progressing.
 MAX_PAUSE = 0.04
 

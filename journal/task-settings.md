@@ -70,7 +70,9 @@ Resolving only such statements missed `setattr`, aliases and items. Matching the
 
 | A chain ends at | Sent |
 | --- | --- |
-| A module, class or instance, which may therefore be a target, an argument or an alias | Its listed attributes that the code stores on any object. If the code uses `setattr`, `vars` or `__dict__`, also the public ones and those that a string names. |
+| A module, class or instance, which may therefore be a target, an argument or an alias | Its listed attributes that the code stores on any object. If the code uses `setattr`, `vars` or `__dict__`, also those that a string names, and all public ones of the object that it passes there. |
 | A listed container | Its items, if the code stores items through that chain, an alias of it, or any parameter |
 
 My first version took `import re` itself for such a use of `re`, and the test with a `_cache` of the user's own failed.
+The second sent the public names of every such module once any code used `setattr`. With `os.fsync = ...` in a local module, that included `os.supports_fd`,
+so a script and a notebook no longer shared a task. The promise suite found it.

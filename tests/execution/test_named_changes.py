@@ -181,3 +181,10 @@ def test_own_container_with_the_name_of_a_listed_cache_reruns_no_task(project):
         source = f"table = Table()\ntable._cache = {{}}\ntable.add(re.compile({pattern!r}).pattern)"
         result = project.run([definitions, f"{source}\n{build_call(['re.escape(str(1))'])}"])
         assert (result.texts[-1], result.counts.get("task", 0)) == ("['1']\n", task_count)
+
+
+def test_setattr_on_another_object_sends_no_listed_cache(project):
+    call = build_call(["os.sep"])
+    assert project.run(["import os, recell, types", call]).counts == {"task": 1}
+    source = "setattr(types.SimpleNamespace(), 'size', id(os))"
+    assert project.run(["import os, recell, types", f"{source}\n{call}"]).counts == {}

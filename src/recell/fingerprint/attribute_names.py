@@ -31,7 +31,8 @@ class AttributeNames:
     `mutated` are the attributes and globals that hold a container in which the code stores items.
     `mutated_roots` are the variables, also local ones, at which the expression for such a container starts.
     `paths` are the longest chains like `a.b.c` that the code evaluates, and `bindings` the variables that it
-    assigns one to. A path can start at the dotted name of a module.
+    assigns one to. A path can start at the dotted name of a module. `reflected_paths` are those that are
+    passed to `setattr` or `vars`, or whose `__dict__` is used.
     """
 
     accessed: set[str] = field(default_factory=set)
@@ -40,6 +41,7 @@ class AttributeNames:
     global_names: set[str] = field(default_factory=set)
     mutated_roots: set[str] = field(default_factory=set)
     paths: set[tuple[str, ...]] = field(default_factory=set)
+    reflected_paths: set[tuple[str, ...]] = field(default_factory=set)
     bindings: set[tuple[str, tuple[str, ...]]] = field(default_factory=set)
 
     def add_names(self, other: "AttributeNames") -> None:
@@ -49,6 +51,7 @@ class AttributeNames:
         self.global_names |= other.global_names
         self.mutated_roots |= other.mutated_roots
         self.paths |= other.paths
+        self.reflected_paths |= other.reflected_paths
         self.bindings |= other.bindings
 
     def may_store_computed_names(self) -> bool:
@@ -93,6 +96,7 @@ def _collect_paths(code: CodeType, names: AttributeNames) -> None:
     parameters = code.co_varnames[: code.co_argcount + code.co_kwonlyargcount]
     loads_modules = not _MODULE_LOADING_NAMES.isdisjoint(code.co_names)
     path: tuple[str, ...] = ()
+    previous_name = ""
     module_name, is_import = "", False
     last_variables: tuple[str, ...] = ()
     # By the position at which an expression starts, the variable that it has loaded first.
@@ -113,6 +117,12 @@ def _collect_paths(code: CodeType, names: AttributeNames) -> None:
         if path and operation.startswith("STORE_") and operation not in ("STORE_ATTR", "STORE_SUBSCR"):
             names.bindings.add((variables[0], path))
         names.paths.update([path] if path and not is_import else ())
+        if path and path[-1] in ("__dict__", "__setattr__") and len(path) > 1:
+            names.paths.add(path[:-1])
+            names.reflected_paths.add(path[:-1])
+        elif path and previous_name in ("setattr", "vars"):
+            names.reflected_paths.add(path)
+        previous_name = path[-1] if path else previous_name
         path, is_import = (), operation.startswith("IMPORT_")
         if _VARIABLE_LOAD.search(operation):
             path = variables[-1:]

@@ -46,10 +46,10 @@ def list_assigned_caches(packages: Set[str]) -> list[Setting]:
         map(packages.isdisjoint, map(list_caching_packages, user_names.accessed))
     ):
         return []
-    paths, mutated_paths = _expand_paths()
+    paths, reflected_paths, mutated_paths = _expand_paths()
     for path in paths if stores_attributes else ():
         for owner, (module_name, keys) in _iterate_owners(path, packages):
-            for name, value in _list_stored_attributes(owner):
+            for name, value in _list_stored_attributes(owner, path in reflected_paths):
                 settings[module_name, (*keys, name)] = value
                 required_settings[module_name, (*keys, name)] = name
     for *owner_path, name in mutated_paths:
@@ -64,8 +64,8 @@ def list_assigned_caches(packages: Set[str]) -> list[Setting]:
     return [(*key, value, None) for key, value in sorted(settings.items(), key=lambda item: repr(item[0]))]
 
 
-def _expand_paths() -> tuple[set[_Path], set[_Path]]:
-    """Return the paths of user code with its aliases resolved, and those whose items it may store."""
+def _expand_paths() -> tuple[set[_Path], ...]:
+    """Return all paths of user code, the reflected ones, and those whose items it may store."""
     targets: defaultdict[str, list[_Path]] = defaultdict(list)
     for variable, path in user_names.bindings:
         targets[variable].append(path)
@@ -78,7 +78,7 @@ def _expand_paths() -> tuple[set[_Path], set[_Path]]:
     roots = user_names.mutated_roots
     mutated_paths = {path for path in user_names.paths if path[-1] in user_names.mutated}
     mutated_paths |= user_names.paths if PARAMETER in roots else {(root,) for root in roots}
-    return resolve_aliases(user_names.paths), resolve_aliases(mutated_paths)
+    return tuple(map(resolve_aliases, (user_names.paths, user_names.reflected_paths, mutated_paths)))
 
 
 def _iterate_owners(path: Sequence[str], packages: Set[str]) -> Iterator[tuple[Any, tuple[str, _Path]]]:
@@ -91,8 +91,8 @@ def _iterate_owners(path: Sequence[str], packages: Set[str]) -> Iterator[tuple[A
             yield from [(owner, address)] if package in packages and is_audited(package) else ()
 
 
-def _list_stored_attributes(owner: Any) -> list[tuple[str, Any]]:
-    """Return the unwatched attributes of `owner` that user code stores, or may store by a computed name."""
+def _list_stored_attributes(owner: Any, is_reflected: bool) -> list[tuple[str, Any]]:
+    """Return the unwatched attributes of `owner` that code stores, and any public one if `is_reflected`."""
     attributes = getattr(owner, "__dict__", {})
     values = {name: attributes[name] for name in list_cache_names(owner) if name in attributes}
     values |= {name: getattr(owner, name) for name in _list_astropy_options(owner)}
@@ -100,7 +100,9 @@ def _list_stored_attributes(owner: Any) -> list[tuple[str, Any]]:
     return [
         (name, value)
         for name, value in values.items()
-        if name in user_names.stored or (is_reflective and (name[0] != "_" or name in user_names.accessed))
+        if name in user_names.stored
+        or (is_reflective and name in user_names.accessed)
+        or (is_reflected and name[0] != "_")
         if not (issubclass(type(value), ModuleType) or _is_default_temporary_directory(owner, name, value))
     ]
 

@@ -188,3 +188,12 @@ def test_setattr_on_another_object_sends_no_listed_cache(project):
     assert project.run(["import os, recell, types", call]).counts == {"task": 1}
     source = "setattr(types.SimpleNamespace(), 'size', id(os))"
     assert project.run(["import os, recell, types", f"{source}\n{call}"]).counts == {}
+
+
+def test_listed_cache_that_is_only_read_fails_no_task(project):
+    source = """import matplotlib, recell
+def add_entry(table): table['size'] = 1
+matplotlib.rcParams.update(matplotlib.rcParamsDefault)"""
+    assert (
+        project.run([source, build_call(["matplotlib.rcParams['lines.linewidth']"])]).texts[-1] == "[1.5]\n"
+    )

@@ -32,8 +32,6 @@ LISTING_SEPARATOR = "\0"
 MIN_LISTED_NAMES = 24
 NAMES_PER_LISTING = 2000
 MAX_LISTINGS_PER_DIRECTORY = 8
-# Sending this many entries of a listing costs MooseFS's master as much as the lookup of one name.
-LISTED_ENTRIES_PER_LOOKUP = 64
 
 
 def is_signature(stamp: bytes) -> bool:
@@ -114,15 +112,12 @@ def group_by_directory(paths: Iterable[str]) -> dict[str, list[str]]:
 
 
 def check_shared_directories(
-    mount: Mount,
-    names_by_directory: Mapping[str, Sequence[str]],
-    check: Callable[[str], bytes],
-    uses_listings: bool = True,
+    mount: Mount, names_by_directory: Mapping[str, Sequence[str]], check: Callable[[str], bytes]
 ) -> list[bytes]:
     """Return `check` of each path in order, with as few waits for the server of `mount` as it allows.
 
     Most file systems need many requests in flight. MooseFS sends the attributes of all files with a listing,
-    and answers from them the thread that holds the listing open. `uses_listings` allows that.
+    and answers from them the thread that holds the listing open.
     """
 
     def check_names(item: tuple[str, Sequence[str]]) -> list[bytes]:
@@ -136,7 +131,7 @@ def check_shared_directories(
 
     items: list[tuple[str, Sequence[str]]] = []
     for directory, names in names_by_directory.items():
-        if uses_listings and mount.is_moosefs and len(names) >= MIN_LISTED_NAMES:
+        if mount.is_moosefs and len(names) >= MIN_LISTED_NAMES:
             listing_count = min(-(-len(names) // NAMES_PER_LISTING), MAX_LISTINGS_PER_DIRECTORY)
             part_length = -(-len(names) // listing_count)
             items += [(directory, part) for part in split_by_length(names, part_length)]

@@ -37,7 +37,6 @@ class CheckRequest(msgspec.Struct, array_like=True, tag=0):
     mount: Mount
     nested_paths: list[str]
     names_by_directory: dict[str, list[str]]
-    uses_listings: bool = True
 
 
 class CheckResponse(msgspec.Struct, array_like=True):

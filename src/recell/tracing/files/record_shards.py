@@ -22,12 +22,7 @@ from recell.formats.digest import Buffer, hash_parts
 from recell.formats.records import RECORD_VERSION, decode_record
 from recell.formats.trace import Observation, ObservationKind
 from recell.formats.untraced_files import UNTRACED_DESCRIPTOR, read_directly
-from recell.tracing.files.checks import (
-    LISTED_ENTRIES_PER_LOOKUP,
-    LISTING_SEPARATOR,
-    UNAVAILABLE,
-    convert_to_probe_state,
-)
+from recell.tracing.files.checks import LISTING_SEPARATOR, UNAVAILABLE, convert_to_probe_state
 from recell.tracing.files.mounts import Mount
 from recell.tracing.files.states import matches_probe_state
 from recell.tracing.locations.paths import split_listing_subject
@@ -49,14 +44,10 @@ class SummaryRequest(msgspec.Struct, array_like=True, tag=2):
 
 
 class Layout(msgspec.Struct, array_like=True, frozen=True):
-    """An anchor has at most `anchor_depth` components. If `has_listings`, shards include the listings.
-
-    No directory has more than `max_directory_length` observations.
-    """
+    """An anchor has at most `anchor_depth` components. If `has_listings`, shards include the listings."""
 
     anchor_depth: int
     has_listings: bool
-    max_directory_length: int
 
 
 class Shard(msgspec.Struct, array_like=True, frozen=True):
@@ -67,11 +58,6 @@ class Shard(msgspec.Struct, array_like=True, frozen=True):
     start: int
     end: int
     observation_count: int
-
-    @property
-    def uses_listings(self) -> bool:
-        """False if a directory is so large that its listing would cost more than the shard's lookups."""
-        return self.layout.max_directory_length <= self.observation_count * LISTED_ENTRIES_PER_LOOKUP
 
 
 class RecordSummary(msgspec.Struct, array_like=True):
@@ -143,9 +129,7 @@ def summarize_record(frame: Buffer) -> RecordSummary:
     listing_count = sum(item.kind is ObservationKind.LISTING for item in observations)
     has_listings = listing_count >= MIN_SHARDED_LISTING_COUNT
     by_directory, others = _group_by_directory(observations, has_listings)
-    max_length = max((len(names) for names, _ in by_directory.values()), default=0)
-    layout = Layout(_choose_anchor_depth(by_directory), has_listings, max_length)
-    file_counts = collections.Counter[str]()
+    layout, file_counts = Layout(_choose_anchor_depth(by_directory), has_listings), collections.Counter[str]()
     for directory, (_, items) in by_directory.items():
         if (anchor := _find_anchor(directory, layout)) is None:
             others += items

@@ -61,9 +61,7 @@ def _check_paths(request: CheckRequest) -> CheckResponse | None:
         return None
     if get_mount_table(0).by_path.get(request.mount.path) != request.mount:
         return None
-    stamps = check_shared_directories(
-        request.mount, request.names_by_directory, checker.check_path, request.uses_listings
-    )
+    stamps = check_shared_directories(request.mount, request.names_by_directory, checker.check_path)
     if stamps.count(UNAVAILABLE) == len(stamps):
         return None
     examples = {hash_parts(repr(key).encode()): example for key, example in checker.examples.items()}

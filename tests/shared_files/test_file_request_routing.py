@@ -117,6 +117,18 @@ def test_late_shard_gets_two_substitutes_if_workers_are_spare(monkeypatch):
     assert asyncio.run(send_checks()) == 3 + 3 + 2
 
 
+def test_workers_get_longer_for_a_check_of_many_shards(monkeypatch):
+    async def send_checks():
+        worker, bodies = FakeWorker("worker"), [b"a", b"b"]
+        worker.is_serving.clear()
+        asyncio.get_running_loop().call_later(0.2, worker.is_serving.set)
+        assert await create_check_sender([worker])(bodies) == bodies
+
+    monkeypatch.setattr("recell.execution.files.client.EXPECTED_CHECK_DURATION", 0.01)
+    monkeypatch.setattr("recell.execution.files.client.EXPECTED_SHARD_COUNT", 0.0001)
+    asyncio.run(send_checks())
+
+
 def test_paused_worker_is_not_asked_until_it_answers_a_ping(monkeypatch):
     async def send_checks():
         worker = FakeWorker("worker")

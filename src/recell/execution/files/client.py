@@ -13,7 +13,9 @@ from recell.formats.digest import Digest, hash_parts
 from recell.formats.errors import RecellError
 from recell.rpc.method import Method
 
+# In seconds, for up to this many shards. More may queue on the workers, and would take the client longer too.
 EXPECTED_CHECK_DURATION = 10.0
+EXPECTED_SHARD_COUNT = 32
 EXPECTED_HASH_DURATION = 120.0
 # A shard is late once this fraction has finished, and it has taken this much longer than they did.
 MAJORITY = 0.6
@@ -47,10 +49,9 @@ class ClusterFileWorkers:
     async def _send_checks(self, bodies: list[bytes], start_time: float, host: str) -> list[bytes | None]:
         """The slowest shard sets the wait, so one that is far behind the others goes to a second worker."""
         group, max_age = hash_parts(bodies[0]), time.monotonic() - start_time
+        duration = EXPECTED_CHECK_DURATION * max(len(bodies) / EXPECTED_SHARD_COUNT, 1)
         requests = [
-            FileRequest(
-                body, max_age, EXPECTED_CHECK_DURATION, "", group, index, host, len(bodies), MAX_SILENT_TIME
-            )
+            FileRequest(body, max_age, duration, "", group, index, host, len(bodies), MAX_SILENT_TIME)
             for index, body in enumerate(bodies)
         ]
         checks = {asyncio.create_task(self._send_request(request)): request for request in requests}

@@ -74,7 +74,7 @@ Seconds from the start of the run, median (maximum) of 24 first and 144 later ch
 | Reading ACLs on threads, since they seemed to be the cost of a cold shard | MooseFS answers them from the open listing, in 150 µs. A cold shard takes 0.55 s against 0.28 s. |
 | A fast path for the Python part of a shared check | Not built. It is 45 of 220 µs per file. |
 | `lstat` instead of the forced `statx` | 100 µs instead of 180, but fresh only without an entry cache. MooseFS's `.params` file could show that, and only root may read it. |
-| Single lookups where a directory has over 64 entries for each file of a shard, in "Look up the names of a very large MooseFS directory singly" | For 200,000 files, one run each on an overloaded machine: three or four checks with listings sent 8.0 GB and cost the master 13 s of CPU time. The first with lookups sent 0.36 GB, cost 23 s and hit the limit of 10 s per shard. Many machines might decide otherwise. That limit now grows with the number of shards. |
+| Single lookups where a directory has over 64 entries for each file of a shard, in "Look up the names of a very large MooseFS directory singly" | For 200,000 files, one run each on an overloaded machine: three or four checks with listings sent 8.0 GB and cost the master 13 s of CPU time. The first with lookups sent 0.36 GB, cost 23 s and was abandoned, probably at the limit of 10 s per shard. Many machines might decide otherwise. That limit now grows with the number of shards. |
 | Keeping a shard on its last worker for good | Not built. After a cluster grows from 2 workers to 400, all shards would stay on the two. |
 
 ## What stands in the way

@@ -43,9 +43,9 @@ fingerprint with no chain through earlier cells. The checkpoint adds the executi
 The batch is looked up twice in sequence, which is [the race rule](cell-races.md) for all cells at once. It only ever answers with a hit: a miss, a marker or an archived entry is asked again.
 It is dropped at the first miss or execution, because a forced cell can replace the task of a cell below it. A kernel does not batch across cells, since a user may invalidate between two of them.
 
-## What remains
+## What remained
 
-An executed cell takes its lookup, the upload, the publication and a second listing of its read sets, and 3 more if its source has several read sets. A map adds 5: its lookup, the function's upload, the submission,
+[Exchanges](exchanges.md) have removed most of this since. An executed cell took its lookup, the upload, the publication and a second listing of its read sets, and 3 more if its source has several read sets. A map added 5: its lookup, the function's upload, the submission,
 the question whether a missed task was invalidated, and the upload of its task list.
 
 | Option, not built | Why not |

@@ -1,7 +1,7 @@
 """Exchanges: requests that must follow each other, which one store node makes for a client.
 
 A distant client then waits for one round trip instead of one for each step. An exchange is no transaction:
-its requests are those that the client would make, and others may intervene (journal/edit-round-trips.md).
+its requests are those that the client would make, and others may intervene (journal/exchanges.md).
 """
 
 import asyncio

@@ -1,7 +1,7 @@
 """Lets the cells of a Run All share their lookups and their checks of inputs, as those of `recell run` do.
 
 What the kernel reads after a request has arrived is as fresh as that request needs. It stands until a cell
-executes, or another kind of request intervenes (journal/edit-round-trips.md).
+executes, or another kind of request intervenes (journal/exchanges.md).
 """
 
 import collections

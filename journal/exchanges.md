@@ -80,7 +80,7 @@ One forked heatwave edit of 2,000 files without a delay, sampled at 500 Hz in si
 | --- | --- | --- |
 | The cells' code, of which the figure is 350 | 430 | Their own |
 | Waiting for 50 tasks | 120 | Their own, and one durable write |
-| Capturing variables and settings | 146 | About 15 for C pickle of the figure. The canonical encoder is Python. |
+| Capturing variables and settings | 146 | C pickle takes 7 for the figure. The canonical encoder is Python. |
 | Preparing cells: first snapshots of libraries 50, classifying imports 30 | 128 | Once for each process |
 | Saving seven cells | 107 | Two replicated writes each, in sequence, because an entry may not precede its blobs |
 | Checking inputs and library versions | 62 | |
@@ -88,7 +88,7 @@ One forked heatwave edit of 2,000 files without a delay, sampled at 500 Hz in si
 
 | Attempt | Result |
 | --- | --- |
-| The bounds of a contiguous array without its strides, once for each array; a package's submodules listed once | Kept. Capturing: 146 to 109 ms. |
+| The bounds of a contiguous array without its strides, once for each array; a package's submodules listed once | Kept. Capturing took 146 ms in one profile and 109 in a later one. |
 | Signing a key proof without importing `cryptography.x509` | Kept. 55 to 22 ms of CPU time in a first map, for a user who can read an administrator's key. |
 | Taking the snapshots of all audited libraries in the preload server | Rejected. Preparing fell from 128 to 68 ms, but every later import and cell then compared all libraries. The main thread's CPU time was 1.12-1.42 s against 1.13-1.40 s, in ten alternating runs each. |
 | Sending requests before the server's hello | Not built. It gains one round trip, but a connection within one machine would have to switch from TLS in mid-stream. |

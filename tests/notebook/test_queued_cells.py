@@ -73,3 +73,16 @@ def test_queued_cell_sees_what_a_silent_request_before_it_discarded(project):
             kernel.send_cell(cells[index], f"id{index}")
         kernel.client.execute(f"{sequence}.index.discard_cell({sequence}.steps[2].cell)", silent=True)
         assert kernel.execute_cell(cells[2], "id2").status == "executed"
+
+
+def test_no_answer_outlives_the_queued_cells(project):
+    cells = [f"seed = {os.urandom(8)!r}", "print(seed)"]
+    sequence = "get_ipython().kernel.get_interactive_engine().sequence"
+    with open_kernel(project) as kernel:
+        for _ in range(2):
+            send_cells(kernel, cells)
+        kernel.client.execute(f"{sequence}.index.discard_cell({sequence}.steps[0].cell)", silent=True)
+        lookup = f"{sequence}.index.find_cell({sequence}.steps[0].cell.record.code, {sequence}.initial_state)"
+        expressions = {"type": f"type({lookup}).__name__"}
+        reply = kernel.client.execute("", silent=True, user_expressions=expressions, reply=True)
+        assert reply["content"]["user_expressions"]["type"]["data"]["text/plain"] == "'Miss'"

@@ -123,7 +123,7 @@ class InteractiveEngine:
         )
         self.sequence = self._pipeline.sequence
         self.sequence.index.prefetch_read_sets(codes)
-        self._queued_cells = QueuedCells(self.sequence, requests)
+        self.queued_cells = QueuedCells(self.sequence, requests)
         self.sequence.initial_state = State(settings=startup_code.settings)
         self.recorder = self._pipeline.recorder
         self.checkpoints = KernelCheckpoints(session, self.name, self.notebook)
@@ -152,7 +152,7 @@ class InteractiveEngine:
         request_id = self._shell.recorded_request_id
         request.status_line.start_progress(sequence.session.store.loop, lambda: self._notices)
         self.checkpoints.resume_session()
-        self._queued_cells.begin_request(request_id, request.source, may_share=not self.background_cells)
+        self.queued_cells.begin_request(request_id, request.source, may_share=not self.background_cells)
         self._rekey_redefined_classes(request.source)
         self.leave_idle_state(has_new_settings=self._release_array_labels(request))
         request.source = self._identify_source(request)
@@ -172,7 +172,7 @@ class InteractiveEngine:
             request.step = step
             self._shell.replay_messages(step.messages, report.index)
             return None
-        self._queued_cells.begin_execution(request_id, request.source)
+        self.queued_cells.begin_execution(request_id, request.source)
         if not step.examples and not step.reason:
             request.early_reads = EarlyReads(sequence.state)
         report.reason = self._pipeline.explain_miss(request.source, step)
@@ -240,7 +240,7 @@ class InteractiveEngine:
             if request.running not in self.background_cells or request.running in self._stopped_cells:
                 self._show_status(request)
             self.enter_idle_state()
-            if self._queued_cells.finish_request(self._shell.recorded_request_id):
+            if self.queued_cells.finish_request(self._shell.recorded_request_id):
                 self.checkpoints.skip_delay()
 
     def clear_steps(self) -> None:
@@ -394,7 +394,7 @@ class InteractiveEngine:
             request.step = self._defer_saving(request, cell, capture, early_reads)
             return
         early_reads.complete_dependencies(capture.record)
-        with self._queued_cells.search_next_cell(
+        with self.queued_cells.search_next_cell(
             None if self.background_cells else self._shell.recorded_request_id
         ):
             request.step = step = self._append_capture(cell.index, cell.source.text, capture, cell)

@@ -171,6 +171,8 @@ class RecellKernel(IPythonKernel):
                 return (await self.execute_cell(source, index, cell_id or "", self.shows_status, **options))[
                     0
                 ]
+            if self._interactive is not None and not source.is_empty:
+                self._interactive.queued_cells.discard_lookups()
             magic_lines: list[str] = []
             self._magic.pending_lines = magic_lines if is_magic_cell(code) else None
             try:

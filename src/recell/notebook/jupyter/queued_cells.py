@@ -39,14 +39,20 @@ class QueuedCells:
             if source.digest not in sequence.index.prefetch_read_sets(codes):
                 sequence.prefetch_cells(codes)
 
-    def begin_execution(self, request_id: str | None, source: CellSource) -> None:
+    def discard_lookups(self) -> None:
         self._covered_ids.clear()
+        self._searched_id = ""
         self._sequence.index.discard_prefetched_cells()
+
+    def begin_execution(self, request_id: str | None, source: CellSource) -> None:
+        self.discard_lookups()
         next_cells = self._queue.list_next_cells(request_id)
         self._sequence.prefetch_variables([source, *(item.source for item in next_cells)])
 
     def finish_request(self, request_id: str | None) -> bool:
         """Return whether the request was the last of several cells that were queued together."""
+        if not (self._covered_ids or self._searched_id):
+            self.discard_lookups()
         had_next_cell, self._has_next_cell = (
             self._has_next_cell,
             bool(self._queue.list_next_cells(request_id)),

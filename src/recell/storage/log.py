@@ -6,7 +6,7 @@ predecessor is durable. An invalid group is therefore a torn write if it is last
 """
 
 import struct
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from typing import NamedTuple, TypeAlias
 
 import msgspec
@@ -47,9 +47,9 @@ def encode_group(start: LogPosition, records: list[Buffer], changes: Changes) ->
     return [header, *records, encoded, bytes(-(len(header) + records_size + len(encoded)) % BLOCK_SIZE)]
 
 
-def read_groups(files: PackFiles, start: LogPosition) -> Iterator[Group]:
+def read_groups(files: PackFiles, pack_sizes: Mapping[int, int], start: LogPosition) -> Iterator[Group]:
     """Yield the groups from `start` on whose changes are intact, skipping invalid blocks."""
-    for pack, pack_size in sorted(files.list_packs().items()):
+    for pack, pack_size in sorted(pack_sizes.items()):
         offset = start.offset if pack == start.pack else 0
         while pack >= start.pack and offset < pack_size:
             group = _read_group(files, LogPosition(pack, offset), pack_size)

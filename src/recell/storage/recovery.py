@@ -3,7 +3,7 @@
 import contextlib
 import logging
 import sys
-from typing import NamedTuple
+from typing import NamedTuple, TypeAlias
 
 from recell.formats.digest import Digest
 from recell.formats.errors import CorruptDataError, FormatVersionError
@@ -30,6 +30,8 @@ from recell.storage.table import Table
 MAX_REPLAYED_ROWS = 1_500_000
 ROWS_PER_SCAN = 16 * 1024
 
+PackSizes: TypeAlias = dict[int, int]
+
 _logger = logging.getLogger(__name__)
 
 
@@ -48,15 +50,16 @@ def recover_table(files: PackFiles, index: Index) -> tuple[Table, PackCheck]:
     If durable changes are lost, the table has only the blobs: they verify themselves, whereas a
     record may be one that a lost change replaced. It then has no disk identity either.
     """
-    _check_format_version(files)
+    pack_sizes = files.list_packs()
+    _check_format_version(files, pack_sizes)
     try:
-        table, pack_check = _load_table(files, index)
+        table, pack_check = _load_table(files, pack_sizes, index)
     except CorruptDataError as error:
         _logger.error("Storage is damaged; keeping its blobs under a new disk identity: %s", error)
-        table = _salvage_blobs(files, index)
-        pack_check = _check_packs(files, table)
+        table = _salvage_blobs(files, pack_sizes, index)
+        pack_check = _check_packs(pack_sizes, table)
     end = table.durable_position
-    for pack, size in files.list_packs().items():
+    for pack, size in pack_sizes.items():
         if pack == end.pack:
             files.truncate(pack, min(size, end.offset))
         elif pack > end.pack:
@@ -64,32 +67,32 @@ def recover_table(files: PackFiles, index: Index) -> tuple[Table, PackCheck]:
     return table, pack_check
 
 
-def _check_format_version(files: PackFiles) -> None:
-    if packs := files.list_packs():
+def _check_format_version(files: PackFiles, pack_sizes: PackSizes) -> None:
+    if pack_sizes:
         try:
             with contextlib.suppress(CorruptDataError):
-                check_pack_header(files.read(max(packs), [(0, len(PACK_HEADER))])[0])
+                check_pack_header(files.read(max(pack_sizes), [(0, len(PACK_HEADER))])[0])
         except FormatVersionError:
             # A pack that a later release began has no group of this one. Otherwise the header is damaged.
-            if not any(read_groups(files, LogPosition(max(packs), 0))):
+            if not any(read_groups(files, pack_sizes, LogPosition(max(pack_sizes), 0))):
                 raise
 
 
-def _load_table(files: PackFiles, index: Index) -> tuple[Table, PackCheck]:
+def _load_table(files: PackFiles, pack_sizes: PackSizes, index: Index) -> tuple[Table, PackCheck]:
     try:
-        return _replay_log(files, index)
+        return _replay_log(files, pack_sizes, index)
     except CorruptDataError as error:
         _logger.error("Rebuilding the index from the log: %s", error)
         index.clear()
-        return _replay_log(files, index)
+        return _replay_log(files, pack_sizes, index)
 
 
-def _replay_log(files: PackFiles, index: Index) -> tuple[Table, PackCheck]:
+def _replay_log(files: PackFiles, pack_sizes: PackSizes, index: Index) -> tuple[Table, PackCheck]:
     index.open()
     position, _ = index.get([LOG_POSITION_KEY, DISK_ID_KEY])
     table = Table(index, LogPosition(*LOG_POSITION.unpack(position)) if position else LogPosition(0, 0))
     previous = Group(table.flushed_position, table.flushed_position, {})
-    for group in read_groups(files, table.flushed_position):
+    for group in read_groups(files, pack_sizes, table.flushed_position):
         if group.changes.pop(LOG_POSITION_KEY) != LOG_POSITION.pack(*previous.end):
             raise CorruptDataError(f"Log groups between {previous.end} and {group.start} are unreadable")
         _apply_group(table, previous)
@@ -102,22 +105,22 @@ def _replay_log(files: PackFiles, index: Index) -> tuple[Table, PackCheck]:
     # The engine reads these rows at every start, so damage in them must be handled here.
     for prefix in (CORRUPT_BLOB_PREFIX, METADATA_PREFIX):
         table.scan(prefix, prefix + b"\xff" * 33, sys.maxsize)
-    return table, _check_packs(files, table)
+    return table, _check_packs(pack_sizes, table)
 
 
-def _check_packs(files: PackFiles, table: Table) -> PackCheck:
+def _check_packs(pack_sizes: PackSizes, table: Table) -> PackCheck:
     """Visit the blob rows only if a pack is shorter than its row, or the table has no such rows yet."""
-    pack_sizes = {make_pack_key(pack): size for pack, size in files.list_packs().items()}
+    sizes_by_key = {make_pack_key(pack): size for pack, size in pack_sizes.items()}
     pack_rows = table.scan(PACK_PREFIX, PACK_PREFIX + b"\xff" * 5, sys.maxsize)
     has_rows = table.get([HAS_PACK_ROWS_KEY]) != [None]
-    if has_rows and all(int.from_bytes(value) <= pack_sizes.get(key, 0) for key, value in pack_rows):
+    if has_rows and all(int.from_bytes(value) <= sizes_by_key.get(key, 0) for key, value in pack_rows):
         return PackCheck({}, {})
     absent_locations, required_sizes, start = {}, dict[bytes, int](), BLOB_PREFIX
     while rows := table.scan(start, BLOB_PREFIX + b"\xff" * 33, ROWS_PER_SCAN):
         for key, row in rows:
             location = decode_location(row)
             pack_key, end = make_pack_key(location.pack), location.offset + location.size
-            if end > pack_sizes.get(pack_key, 0):
+            if end > sizes_by_key.get(pack_key, 0):
                 absent_locations[key[1:]] = location
             elif end > required_sizes.get(pack_key, 0):
                 required_sizes[pack_key] = end
@@ -150,11 +153,11 @@ def _has_intact_blobs(files: PackFiles, group: Group) -> bool:
     return True
 
 
-def _salvage_blobs(files: PackFiles, index: Index) -> Table:
+def _salvage_blobs(files: PackFiles, pack_sizes: PackSizes, index: Index) -> Table:
     index.clear()
     end = LogPosition(0, 0)
     rows: Changes = {}
-    for group in read_groups(files, end):
+    for group in read_groups(files, pack_sizes, end):
         rows.update(_get_blob_rows(group))
         end = group.end
         if len(rows) >= MAX_REPLAYED_ROWS:

@@ -83,7 +83,7 @@ class StoreService:
         self._recent_writes = recent_writes = RecentWrites(tracker, engine)
         self._replicator = replicator = Replicator(tracker, storage, peers, marks, recent_writes)
         self._trimmer = LogTrimmer(tracker, peers, replicator, recent_writes)
-        self._finder = DifferenceFinder(tracker, engine, peers, recent_writes)
+        self._finder = DifferenceFinder(tracker, storage, peers, recent_writes)
         self._reconciler = Reconciler(tracker, storage, peers, replicator)
         self._primary = Primary(tracker, storage, replicator, self._reconciler)
         self._backfill = Backfill(

@@ -11,16 +11,17 @@ from recell.cluster.replication.messages import LIST_WRITES, NAME_SIZES, SCAN, S
 from recell.cluster.replication.peers import Peers
 from recell.cluster.replication.recent_writes import RecentWrites
 from recell.cluster.replication.tracker import PlacementTracker
-from recell.storage.engine import StorageEngine
+from recell.storage.node_storage import AsyncStorage
 
 
 class DifferenceFinder:
     def __init__(
-        self, tracker: PlacementTracker, engine: StorageEngine, peers: Peers, recent_writes: RecentWrites
+        self, tracker: PlacementTracker, storage: AsyncStorage, peers: Peers, recent_writes: RecentWrites
     ) -> None:
         self.examined_name_count = 0
         self._tracker = tracker
-        self._engine = engine
+        self._storage = storage
+        self._engine = storage.engine
         self._peers = peers
         self._recent_writes = recent_writes
 
@@ -77,7 +78,9 @@ class DifferenceFinder:
             return await self._peers.call(node_id, SCAN, request)
         self._tracker.check_primary([request.partition_index], request.version)
         prefixes = self._tracker.placement.get_prefixes(request.partition_index)
-        return scan_versions(self._engine, prefixes, request)
+        versions = await self._storage.read_index(lambda: scan_versions(self._engine, prefixes, request))
+        self._tracker.check_primary([request.partition_index], request.version)
+        return versions
 
 
 def _has_continuous_base(partition: Partition, kind: StreamKind) -> bool:

@@ -59,6 +59,7 @@ class Reconciler:
 
     async def reconcile_records(self, keys: Sequence[Key], *, will_reveal: bool) -> None:
         """`will_reveal` says that a client will see the records before the recovery has finished."""
+        await self._storage.prefetch_rows(keys)
         await run_concurrently(
             self._reconcile_record_group(group, will_reveal) for group in self._group_names(keys)
         )
@@ -86,6 +87,7 @@ class Reconciler:
 
         Afterwards, raises BlobUnreachableError if only a holder that is down can have one of them.
         """
+        await self._storage.prefetch_rows(digests)
         groups = self._group_names(digests)
         absent = await run_concurrently(
             self._reconcile_blob_group(group, may_use_reserve) for group in groups

@@ -112,7 +112,7 @@ def test_profile_of_a_notebook_and_the_plan_of_its_edit(cluster, tmp_path):
         f"salt = {project.name!r}",
         "identity.map([f'{salt}-{index}' for index in range(3000)]).result()\n"
         "submit_nested.submit(salt).result();",
-        "allocate.map([200, 201]).result(); pause.map([0.05, 0.06, 0.07, 0.7]).result();",
+        "allocate.map([200, 201]).result(); pause.map([0.05, 0.06, 0.07, 2.0]).result();",
         "fail.map([False, True]).result(errors='return');",
     ]
     project.run(cells)
@@ -122,12 +122,12 @@ def test_profile_of_a_notebook_and_the_plan_of_its_edit(cluster, tmp_path):
     attempt_count, failed_count = counts.pop("fail")  # A crash is repeated.
     assert attempt_count == failed_count > 2
     assert counts == {"identity": (3002, 0), "submit_nested": (1, 0), "allocate": (2, 0), "pause": (4, 0)}
-    assert functions["allocate"]["cpu_s"] >= 0.4 and functions["pause"]["duration_s"] >= 0.88
+    assert functions["allocate"]["cpu_s"] >= 0.4 and functions["pause"]["duration_s"] >= 2.18
     assert functions["pause"]["cpu_s"] < functions["pause"]["duration_s"] - 0.8
     assert functions["allocate"]["peak_memory"] > 200 << 20 > functions["pause"]["peak_memory"]
     assert [(cell["index"], cell["task_count"]) for cell in profile["cells"][:2]] == [(3, 3003), (4, 6)]
     pauses = [item["call"] for item in profile["slowest_tasks"] if item["call"].startswith("pause")]
-    assert pauses[0] == "pause(0.7)"
+    assert pauses[0] == "pause(2.0)"
     assert "The last worker of cell 4 was worker-" in project.run_command("profile", project.name).stdout
 
     project.write_notebook([cells[0], "salt = 'other'", cells[2], cells[3] + " 1", cells[4], "new = 1"])
@@ -135,7 +135,7 @@ def test_profile_of_a_notebook_and_the_plan_of_its_edit(cluster, tmp_path):
     plan = json.loads(project.run_command(*arguments, "--json").stdout)["cells"]
     assert [plan[index]["task_count"] for index in (0, 1, 2, 3, 5)] == [None, 0, 3003, 6, None]
     assert (
-        1.28
+        2.58
         <= plan[3]["core_hours"] * 3600
         <= sum(functions[name]["core_s"] for name in ("allocate", "pause"))
     )

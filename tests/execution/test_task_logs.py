@@ -107,9 +107,11 @@ recell.task(print_lines).submit().result(errors='return');"""
         assert "Waiting for one" in logs.stderr.readline()
         run = executor.submit(project.run, [source])
         try:
-            assert any(line.endswith("] before the gate\n") for line in iter(logs.stdout.readline, ""))
+            line = next(line for line in iter(logs.stdout.readline, "") if "before the gate" in line)
         finally:
             (project.log_directory / "gate").touch()
         text = logs.stdout.read()
         run.result()
-    assert text.splitlines()[0].endswith("] after the gate") and message in text
+    prefix = line.removesuffix("before the gate\n")  # A crash is repeated, perhaps on another worker.
+    lines = [item.removeprefix(prefix) for item in text.splitlines() if item.startswith(prefix)]
+    assert lines[0] == "after the gate" and any(message in item for item in lines)

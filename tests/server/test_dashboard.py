@@ -164,7 +164,7 @@ def test_browser_shows_the_profile_and_keeps_markup_as_text(dashboard_address, p
         f"import recell, time\n@recell.task(name={MARKUP!r})\n"
         "def pause(duration, text):\n    COUNT('task')\n    time.sleep(duration)"
     )
-    maps = [f"pause.map({items}, [{MARKUP!r}] * 4).result();" for items in ([0.02, 0.03, 0.04, 0.6], [0.05])]
+    maps = [f"pause.map({items}, [{MARKUP!r}] * 4).result();" for items in ([0.02, 0.03, 0.04, 2.0], [0.05])]
     project.run([definition, *maps])
     headers = {"Authorization": f"Bearer {TOKEN}"}
     assert send_request(dashboard_address, "/profile?name=absent", headers)[0].status == 404
@@ -173,11 +173,11 @@ def test_browser_shows_the_profile_and_keeps_markup_as_text(dashboard_address, p
         page.goto(f"{proxy_url}/?recell_token={TOKEN}")
         page.locator("#profiles").get_by_text(project.name).click()
         assert page.locator("#functions td").all_inner_texts()[:3] == [MARKUP, "5", "0"]
-        assert page.locator("#slowest-tasks td").first.inner_text() == f"{MARKUP}(0.6, {MARKUP!r})"
+        assert page.locator("#slowest-tasks td").first.inner_text() == f"{MARKUP}(2.0, {MARKUP!r})"
         assert page.locator("#cells td:first-child").all_inner_texts() == ["cell 2", "cell 3"]
         first, second = (item.bounding_box() for item in page.locator("#timeline rect:first-child").all())
         assert first["width"] > 10 and first["x"] + first["width"] <= second["x"] + 1
         assert page.locator("#timeline-2 .cores path").first.bounding_box()["height"] > 50
-        assert "(0.6, " in page.inner_text("#timeline-2") and page.locator("#timeline-3 .worker").count() == 1
+        assert "(2.0, " in page.inner_text("#timeline-2") and page.locator("#timeline-3 .worker").count() == 1
         assert page.evaluate("document.documentElement.scrollWidth") <= 390
         assert not page.locator("img").count()

@@ -28,6 +28,8 @@ _SERVER_START_TIMEOUT = 30.0
 _CANDIDATE_TIMEOUT = 1800.0
 # For this long after its exit, the last messages of a kernel process may be on their way.
 _DRAIN_TIMEOUT = 0.02
+# Of the launcher's time, for repeated requests to a server.
+_MAX_BLOCKED_FRACTION = 0.05
 
 
 class _KernelProcess:
@@ -110,7 +112,7 @@ class KernelLauncher:
         """Handle what arrives within `timeout` seconds. Return whether there was an event or a message."""
         kernel, trial = self._kernel, self._trial
         processes: dict[Any, _KernelProcess] = {
-            item.process.event_reader: item for item in (kernel, trial or self._candidate) if item
+            item.process.event_reader: item for item in (kernel, self._candidate) if item
         }
         is_serving = "ready" in kernel.events and "exited" not in kernel.events
         names = [name for name in self._sockets if is_serving and not (trial and name == "shell")]
@@ -160,8 +162,9 @@ class KernelLauncher:
         self._is_chosen, first_kernel, offer = True, self._kernel, self._get_offer()
         if offer and content.get("code") == offer["source"] and not content.get("silent"):
             self._defers_interrupts = True
-            if candidate := self._candidate or self._fork_candidate():
-                self._run_trial(candidate, frames)
+            self._candidate = self._candidate or self._fork_candidate()
+            if self._candidate:
+                self._run_trial(self._candidate, frames)
             self._needs_servers |= self._kernel is first_kernel
         if unused_process := self._candidate if self._kernel is first_kernel else first_kernel:
             unused_process.report_choice(False)
@@ -176,7 +179,10 @@ class KernelLauncher:
             self._candidate.report_choice(False)
             self._candidate = None
         elif not self._candidate and self._next_fork_age <= age < _SERVER_START_TIMEOUT:
-            self._candidate, self._next_fork_age = self._fork_candidate(), age + IDLE_DELAY
+            self._candidate = self._fork_candidate()
+            # A server that refuses may first check its files, and no message is relayed meanwhile.
+            duration = time.monotonic() - self._start_time - age
+            self._next_fork_age = age + max(IDLE_DELAY, duration / _MAX_BLOCKED_FRACTION)
 
     def _fork_candidate(self) -> _KernelProcess | None:
         if not (offer := self._get_offer()):

@@ -46,6 +46,7 @@ from recell.rpc.connection import Connection
 from recell.rpc.handlers import HandlerTable
 from recell.rpc.pool import ConnectionPool
 from recell.rpc.relay import OPEN_RELAY, relay_connection
+from recell.storage.engine import RESERVED_BYTES
 from recell.storage.node_storage import AsyncStorage
 
 REPAIR_INTERVAL = 0.5
@@ -109,7 +110,7 @@ class StoreService:
         self.guard = tracker.guard
         self.client = StoreClient(config, create_pool(), rng)
         """Reaches the whole store while `run` is running."""
-        tracker.callbacks.append(self._update_routes)
+        tracker.callbacks += [self._update_routes, self._update_reserve]
 
     @property
     def placement(self) -> Placement:
@@ -306,6 +307,11 @@ class StoreService:
     async def _get_blobs(self, digests: list[Digest], peer: Connection) -> list[Blob | None]:
         async with peer.reserve_response(self._primary.estimate_read_size(digests)):
             return await self._primary.get_blobs(digests)
+
+    def _update_reserve(self) -> None:
+        machine = self._tracker.member.machine
+        node_count = sum(member.machine == machine for member in self.placement.members.values())
+        self.storage.engine.reserved_bytes = RESERVED_BYTES * max(1, node_count)
 
     def _update_routes(self) -> None:
         """Every client and worker receives a new table, so a recovery's progress is published at its end."""

@@ -78,6 +78,8 @@ class StorageEngine:
         self.index = index
         self.pack_size = pack_size
         self.get_time = get_time
+        self.reserved_bytes = RESERVED_BYTES
+        """Includes the reserves of the other nodes that may share the disk."""
         self.write_position = 0
         self.durable_position = 0
         self.on_write: Callable[[], None] = lambda: None
@@ -289,10 +291,10 @@ class StorageEngine:
     def check_free_space(self, *, may_use_reserve: bool = False) -> None:
         """Raise StorageFullError if the node must refuse new data. `may_use_reserve` halves the reserve."""
         free_bytes = self.files.get_free_bytes() - self.pending_bytes
-        if free_bytes < (RESERVED_BYTES // 2 if may_use_reserve else RESERVED_BYTES):
+        if free_bytes < (self.reserved_bytes // 2 if may_use_reserve else self.reserved_bytes):
             raise StorageFullError(
                 f"A store node's disk has {max(free_bytes, 0) >> 20} MiB free and needs "
-                f"{RESERVED_BYTES >> 20} MiB; run `recell gc`, free disk space or add a store node"
+                f"{self.reserved_bytes >> 20} MiB; run `recell gc`, free disk space or add a store node"
             )
 
     @property

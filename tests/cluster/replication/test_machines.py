@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from recell.cluster.placement import create_placement
 from recell.cluster.replication.admission import list_witnesses
 from recell.cluster.replication.planner import plan_placement
+from recell.formats.errors import StorageFullError
 from recell.storage.engine import RESERVED_BYTES
 from tests.cluster.replication.test_failover import StoredData
 from tests.cluster.replication.test_planner import create_members
@@ -61,11 +62,20 @@ async def test_eviction_counts_the_space_of_a_shared_disk_once():
         client = await cluster.connect_client()
         await client.put_blobs([create_blob(cluster.random, 20_000) for _ in range(900)])
         for node in cluster.nodes.values():  # Room for one node's data, but not for a machine's.
-            node.disk.free_bytes = RESERVED_BYTES + 9_000_000
+            node.disk.free_bytes = 3 * RESERVED_BYTES + 9_000_000
         for node in list_machine_nodes(cluster, 2):
             node.disk_delay = 0.5
         await write_repeatedly(cluster, client, 8)
         assert len(cluster.placement.probations) == 3 and not list_down_nodes(cluster)
+
+
+@simulated
+async def test_writes_leave_a_reserve_for_each_node_of_a_machine():
+    async with create_cluster() as cluster:
+        for node in cluster.nodes.values():
+            node.disk.free_bytes = 2 * RESERVED_BYTES
+        with pytest.raises(StorageFullError, match="needs 768 MiB"):
+            await StoredData(cluster, await cluster.connect_client()).write()
 
 
 @pytest.mark.parametrize("fault", ["power loss", "broken link", "isolation from stores"])

@@ -11,7 +11,6 @@ from recell.cluster.gc.messages import COLLECT, GcMode, GcRequest, Purpose
 from recell.cluster.gc.progress import ProgressRecord
 from recell.cluster.store_service import StoreService
 from recell.formats.errors import RecellError
-from recell.storage.engine import RESERVED_BYTES
 
 CHECK_INTERVAL = 30.0
 CYCLE_INTERVAL = 6 * 3600.0
@@ -38,7 +37,7 @@ class GcSchedule:
             await asyncio.sleep(CHECK_INTERVAL)
             free_bytes = self._engine.files.get_free_bytes()
             try:
-                if free_bytes < 2 * RESERVED_BYTES:
+                if free_bytes < 2 * self._engine.reserved_bytes:
                     await self._collect_if_due(LOW_SPACE_CYCLE_INTERVAL, GcRequest(FULL_DISK_KEEP_UNUSED))
                 elif free_bytes < LOW_SPACE_FRACTION * self._engine.files.get_used_bytes():
                     await self._collect_if_due(LOW_SPACE_CYCLE_INTERVAL, GcRequest())

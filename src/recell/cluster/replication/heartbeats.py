@@ -17,7 +17,7 @@ from recell.cluster.replication.peers import Peers
 from recell.cluster.replication.stop_marks import StopMarks
 from recell.cluster.replication.tracker import PlacementTracker
 from recell.formats.errors import ClusterError, ClusterUnavailableError, RecellError
-from recell.storage.engine import RESERVED_BYTES, StorageEngine
+from recell.storage.engine import StorageEngine
 
 _RETRY_DELAY = 0.1
 _REPORT_INTERVAL = 5.0
@@ -65,7 +65,7 @@ async def send_heartbeats(
             generation.is_disk_full,
             measure_latencies(),
             engine.files.get_used_bytes(),
-            engine.files.get_free_bytes() - RESERVED_BYTES,
+            engine.files.get_free_bytes() - engine.reserved_bytes,
             engine.durable_commit_count,
             dict(generation.marks.partner_marks),
             generation.marks.list_final_marks(),

@@ -27,6 +27,7 @@ class RecordingCoordinator(Coordinator):
         await asyncio.sleep(0.005)
         snapshot = self.state.apply_transaction(conditions, writes, read_prefixes)
         self.expected[self.state.revision] = self.state.apply_transaction({}, {}, PREFIXES)
+        assert sum(prefix.startswith(RUNS.prefix) for prefix in read_prefixes) <= 1
         self.run_count += len(snapshot.select_prefix(RUNS.prefix)) if snapshot else 0
         return snapshot
 
@@ -43,7 +44,7 @@ async def test_snapshots_are_exact_during_commits_prunes_and_restores(seed):
             elif choice < 0.95:
                 await user.catalog.prune(name, cluster.random.randrange(3))
             else:
-                await merge_records(coordinator, backup, extends_histories=True)
+                await merge_records(cluster.nodes["store-0"].coordinator, backup, extends_histories=True)
                 snapshot = await coordinator.read(*CATALOG_PREFIXES)
                 backup = {key: record.value for key, record in snapshot.records.items()}
 

@@ -9,10 +9,13 @@ import msgspec
 import zstandard
 
 from recell.cluster.catalog_tables import MERGE_KEY, NOTEBOOKS, RUNS
-from recell.cluster.coordinator import MAX_OPERATIONS, Coordinator, Record, Snapshot
+from recell.cluster.concurrency import run_concurrently
+from recell.cluster.coordinator import Coordinator, Record, Snapshot
+from recell.formats.batches import split_by_length
 
 # If other notebooks keep changing for this many reads, one more reads all runs.
 MAX_PARTIAL_READS = 8
+CONCURRENT_READ_COUNT = 4
 NOTEBOOKS_PER_STEP = 32
 
 _decode_records = msgspec.msgpack.Decoder(dict[str, Record]).decode
@@ -48,31 +51,40 @@ class CatalogCache(Coordinator):
         if conditions or writes or RUNS.prefix not in read_prefixes:
             return await self._coordinator.transact(conditions, writes, read_prefixes)
         other_prefixes = tuple(prefix for prefix in read_prefixes if prefix != RUNS.prefix)
+        prefixes = list(dict.fromkeys([*other_prefixes, *self._identity_prefixes, NOTEBOOKS.prefix]))
         async with self._lock:
-            snapshot = await self._update_histories(other_prefixes)
-            records = {key: item for key, item in snapshot.records.items() if key.startswith(other_prefixes)}
-            for count, history in enumerate(self._histories.values(), 1):
+            cached_snapshot = await self._update_histories(prefixes)
+            snapshot = cached_snapshot or await self._replace_histories(prefixes)
+            selected = tuple(read_prefixes)
+            records = {key: item for key, item in snapshot.records.items() if key.startswith(selected)}
+            for count, history in enumerate(self._histories.values() if cached_snapshot else (), 1):
                 records |= _decode_records(zstandard.decompress(history.compressed_runs))
                 if count % NOTEBOOKS_PER_STEP == 0:
                     await asyncio.sleep(0)
         return Snapshot(snapshot.revision, dict(sorted(records.items())))
 
-    async def _update_histories(self, other_prefixes: Sequence[str]) -> Snapshot:
-        """Return a snapshot of `other_prefixes`, at whose revision every cached history is current."""
-        prefixes = list(dict.fromkeys([*other_prefixes, *self._identity_prefixes, NOTEBOOKS.prefix]))
-        names: list[str] = []
+    async def _update_histories(self, prefixes: Sequence[str]) -> Snapshot | None:
+        """Return a snapshot of `prefixes`, at whose revision every cached history is current, or None."""
+
+        async def read_history(name: str) -> None:
+            # One transaction for many notebooks could outlast the timeout that detects a failed member.
+            snapshot = await self._coordinator.read(NOTEBOOKS.prefix + name, RUNS.prefix + name)
+            await self._store_histories(snapshot, [name])
+
         for _ in range(MAX_PARTIAL_READS if self._identity is not None else 0):
-            snapshot = await self._coordinator.read(*prefixes, *(RUNS.prefix + name for name in names))
+            snapshot = await self._coordinator.read(*prefixes)
             if self._select_identity(snapshot) != self._identity:
                 break
-            await self._store_histories(snapshot, names)
             refs = snapshot.select_prefix(NOTEBOOKS.prefix)
             cached_refs = {name: history.ref for name, history in self._histories.items()}
             changed = [name for name in refs | cached_refs if refs.get(name) != cached_refs.get(name)]
             if not changed:
                 return snapshot
-            # A notebook that changed once is likely to change again before the next read.
-            names = list(dict.fromkeys(changed + names))[: MAX_OPERATIONS - len(prefixes)]
+            for names in split_by_length(changed, CONCURRENT_READ_COUNT):
+                await run_concurrently(map(read_history, names))
+        return None
+
+    async def _replace_histories(self, prefixes: Sequence[str]) -> Snapshot:
         snapshot = await self._coordinator.read(*prefixes, RUNS.prefix)
         self._identity, self._histories = None, {}
         await self._store_histories(snapshot, snapshot.select_prefix(NOTEBOOKS.prefix))

@@ -38,7 +38,7 @@ the 6 first tasks of `rechunk` take two rounds on 4 slots, and flox's single com
 | The inexact input of a library call is transient | `spectrum` | 1,102 MB stored | 636 MB |
 | A task writes each file of `save_mfdataset` ([dask-kernel-writes.md](dask-kernel-writes.md)) | Its cell, 6 files | 16.0 s | 7.4 s |
 | Calls start during translation | `(x.map_blocks(f) > 1).sum()` over 250,000 Zarr chunks | First submission after 50 s of CPU time | 0.3 s |
-| A recipe's code is an input of one template, instead of a template of its own | The same over 20,000 chunks | 8.4 s to plan and submit all | 4.0 s |
+| A recipe's code is an input of one template, instead of a template of its own | The same over 20,000 chunks | 8.4 s to plan and submit all | 4.0 s, with the row above |
 
 The first row was a regression that no test covered: **every call of a user function paid for a fork,** and for the imports and compilations that its process lacked.
 I had expected hashing and compression to lead, and found it only because the harness counted process ids.

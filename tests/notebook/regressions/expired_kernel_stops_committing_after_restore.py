@@ -30,7 +30,9 @@ def get_results(site):
     kernel = site.start_kernel()
     kernel.execute_cells(["threshold = 1"])
     if not IS_CONTROL:
-        process = psutil.Process(kernel.manager.provisioner.pid)
+        # The process that Jupyter started is only the launcher.
+        reply = kernel.execute_cell("", silent=True, user_expressions={"id": "__import__('os').getpid()"})
+        process = psutil.Process(int(reply.content["user_expressions"]["id"]["data"]["text/plain"]))
         process.suspend()
         time.sleep(75)
         print(json.loads(site.run_process("recell", "gc", "--json").stdout))

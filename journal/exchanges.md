@@ -69,8 +69,17 @@ The later version also has other changes, among them the forked kernel. Times ar
 | A live kernel | 12.5 | 6.0 | 0.59 (0.53-0.62) | 0.35 (0.34-0.38) | 0.15 (0.15-0.17) | 0.17 (0.16-0.20) |
 | Heatwave example | 68.6 | 20.4 | 4.15 (4.11-4.23) | 2.47 (2.29-2.54) | 2.38 (2.04-3.15) | 2.39 (1.84-2.96) |
 
-After the last changes, at a load above 100, the counts of `recell run` were 10.8 and 18.9. **Without a delay, no gain was measurable,** and a live kernel may be 15 ms slower:
-the node's own requests are a further hop, and the two durable writes of a save remain.
+After the last changes, at a load above 100, the counts of `recell run` were 10.8 and 18.9. **Without a delay, no gain of a whole edit was measurable.**
+
+The exchange by itself: saving a cell of 5 kB and looking up the next one, alternately in one process on one cluster, at a load of 26. "Plain" is the path of a contested save.
+
+| Delay | Saves | Plain requests, median (maximum), ms | One exchange |
+| --- | --- | --- | --- |
+| None | 200 | 28.0 (77) | 20.4 (95) |
+| 30 ms | 15 | 194 (218) | 52.8 (72) |
+
+The two durable writes of a save remain. In `edit_overhead`, the seven saves took a median of 0.6 s, and once 1.5 s, against 0.1 to 0.25 s in the request log.
+Other work was using the disk, which is the likely cause but was not confirmed.
 
 ## What stands in the way
 

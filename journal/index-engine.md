@@ -1,5 +1,7 @@
 # LMDB against an LSM index
 
+The choice below was [reversed](sorted-runs.md) once the store had aged.
+
 ## Problem
 
 The index must hold 100 million entries across the cluster. Keys are random, which is a B-tree's worst case for writes.

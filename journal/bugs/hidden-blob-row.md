@@ -82,3 +82,7 @@ With 24 bits a miss would read 7 rows at the target, but 16,000 rows would alrea
 | Has just lost its links | 10.0 |
 
 Reads of an attached bundle begin with a miss, so they have these delays.
+
+## Replaced
+
+[Immutable runs](../sorted-runs.md) verify every miss without range checksums or a walk at the start. `benchmarks.index_start` is now part of `benchmarks.node_index`.

@@ -36,3 +36,5 @@ index, loaded machine). That includes the scan of [blob rows](rows-outside-packs
 discards all entries, where the undetected page lost only its own.
 The sum adds one index row, and one lookup for each flushed row. Writing 500,000 rows to the index took 1.10 to 1.27 s of CPU instead of
 0.63 to 0.70 s, and checking them 0.15 to 0.23 s instead of 0.07 to 0.10 s (three alternating runs).
+
+**Fixed since.** The index now consists of [immutable runs](../sorted-runs.md), whose checksums an outdated page cannot match. The expected failure passes, and the walk and the sums are gone.

@@ -1,4 +1,4 @@
-"""The layout of a sorted run, which is an immutable file of index rows (journal/index-engine.md).
+"""The layout of a sorted run, which is an immutable file of index rows (journal/sorted-runs.md).
 
     file      blocks, row directory, Bloom filter words, fence prefixes, block offsets, long fences
     block     a MessagePack map, then the CRC-32 of the block

@@ -1,7 +1,7 @@
 """The index as a log-structured merge tree: a manifest that lists immutable sorted runs.
 
 The manifest holds the checksum of each run's metadata and the seed of its other checksums. Every read is
-thus verified against state in memory, and no check has to walk the rows (journal/index-engine.md).
+thus verified against state in memory, and no check has to walk the rows (journal/sorted-runs.md).
 """
 
 import contextlib

@@ -11,7 +11,7 @@ from recell.storage.log import Changes
 from recell.storage.run_format import CRC_SIZE, strip_row_crcs
 from recell.storage.sorted_run import Extent, SortedRun
 
-# A row is rewritten once each time that the index grows by this factor (journal/index-engine.md).
+# A row is rewritten once each time that the index grows by this factor (journal/sorted-runs.md).
 FAN_IN = 4
 # Smaller runs count as this size, which keeps a trickle of writes from creating many tiers.
 MIN_RUN_SIZE = 256 * 1024

@@ -26,7 +26,7 @@ from recell.storage.run_format import WORD_SIZE, RunInfo
 BLOCKS_PER_VERIFICATION = 1024
 # A read of the mapped file is three times as fast as one of a block, but a page fault would block. So one
 # random page is tested for every KEYS_PER_SAMPLE keys, and the mapping is used only after
-# MIN_CACHED_SAMPLE_COUNT successive ones were in the page cache (journal/index-engine.md).
+# MIN_CACHED_SAMPLE_COUNT successive ones were in the page cache (journal/sorted-runs.md).
 KEYS_PER_SAMPLE = 32
 MIN_CACHED_SAMPLE_COUNT = 256
 # Fewer keys would have too few samples.

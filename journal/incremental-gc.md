@@ -53,4 +53,46 @@ its command began, so a resumed cycle answers only the callers that preceded it.
 - Tracing the roots before `fsck` verifies the copies hid a blob that verification then dropped from both replicas.
 - The log of a cycle's marks went into the pack that compaction had just filled, which made the next cycle rewrite it. Compaction now ends that pack.
 - I expected fewer passes to make a full cycle cheaper for referenced data too. They only paid for replicating the marks (below).
+- Barrier marks first went out in every round of a trace, as before. Clients that kept moving entries then prolonged one trace to 262 rounds in the simulation (54 in 0.3.0's design).
+  They matter only until a partition's entries are swept, so they now leave with those sweeps.
 
+## Measurements
+
+Four store nodes on one 32-core machine that other work shared, at load averages of 25 to 140. One run each, so the versions met different loads. A user ran a map of 40 tasks
+every 0.2 s, and the CPU times include serving it (0.3 to 0.7 s a second).
+
+| Unreferenced, recent entries without blobs | 0.3.0 | Full | Routine |
+| --- | --- | --- | --- |
+| 300,000: seconds (store CPU) | 24 (19) | 6.7 (9.5) | 1.5 (1.7) |
+| 3,000,000 | 199 (164) | 29 (42) | 2.1 (2.0) |
+| The map's median at 3,000,000, ms | 88 | 188 | 134 |
+
+| `benchmarks.aged_gc`: 100 notebooks, a blob for each task | 0.3.0, 100,000 tasks | 100,000 | 1,000,000 |
+| --- | --- | --- | --- |
+| First cycle, which rewrites the packs: seconds (store CPU) | 21 (26) | 9.0 (20) | 116 (293) |
+| After 1,000 new tasks | 20 (26) | 1.8 (2.4) | 2.5 (4.4) |
+| Full cycle | 19 (24) | 7.1 (14) | 82 (200) |
+| `usage`; again | 34; 36 | 3.7; 0.25 | 37; 0.38 |
+| `fsck` (the new figures with pacing for 20 ms) | 31 (31) | 8.4 (20) | 104 (253) |
+| The map's median without GC; during a full cycle, ms | 27; 38 | 27; 53 | 44; 108 |
+
+**Pacing alone,** two alternating full cycles over 600,000 entries. With 20 ms the map's median reached 511 ms at 3 million entries, probably because a delayed request
+lets the pacing lapse between its messages. I chose 100 ms. It is a real trade: a small map now waits about twice as long during a full cycle, which is shorter and weekly.
+
+| Paced for this long after a request | 1 s (0.3.0) | 100 ms | 20 ms |
+| --- | --- | --- | --- |
+| Cycle, s | 10.2, 9.7 | 5.2, 3.7 | 3.5, 2.7 |
+| The map's median, ms | 70, 66 | 93, 69 | 114, 52 |
+
+The randomized test of routine cycles under faults passed 30 seeds. Of its three default seeds, three fail if writes are not recorded and two if a new primary loads no marks.
+None fails without the stamp floors, which only the scripted races cover.
+
+## What stands in the way
+
+- **A full cycle of referenced data is not five times faster.** Without clients, 300,000 tasks took 8.1 s and 22 s of CPU, against 7.8 s and 23 s in 0.3.0. The gain above is pacing.
+  A node's samples are 26% tracing (half of it SQLite), 9% scanning and 22% compaction, most of which rewrites the index to drop the previous marks. Four visits of each task in Python,
+  at about 5 µs each, would be 20 µs; it takes 70 to 140 on this machine. Next I would keep marks outside the index, and keep each pack's live bytes instead of scanning for them.
+- **Dropped runs wait for a full cycle.** On a busy cluster something is always dropped, so a plain `recell gc` is full there.
+- **The full cycle checks the routine ones only by ignoring them.** It reports no difference; `fsck` is what finds a wrongly deleted blob.
+- **A returning node loads its marks and scans its partitions,** which follows the store's size. That was not timed.
+- A partition whose primary changed is not swept while an older session is open, because stamps are in memory.

@@ -29,3 +29,16 @@ At 100,000 runs, reading them from etcd was then most of `gc` (11.7 s), `usage` 
 the refs together with the runs of the notebooks whose refs have changed, until a read shows no other change. The result is an exact snapshot, so GC and backups use it unchanged.
 `prune` writes the unchanged ref for this. etcd's `min_mod_revision` filter was not tried: it shows no deletions.
 
+My first version read up to 120 changed notebooks in one transaction. After 900 were added, `gc` took 35 s on a loaded machine and nodes failed over. With long histories such a read
+could outlast etcd's timeout every time, so each notebook now has its own.
+
+| 100,000 runs of one checkpoint, shared machine, one run | Without the cache | With it |
+| --- | --- | --- |
+| `usage` | 10.9 s | 1.8 s |
+| `gc`: with 90,000 new runs; after one more | 11.7 s; not run | 9.4 s; 2.9 s |
+| `recell cluster backup`, whose process has no cache | 6.6 s | 6.1 s |
+
+At 10,000 runs of 100 notebooks, `usage` takes 0.6 s (66 s in 0.3.0).
+
+**Not solved.** A node still decodes every run for each cycle, and encodes every run for each backup. That stalled requests for up to 1.7 s at 100,000 runs, with a peak of 760 MB.
+It needs a backup format with one segment for each notebook.

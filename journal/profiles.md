@@ -44,7 +44,18 @@ The whole change, against its parent commit, on a shared machine at a load avera
 | Median of the 16 ratios: wall time; CPU time | | 1.005; 1.014 |
 | 1,000,000, one run each: wall time; CPU time | 26.8 s; 123 s | 29.6 s; 134 s |
 
-The runs of one version vary twofold, so the last row shows neither a loss nor its absence.
+The runs of one version vary twofold, so the two versions were then run at the same time, each on 1 store and 2 workers:
+
+| Pairs of runs | Ratio of wall times | Of CPU times |
+| --- | --- | --- |
+| 10 of 200,000 tasks, on one pair of clusters, under a falling load of 70 to 30 | Median 1.14 | Median 1.09 |
+| 10 of 100,000, on another pair | 1.04 (0.89–1.19) | 1.02 (0.94–1.10) |
+| 4 of 300,000, each on new clusters | 1.01 to 1.04 | 1.01 to 1.02 |
+
+The first row did not recur, and its cause is unknown. In the second, a store's CPU time grew from 2.2 to 6.2 s per map as its index filled, in both versions, which exceeds the difference
+between them. The last row agrees with the cost of the added code. An idle machine has not been measured.
+
+With a million tasks, of which 1,000 printed and 100 failed, `logs -f` showed all 1,000 lines and 100 tracebacks. `plan` took 2.1 s, `profile` 0.34 s and `debug` 0.76 s.
 
 ## Output
 

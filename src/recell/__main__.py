@@ -21,7 +21,7 @@ def main() -> None:
         return
     subcommand = _find_subcommand(sys.argv[1:])
     # Restored and executed cells must iterate over a set of strings in the same order.
-    if subcommand in ("plan", "verify") and os.environ.get("PYTHONHASHSEED") != "0":
+    if subcommand in ("debug", "plan", "verify") and os.environ.get("PYTHONHASHSEED") != "0":
         os.execve(sys.executable, [sys.executable, *sys.orig_argv[1:]], {**os.environ, "PYTHONHASHSEED": "0"})
     process = CellProcess(find_servers(), sys.argv[2:]) if subcommand == "run" else None
 

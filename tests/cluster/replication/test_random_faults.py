@@ -11,6 +11,7 @@ from recell.cluster.replication.replicator import Replicator
 from recell.storage.engine import StorageEngine
 from recell.storage.node_storage import AsyncStorage
 from tests.support.simulated_disk import simulate_cold_index
+from tests.support.simulation import linearizability
 from tests.support.simulation.loop import run_simulation
 from tests.support.simulation.store_workload import simulate_catch_up, simulate_faults
 
@@ -68,12 +69,15 @@ def test_seed_determines_the_history():
 def test_simulation_detects_a_seeded_defect(monkeypatch, defect):
     monkeypatch.setattr(*(DEFECTS | CATCH_UP_DEFECTS)[defect])
     simulate = simulate_faults if defect in DEFECTS else simulate_catch_up
+    monkeypatch.setattr(linearizability, "MAX_STATE_COUNT", 50_000)
     violations = []
     for seed in range(3 if defect == "overflow forgotten" else 0, 60):  # Seeds 0 to 2 never overflow.
         try:
             run_simulation(simulate(seed))
         except* AssertionError as group:
             violations += group.exceptions
+        except* linearizability.UndecidedHistoryError:
+            pass  # This seed does not count as a detection.
         if violations:
             return
     pytest.fail("no seed detects the defect")

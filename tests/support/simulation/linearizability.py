@@ -7,6 +7,13 @@ from recell.formats.entry import Entry
 
 Entries = tuple[Entry, ...]
 
+# Refuting a history can take exponential time, so a search for any violating seed sets a limit.
+MAX_STATE_COUNT = math.inf
+
+
+class UndecidedHistoryError(Exception):
+    """The search visited more than MAX_STATE_COUNT states."""
+
 
 @dataclasses.dataclass
 class Operation:
@@ -44,6 +51,8 @@ def find_violation(history: list[Operation]) -> Operation | None:
     visited = set(stack)
     furthest_index = 0
     while stack:
+        if len(visited) > MAX_STATE_COUNT:
+            raise UndecidedHistoryError
         applied_mask, entries = stack.pop()
         next_index = (~applied_mask & (applied_mask + 1)).bit_length() - 1
         if next_index >= len(completed):

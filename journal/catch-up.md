@@ -67,6 +67,18 @@ shared machine at a load average of about 40, with the LMDB index.
 
 The node holds half of the partitions, so it misses half of what is written while it is out. The time to join after a crash was the index's check at start.
 
+With the index of sorted runs and one blob for ten entries, at load averages of 30 to 160, in seconds from the node's return until clean:
+
+| Entries | Pause | Crash (of which joining) | Eviction | Names examined after the pause |
+| --- | --- | --- | --- | --- |
+| 0.3 million | 0.89 | 1.90 (1.06) | 0.94 | 1,569 |
+| 1.2 million | 1.39 | 1.71 (0.89) | 1.06 | 1,182 |
+| 12 million | 3.27, 2.75, 6.12, 6.39 | 2.26 (1.09), 3.65 (0.90), 8.21 (1.50) | 1.07 | 872 to 1,314 |
+
+The work is equal at all sizes, but the time after a pause is not. Those runs began 10 s after the fill, and the probes' maps were up to six times slower too; the
+eviction, which came last, was as fast as in the small stores. We suspect the index's merges after the fill, and did not profile it. Each partition takes its two commits in turn,
+which multiplies any latency by about 50. Recovering eight partitions at once gave 0.43 and 0.44 s at 1.2 million entries, and 1.69 and 3.54 s at 12 million. That change is not in the product yet.
+
 Logging costs store CPU. Microseconds per published entry on both replicas, in three alternating runs of `store_throughput --count 400000 --clients 2 --batch 2000`:
 15.5, 12.9 and 14.0 without it, and 18.5, 14.7 and 15.4 with it.
 
@@ -82,3 +94,6 @@ Seeds 0 to 35 gave 38,124 completed index operations and no violation.
 | Logs are used although a replica is a substitute | 1 |
 | Logs are used after a disk was lost | 1 |
 | An overflow is forgotten | 3 |
+
+A further 31 seeds, and 30 with slow nodes too, passed. The changed timing moved the older defects to other seeds, and on one of them the search that
+refutes a history did not end in 8 minutes. The test of seeded defects now skips a seed after 50,000 states.

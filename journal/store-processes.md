@@ -42,3 +42,11 @@ machine at a load average of 27 to 38, where the disk's own rate varied between 
 | --- | --- | --- | --- | --- |
 | 1 | 290 | 270 | 2.95; 2.6 | 416 |
 | 4 | 985 | 1,003 | 3.05; 3.1 | 1,230 |
+
+Two later pairs with 4 GB, at a load average of 45, gave 376 and 422 MB/s of writes with one process against 1,361 and 1,201 with four, and 435 and 467 of reads against 1,332 and 1,293.
+Four processes thus give 2.8 to 3.7 times the rate of one. That matched what the busy disk gave to the benchmark's own writes, but is only 31 to 43% of the idle disk.
+The store's CPU stands in the way: 60% of 3,200 MB/s at 2.6 s per GB needs five cores. Eight processes, and two copies, were not measured.
+
+A cluster of three hosts that 0.3.0 had created, with 100,000 entries and 10,000 blobs, was upgraded, extended to `store=4`, restarted in turn, and then lost all four
+disks of one host. Every entry and blob was read back after each step, and no partition had two copies on one machine. An edit without new tasks opened one or two connections
+with 12 processes, and three or four with 3, because a node forwards small requests in a larger cluster.

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import errno
+import itertools
 import os
 import random
 import zlib
@@ -14,6 +15,7 @@ from recell.formats.blob import create_node, encode_blob
 from recell.formats.errors import ClusterUnavailableError, CorruptDataError, FormatVersionError
 from recell.storage import index_updates, run_index, sorted_run
 from recell.storage.compaction import compact_packs
+from recell.storage.files import read_fully
 from recell.storage.node_storage import NodeStorage
 from tests.storage.test_node_storage import KEY, run_with_storage
 from tests.support.run_indexes import PAGE_SIZE, add_rows, find_run, open_index, overwrite_bytes
@@ -195,3 +197,42 @@ def test_manifest_of_a_later_release_is_refused_and_left_alone(tmp_path):
     with pytest.raises(FormatVersionError, match="version 2"):
         NodeStorage(tmp_path)
     assert find_run(tmp_path / "index", b"value")
+
+
+@pytest.mark.parametrize("verified_size", [0, run_index.VERIFIED_SIZE_AT_START])
+def test_one_failed_read_at_any_point_of_a_start_keeps_the_only_copy_of_a_row(
+    tmp_path, monkeypatch, verified_size
+):
+    async def scenario(storage):
+        await flush_records(storage, [(KEY, b"value")])
+        assert await compact_packs(storage) > 0
+
+    def read_or_fail(*arguments):
+        if next(read_numbers) == failed_read_number:
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+        return read_fully(*arguments)
+
+    run_with_storage(tmp_path, scenario)
+    monkeypatch.setattr(run_index, "VERIFIED_SIZE_AT_START", verified_size)
+    for failed_read_number in itertools.count():  # noqa: B007
+        read_numbers = itertools.count()
+        with monkeypatch.context() as patch, contextlib.suppress(OSError, ClusterUnavailableError):
+            patch.setattr(sorted_run, "read_fully", read_or_fail)
+            NodeStorage(tmp_path).close()
+            break
+        assert read_record(tmp_path) == b"value"
+    assert read_record(tmp_path) == b"value" and failed_read_number > 5
+
+
+def test_bad_sector_in_a_run_that_a_start_does_not_verify_is_rebuilt(tmp_path, monkeypatch):
+    def read_unless_first_block(descriptor, buffer, offset):
+        if offset == 0:
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+        return read_fully(descriptor, buffer, offset)
+
+    run_with_storage(tmp_path, lambda storage: flush_records(storage, [(KEY, b"value")]))
+    monkeypatch.setattr(run_index, "VERIFIED_SIZE_AT_START", 0)
+    monkeypatch.setattr(sorted_run, "read_fully", read_unless_first_block)
+    with pytest.raises(OSError, match="Input/output error"):
+        NodeStorage(tmp_path)
+    assert read_record(tmp_path) == b"value"

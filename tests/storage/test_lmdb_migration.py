@@ -1,9 +1,13 @@
 """The LMDB index of an earlier release becomes a sorted run, whole or not at all."""
 
 import contextlib
+import errno
+import os
+import random
 import resource
 import shutil
 import struct
+import subprocess
 import tarfile
 from pathlib import Path
 from zlib import crc32
@@ -32,13 +36,13 @@ def read_rows(directory):
     return {key: value for key, value in rows if key != HAS_PACK_ROWS_KEY and not key.startswith(PACK_PREFIX)}
 
 
+def append_crc(key, value):
+    return value + crc32(value, crc32(key)).to_bytes(4, "little")
+
+
 def write_lmdb_index(directory, rows):
     """Write `rows` as 0.3.0 does, in place of the current index."""
     shutil.rmtree(directory / "index")
-
-    def append_crc(key, value):
-        return value + crc32(value, crc32(key)).to_bytes(4, "little")
-
     with (
         lmdb.open(str(directory / "index"), lock=False) as environment,
         environment.begin(write=True) as transaction,
@@ -95,6 +99,59 @@ def test_damaged_lmdb_index_is_rebuilt_at_the_first_start(tmp_path, damage):
     damage(data, old_data)
     (tmp_path / "index/data.mdb").write_bytes(data)
     assert read_rows(tmp_path) == {key: value for key, value in rows.items() if key != LOG_POSITION_KEY}
+
+
+@pytest.mark.parametrize("is_error_persistent", [False, True])
+def test_read_error_during_the_migration_keeps_the_only_copy_of_a_row(tmp_path, is_error_persistent):
+    """A failed read of a mapped page raises SIGBUS, as a damaged offset does."""
+
+    async def scenario(storage):
+        await flush_records(storage, [(key, key) for key in KEYS])
+        assert await compact_packs(storage) > 0
+
+    def start_reader(command, **options):
+        commands.append(command)
+        is_failing = is_error_persistent or len(commands) == 1
+        return popen(["sh", "-c", "ulimit -c 0; kill -BUS $$"] if is_failing else command, **options)
+
+    def read_unless_lmdb_file(descriptor, size):
+        if os.path.samestat(os.fstat(descriptor), (tmp_path / "index/data.mdb").stat()):
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+        return read(descriptor, size)
+
+    run_with_storage(tmp_path, scenario)
+    rows, commands, popen, read = read_rows(tmp_path), [], subprocess.Popen, os.read
+    write_lmdb_index(tmp_path, rows)
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setattr(subprocess, "Popen", start_reader)
+        if is_error_persistent:
+            monkeypatch.setattr(os, "read", read_unless_lmdb_file)
+            for _ in range(2):
+                with pytest.raises(OSError, match=r"fails to read .*data\.mdb"):
+                    NodeStorage(tmp_path)
+        else:
+            NodeStorage(tmp_path).close()
+    assert read_rows(tmp_path) == rows
+
+
+def test_lmdb_file_without_its_last_free_pages_is_migrated(tmp_path):
+    """LMDB does not write them, and an earlier release may have crashed before it extended the file."""
+    generator, expected = random.Random(0), {}
+    with lmdb.open(str(tmp_path), 1 << 30, lock=False) as environment:
+        for key_count in range(100, 10_000, 100):
+            keys = [b"\1" + generator.randbytes(32) for _ in range(key_count)]
+            with environment.begin(write=True) as transaction:
+                for key in keys:
+                    transaction.put(key, append_crc(key, b"value"))
+                for key in keys[1:]:
+                    transaction.delete(key)
+            expected[keys[0]] = b"value"
+            if (tmp_path / "data.mdb").stat().st_size <= environment.info()["last_pgno"] * LMDB_PAGE_SIZE:
+                break
+        else:
+            pytest.fail("LMDB wrote every page")
+    (tmp_path / "committing").touch()
+    assert open_index(tmp_path).scan(b"\0", b"\2", 1000) == sorted(expected.items())
 
 
 def test_migration_on_a_full_disk_fails_and_keeps_the_lmdb_index(tmp_path):

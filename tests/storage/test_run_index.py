@@ -7,11 +7,21 @@ import os
 import random
 import resource
 import threading
+import zlib
 
 import pytest
 
 from recell.formats.errors import StorageFullError
-from recell.storage import index_updates, recovery, row_directory, run_index, run_merging, sorted_run
+from recell.storage import (
+    bloom_filter,
+    index_updates,
+    recovery,
+    row_directory,
+    run_format,
+    run_index,
+    run_merging,
+    sorted_run,
+)
 from recell.storage.compaction import compact_packs
 from recell.storage.index import run_steps
 from recell.storage.node_storage import NodeStorage
@@ -142,6 +152,22 @@ def test_keys_with_equal_hashes_keep_their_own_values(tmp_path, monkeypatch):
     index = open_index(tmp_path)
     add_rows(index, {key: key for key in keys[:40]})
     assert index.get(keys) == [*keys[:40], *[None] * 40]
+
+
+def test_tombstone_whose_bytes_match_a_row_crc_stays_deleted(tmp_path, monkeypatch):
+    """One seed in 2**32 makes the key's last two bytes and the nil after them look like a row."""
+    keys = create_keys(random.Random(0), 40)
+    start_value = ~run_format.CRC_RESIDUE & 0xFFFFFFFF
+    for byte in reversed(keys[0][-2:] + b"\xc0"):  # The inverse of CRC-32.
+        for _ in range(8):
+            start_value = (start_value ^ 0xEDB88320) << 1 | 1 if start_value >> 31 else start_value << 1
+        start_value ^= byte
+    start_value ^= 0xFFFFFFFF
+    assert zlib.crc32(keys[0][-2:] + b"\xc0", start_value) == run_format.CRC_RESIDUE
+    monkeypatch.setattr(run_format, "get_seed", lambda _: start_value ^ bloom_filter.hash_keys(keys)[0])
+    index = open_index(tmp_path)
+    add_rows(index, dict.fromkeys(keys))
+    assert index.get(keys) == [None] * len(keys)
 
 
 @pytest.mark.parametrize("max_row_count", [row_directory.MAX_ROW_COUNT, 0])

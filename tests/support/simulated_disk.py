@@ -132,6 +132,9 @@ class SimulatedDisk:
     def verify_remaining_runs(self):
         yield from ()
 
+    def mark_suspect(self):
+        """A dictionary has no read errors."""
+
     def clear(self):
         self.rows = {}
 

@@ -51,6 +51,9 @@ class Index(Protocol):
     def verify_remaining_runs(self) -> Steps:
         """Read what `open` has not verified. A step raises CorruptDataError on damage."""
 
+    def mark_suspect(self) -> None:
+        """Make the next `open` read every block from the disk, and treat a read error as damage."""
+
     def clear(self) -> None:
         """Replace the index with an empty one."""
 

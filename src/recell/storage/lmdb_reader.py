@@ -34,6 +34,7 @@ _CHECKSUM = struct.Struct("<Qq")
 _CORRUPT_EXIT_CODE = 3
 _CRASH_SIGNALS = (signal.SIGBUS, signal.SIGSEGV, signal.SIGABRT, signal.SIGFPE)
 _FRAME_HEADER = struct.Struct("<Q")
+_READ_SIZE = 1 << 20
 
 
 @contextlib.contextmanager
@@ -47,6 +48,19 @@ def read_lmdb_index(directory: Path) -> Iterator[tuple[Iterator[SortedRows], int
             yield frames, row_count
         finally:
             process.kill()
+
+
+def check_file_readable(path: Path) -> None:
+    """Raise OSError unless the disk returns every byte of `path`."""
+    with open(path, "rb", buffering=0) as file:
+        try:
+            while os.read(file.fileno(), _READ_SIZE):
+                pass
+        except OSError as error:
+            message = (
+                f"The disk fails to read {path}: {error.strerror}; if that persists, see docs/storage.md"
+            )
+            raise OSError(error.errno, message) from error
 
 
 def _read_frames(process: "subprocess.Popen[bytes]", directory: Path) -> Iterator[Any]:

@@ -1,6 +1,7 @@
 """Rebuilding a node's table from its index and the tail of its log."""
 
 import contextlib
+import errno
 import logging
 import sys
 from typing import NamedTuple, TypeAlias
@@ -24,7 +25,7 @@ from recell.storage.rows import (
     decode_location,
     make_pack_key,
 )
-from recell.storage.table import Table
+from recell.storage.table import Table, UnreadableIndexError
 
 # More than a running node leaves unflushed, so that only a rebuild needs disk space.
 MAX_REPLAYED_ROWS = 1_500_000
@@ -81,6 +82,10 @@ def _check_format_version(files: PackFiles, pack_sizes: PackSizes) -> None:
 def _load_table(files: PackFiles, pack_sizes: PackSizes, index: Index) -> tuple[Table, PackCheck]:
     try:
         return _replay_log(files, pack_sizes, index)
+    except UnreadableIndexError as error:
+        # The index may hold the only copy of a record, so one failed read must not clear it.
+        index.mark_suspect()
+        raise OSError(errno.EIO, str(error)) from error
     except CorruptDataError as error:
         _logger.error("Rebuilding the index from the log: %s", error)
         index.clear()
@@ -89,7 +94,7 @@ def _load_table(files: PackFiles, pack_sizes: PackSizes, index: Index) -> tuple[
 
 def _replay_log(files: PackFiles, pack_sizes: PackSizes, index: Index) -> tuple[Table, PackCheck]:
     index.open()
-    position, _ = index.get([LOG_POSITION_KEY, DISK_ID_KEY])
+    position, _ = Table(index, LogPosition(0, 0)).get([LOG_POSITION_KEY, DISK_ID_KEY])
     table = Table(index, LogPosition(*LOG_POSITION.unpack(position)) if position else LogPosition(0, 0))
     previous = Group(table.flushed_position, table.flushed_position, {})
     for group in read_groups(files, pack_sizes, table.flushed_position):
@@ -98,7 +103,8 @@ def _replay_log(files: PackFiles, pack_sizes: PackSizes, index: Index) -> tuple[
         _apply_group(table, previous)
         if table.unflushed_row_count >= MAX_REPLAYED_ROWS:
             run_steps(table.flush())
-            _merge_runs(files, index)
+            with table.detect_corruption():
+                _merge_runs(files, index)
         previous = group
     if _has_intact_blobs(files, previous):
         _apply_group(table, previous)

@@ -22,12 +22,10 @@ def compute_slot_count(row_count: int) -> int:
     return 3 * row_count // 2 + 1 + _OVERFLOW_SLOT_COUNT if row_count <= MAX_ROW_COUNT else 0
 
 
-def add_rows(
-    slots: memoryview, key_hashes: Iterable[int], offsets: Iterable[int], sizes: Iterable[int]
-) -> None:
-    """Each row spans its key, its value's MessagePack header and its value."""
+def add_rows(slots: memoryview, rows: Iterable[tuple[int, int, int]]) -> None:
+    """Add each (key hash, offset, size). A row spans its key, its value's header and its value."""
     home_count = len(slots) - _OVERFLOW_SLOT_COUNT
-    for key_hash, offset, size in zip(key_hashes, offsets, sizes, strict=True):
+    for key_hash, offset, size in rows:
         if size <= _MAX_ROW_SIZE:
             slot_index = key_hash % home_count
             try:

@@ -20,7 +20,7 @@ from recell.formats.errors import CorruptDataError, FormatVersionError
 from recell.storage import run_merging
 from recell.storage.durability import create_directory, sync_directory, write_file_durably
 from recell.storage.index import SortedRows, Steps, UncachedReadError, run_steps
-from recell.storage.lmdb_reader import read_lmdb_index
+from recell.storage.lmdb_reader import check_file_readable, read_lmdb_index
 from recell.storage.log import Changes
 from recell.storage.run_format import CRC_SIZE, RunInfo
 from recell.storage.run_writer import RunWriter
@@ -148,7 +148,6 @@ class RunIndex:
         for name in (_MANIFEST_NAME, _LMDB_NAME):
             if (self._directory / name).is_file():
                 (self._directory / name).unlink()
-        sync_directory(self._directory)
         self._remove_unlisted_files()
 
     def _verify_newest_runs(self, max_size: int) -> None:
@@ -170,12 +169,22 @@ class RunIndex:
             raise CorruptDataError(f"An earlier release marked index {self._directory} as corrupt")
         for path in [self._directory / _MANIFEST_NAME, *self._directory.glob("*.run")]:
             path.unlink(missing_ok=True)
-        with read_lmdb_index(self._directory) as (batches, row_count):
-            run_steps(self.add_rows(batches, row_count))
+        try:
+            self._copy_lmdb_rows()
+        except CorruptDataError:
+            # A failed read of a mapped page crashes the reader as damage does, but may not repeat.
+            check_file_readable(self._directory / _LMDB_NAME)
+            self._copy_lmdb_rows()
         (self._directory / _LMDB_NAME).unlink()
         sync_directory(self._directory)
 
+    def _copy_lmdb_rows(self) -> None:
+        with read_lmdb_index(self._directory) as (batches, row_count):
+            run_steps(self.add_rows(batches, row_count))
+
     def _remove_unlisted_files(self) -> None:
+        # The last change of the manifest may not be durable yet, and its predecessor lists other runs.
+        sync_directory(self._directory)
         listed_paths = {self._directory / _MANIFEST_NAME, *(run.path for run in self._runs)}
         for path in self._directory.iterdir():
             if path not in listed_paths and path.is_file():

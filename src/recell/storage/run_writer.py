@@ -74,9 +74,9 @@ class RunWriter:
             displacements += [rows_end - row_offsets[stop] + _KEY_HEADER_SIZE] * (stop - start)
             self._last_key, start = keys[stop - 1], stop
         if len(self._slots):
-            row_directory.add_rows(
-                self._slots, key_hashes, map(operator.add, displacements, row_offsets), sizes
-            )
+            rows_to_index = zip(key_hashes, map(operator.add, displacements, row_offsets), sizes, strict=True)
+            # A tombstone has no CRC, so only its block can verify it.
+            row_directory.add_rows(self._slots, itertools.compress(rows_to_index, values))
         self._buffers.append(b"".join(blocks))
         self.row_count += len(keys)
 

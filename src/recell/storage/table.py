@@ -24,6 +24,10 @@ class CorruptIndexError(ClusterUnavailableError, CorruptDataError):
     """A read of this node's index failed and the node is about to exit, so a client tries another replica."""
 
 
+class UnreadableIndexError(CorruptIndexError):
+    """The disk returned EIO, so the index may still be intact."""
+
+
 class Table:
     """A change is visible from `apply` on. It reaches the index after `seal_changes` and `mark_durable`."""
 
@@ -131,7 +135,8 @@ class Table:
         except (CorruptDataError, OSError) as error:
             if isinstance(error, OSError) and error.errno != errno.EIO:
                 raise
-            self.corruption = CorruptIndexError(f"The index is damaged or unreadable: {error}")
+            error_type = UnreadableIndexError if isinstance(error, OSError) else CorruptIndexError
+            self.corruption = error_type(f"The index is damaged or unreadable: {error}")
             raise self.corruption from error
 
     def _cache_rows(self, rows: Iterable[tuple[bytes, bytes | None]]) -> None:

@@ -62,3 +62,8 @@ of two cores, which is all that one process gets, and each sent 67 MB/s.
 - The edit was slower than 0.2.0's 4.3 s on similar machines, which executed cells during the check.
 - The burst was not a slowdown but a collapse, six times the target. See [overload-locality.md](overload-locality.md).
 - An overloaded file system quarantined workers 46 times during the first runs, although none was sick.
+
+## After
+
+**The second question.** Do the changes that this table led to, each measured alone on one machine, remove the check's tail and the
+collapse on real machines, and what is slowest then?

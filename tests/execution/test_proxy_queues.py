@@ -106,11 +106,17 @@ async def test_proxy_of_few_workers_redirects_every_call():
         assert workload.sum_metric("redirected_calls_total") == TASK_COUNT
 
 
-@pytest.mark.parametrize(("other_lease_count", "is_redirected"), [(0, True), (WORKER_COUNT, False)])
-def test_lane_leaves_its_proxy_only_if_no_other_lane_gets_slots(other_lease_count, is_redirected):
+@pytest.mark.parametrize(
+    ("long_task_count", "other_lease_count", "is_redirected"),
+    [(WORKER_COUNT, 0, True), (WORKER_COUNT, WORKER_COUNT, False), (0, 0, False)],
+)
+def test_lane_leaves_its_proxy_only_if_long_tasks_hold_the_slots(
+    long_task_count, other_lease_count, is_redirected
+):
     driver = QueueDriver()
+    driver.submit_calls("carol", range(200, 200 + long_task_count), group_id=b"long")
     for index in range(WORKER_COUNT):
-        driver.pull_tasks(f"worker-{index}")
+        assert len(driver.pull_tasks(f"worker-{index}")) == (index < long_task_count)
     driver.submit_calls("alice", range(100), is_proxied=True)
     driver.submit_calls("bob", range(100, 200), group_id=b"other", environment={"x": "1"}, is_proxied=True)
     lookup = driver.queue.take_outbox().proxied_lookup

@@ -11,7 +11,7 @@ until its tail.
 import itertools
 import math
 from collections import Counter
-from collections.abc import Hashable, Sequence
+from collections.abc import Hashable, Iterable, Sequence
 
 from recell.execution.protocol import (
     LEASE_DURATION,
@@ -58,6 +58,7 @@ PROXIED_RESERVATION_DURATION = 2.0
 # and any calls that take this many times as long as their transfer.
 BUSY_TRANSFER_RATE = TRANSFER_RATE / 20
 MIN_COST_PER_TRANSFER_TIME = 20
+MIN_LONG_TASK_COST = 5 * LEASE_DURATION
 # A queue asks at most this many random workers for an extra slot at a time.
 MAX_EXTRA_SLOT_REQUEST_COUNT = 8
 
@@ -182,6 +183,17 @@ class Dispatcher:
         for lane, exclusion in self.races.advance_time(elapsed):
             self._outbox.wakes += self._workers.wake_allowed_workers(lane, exclusion, 1)
 
+    def has_long_tasks(self) -> bool:
+        """Return whether tasks of a high or unknown cost hold half of this queue's part of the slots."""
+        running_count = sum(
+            batch.running_count
+            for lane in self._lanes
+            if not lane.is_proxied
+            and (self.costs.get_cost(lane.group.id, may_estimate=False) or math.inf) > MIN_LONG_TASK_COST
+            for batch in lane.batches
+        )
+        return running_count >= self._slot_share / 2
+
     def _request_extra_slots(self, lanes: list[Lane]) -> None:
         """Ask the holders of inputs first, and two workers per task, because some refuse."""
         peers: dict[Hashable, None] = {}
@@ -209,22 +221,24 @@ class Dispatcher:
             self._outbox.wakes += self._workers.wake_allowed_workers(lane, exclusion, backlog.count)
 
     def _update_reservations(self, lane: Lane, elapsed: float = 0.0) -> None:
-        total_cost = lane.queued_count * (self.costs.get_cost(lane.group.id, may_estimate=True) or 0.0)
-        lane.is_cheap_to_move = total_cost >= MIN_COST_PER_TRANSFER_TIME * lane.held_size / TRANSFER_RATE
-        for backlog in lane.backlogs.values():
+        for backlog in lane.backlogs.values() if elapsed else ():
             if backlog.holder not in self._workers.unwoken_holders:
                 backlog.wait_time += elapsed
-            self._update_reservation(lane, backlog)
+        self._open_late_backlogs(lane, lane.backlogs.values())
 
-    def _update_reservation(self, lane: Lane, backlog: Backlog) -> None:
-        if (holder := backlog.holder) is None or not backlog.count:
-            return
-        task_cost = self.costs.get_cost(lane.group.id, may_estimate=True)
-        task_cost = task_cost or max(backlog.wait_time - MIN_RESERVATION_DURATION, 0.0)
-        # The holder has about as many calls in each of the lane's other queues.
-        remaining_time = (backlog.count - 1) * self._count_queues(lane) * task_cost / holder.info.slot_count
-        is_late = backlog.wait_time + remaining_time > self._get_max_wait(lane)
-        lane.set_open(backlog, is_late or holder.is_lost or not holder.accepts_lane(lane))
+    def _open_late_backlogs(self, lane: Lane, backlogs: Iterable[Backlog]) -> None:
+        known_cost = self.costs.get_cost(lane.group.id, may_estimate=True) or 0.0
+        transfer_time = lane.held_size / TRANSFER_RATE
+        lane.is_cheap_to_move = lane.queued_count * known_cost >= MIN_COST_PER_TRANSFER_TIME * transfer_time
+        max_wait, queue_count = self._get_max_wait(lane), self._count_queues(lane)
+        for backlog in backlogs:
+            if (holder := backlog.holder) is None or not backlog.count:
+                continue
+            task_cost = known_cost or max(backlog.wait_time - MIN_RESERVATION_DURATION, 0.0)
+            # The holder has about as many calls in each of the lane's other queues.
+            remaining_time = (backlog.count - 1) * queue_count * task_cost / holder.info.slot_count
+            is_late = backlog.wait_time + remaining_time > max_wait
+            lane.set_open(backlog, is_late or holder.is_lost or not holder.accepts_lane(lane))
 
     def _get_max_wait(self, lane: Lane) -> float:
         duration = lane.held_size / TRANSFER_RATE
@@ -337,7 +351,7 @@ class Dispatcher:
         if is_local:
             backlog.wait_time = 0.0
             self._counters["local_claims_total"] += len(lease.calls)
-        self._update_reservation(lane, backlog)
+        self._open_late_backlogs(lane, [backlog])
         self._lanes.record_lease(lane, claims, lease.task_cost * len(lease.calls) or None)
         lane.idle_time = 0.0
         lane.recent_claim_count += len(lease.calls)

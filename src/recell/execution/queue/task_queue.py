@@ -51,7 +51,8 @@ MIN_PROXIED_WORKER_COUNT = 16
 # The primaries share slots more fairly than one queue can. A proxy therefore redirects a lane whose tasks
 # are long, or of whose backlog it leased less than this fraction in this many seconds. Age alone must not
 # decide: an overloaded cluster would switch to the path that costs more. Nor does a lane lack slots if
-# meanwhile the proxy granted other lanes this many leases per slot: it only waits for its turn.
+# meanwhile the proxy granted other lanes this many leases per slot: it only waits for its turn. The same
+# holds if no long task is running, because workers then wait for commits.
 MIN_PROXIED_LEASES_PER_SLOT = 0.5
 MIN_PROXIED_PROGRESS = 0.1
 PROXY_CHECK_INTERVAL = 3.0
@@ -581,6 +582,7 @@ class TaskQueue:
         return task_cost > LEASE_DURATION or (
             lane.recent_claim_count < MIN_PROXIED_PROGRESS * lane.queued_count
             and lease_count < MIN_PROXIED_LEASES_PER_SLOT * self.workers.slot_count
+            and self.dispatcher.has_long_tasks()
         )
 
     def _refuse_calls(self, lane: Lane) -> None:

@@ -47,3 +47,15 @@ def test_import_fails_if_it_changes_the_value_of_a_returned_member(tmp_path, clu
         "cls.KELVIN\ntry:\n  import units\nexcept ImportError as error:\n  print(error)",
     ]
     assert "units.Unit has other values in this process" in project.run(cells).texts[-1]
+
+
+def test_returned_combination_of_flags_equals_that_of_the_imported_module(tmp_path, cluster):
+    project = Project(tmp_path)
+    project.write_file("units.py", MODULE_SOURCE.replace("enum.Enum", "enum.Flag") + "A = 1\n  B = 2")
+    cells = [
+        "import os, recell",
+        "def get_units():\n  os.environ['SCALE'] = '2'\n  from units import Unit\n  return ~Unit(0), Unit",
+        "both, cls = recell.task(get_units).submit().result()",
+        "both\nfrom units import Unit\nprint(both == Unit.A | Unit.B, both)",
+    ]
+    assert project.run(cells).texts[-1] == "True Unit.A|B\n"

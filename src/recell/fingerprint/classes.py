@@ -3,6 +3,7 @@
 import abc
 import contextlib
 import enum
+import inspect
 import sys
 import types
 import weakref
@@ -15,6 +16,7 @@ from recell.fingerprint.context import get_decoding_context
 from recell.fingerprint.definitions import assign_token, find_live_definition, resolve_token
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.functions import reduce_importable
+from recell.fingerprint.instance_state import find_native_base
 from recell.fingerprint.modules import MAIN_MODULE, is_user_module
 from recell.fingerprint.registry import Reduction, Reference, Sharing, Unaliased, make_call, register_reducer
 from recell.fingerprint.scopes import capture_subclasses
@@ -26,6 +28,7 @@ _BUILTIN_TYPE_NAMES = {value: name for name, value in sorted(vars(types).items()
 _DERIVED_ATTRIBUTES = {"__dict__", "__weakref__", "__module__", "__slots__", "_abc_impl"}
 # A source position, and a cache that pickling an instance creates.
 _IGNORED_ATTRIBUTES = {"__firstlineno__", "__slotnames__"}
+_NATIVE_CONTAINER_TYPES = (list, dict, set, frozenset, bytearray)
 IMMUTABLE_TYPE_FLAG = 1 << 8
 
 # Every class that was loaded by value -> its structure key, or b"".
@@ -144,18 +147,55 @@ def _reduce_enum_member(member: Any, encoder: Encoder) -> Reduction | Reference:
         return Reference(reference.module_name, f"{reference.qualified_name}.{member._name_}")
     if reference:
         return make_call(getattr, cls, member._name_)
-    has_data = cls._member_type_ is not object and hasattr(member, "__getnewargs__")
-    attributes = tuple(item for item in vars(member).items() if item[0] != "_inverted_")
-    arguments = (cls, member._name_, member.__getnewargs__() if has_data else (), attributes)
+    state: Any = object.__getstate__(member)
+    slots = state[1] if type(state) is tuple else {}
+    attributes = tuple(item for item in (vars(member) | slots).items() if item[0] != "_inverted_")
+    arguments = (cls, member._name_, _get_data_arguments(member), attributes)
     return Reduction(create_enum_member, arguments, sharing=Sharing.PRESERVED)
+
+
+def _get_data_arguments(member: Any) -> tuple[Any, ...]:
+    """Return the arguments from which `_allocate_member` builds the data of the mixed-in type of `member`."""
+    if hasattr(member, "__getnewargs__"):
+        return tuple(member.__getnewargs__())
+    if (base := find_native_base(cls := type(member))) is object:
+        return ()
+    if base in _NATIVE_CONTAINER_TYPES:
+        return (base(member),)
+    if base.__reduce__ is not object.__reduce__:
+        function, arguments, *state = base.__reduce__(member)
+        if function is cls and not any(state):
+            return tuple(arguments)
+    raise SerializationError(f"Cannot serialize the enum {cls.__qualname__}, whose members are {base!r}")
+
+
+def _allocate_member(cls: Any, arguments: tuple[Any, ...]) -> Any:
+    base = find_native_base(cls)
+    if base is tuple and hasattr(cls._member_type_, "_fields"):  # The globals of `__new__` may be unbound.
+        return tuple.__new__(cls, arguments)
+    if isinstance(getattr(cls._member_type_, "__getnewargs__", None), types.FunctionType):
+        return cls._member_type_.__new__(cls, *arguments)
+    if base is object:
+        return object.__new__(cls)
+    member = base.__new__(cls, *arguments)
+    if base.__init__ is not object.__init__:
+        base.__init__(member, *arguments)
+    return member
 
 
 def create_enum_member(
     cls: Any, name: str, arguments: tuple[Any, ...], attributes: tuple[tuple[str, Any], ...]
 ) -> Any:
     if name not in cls._member_map_:
-        member = cls._member_map_[name] = cls._member_type_.__new__(cls, *arguments)
-        vars(member).update(attributes)
+        value = dict(attributes).get("_value_")
+        if not arguments and type(value) is cls._member_type_:  # Release 0.3.0 omitted the arguments.
+            arguments = _get_data_arguments(value)
+        member = cls._member_map_[name] = _allocate_member(cls, arguments)
+        for key, item in attributes:
+            if isinstance(descriptor := inspect.getattr_static(cls, key, None), types.MemberDescriptorType):
+                descriptor.__set__(member, item)
+            else:
+                vars(member)[key] = item
     return cls._member_map_[name]
 
 

@@ -38,6 +38,12 @@ def execute_with_enum_copies(
             return original(metaclass, name, bases, namespace, **keywords)
         copies.remove(copy)
         loaded_digests[copy] = hash_member_values(copy)
+        # The combinations of flags, which are created on demand.
+        combinations = {
+            value: member
+            for value, member in copy._value2member_map_.items()
+            if copy.__members__.get(member._name_) is not member
+        }
 
         class Allocator(type):
             """Follows EnumType in the method resolution order, and so stands in for `type.__new__`."""
@@ -45,7 +51,9 @@ def execute_with_enum_copies(
             def __new__(cls, name: str, bases: Any, attributes: Any, **keywords: Any) -> Any:
                 return _redefine_class(copy, metaclass, bases, attributes, keywords)
 
-        return original(type("Metaclass", (enum.EnumType, Allocator), {}), name, bases, namespace, **keywords)
+        original(type("Metaclass", (enum.EnumType, Allocator), {}), name, bases, namespace, **keywords)
+        copy._value2member_map_.update(combinations)
+        return copy
 
     type.__setattr__(enum.EnumType, "__new__", staticmethod(create_enum))
     try:

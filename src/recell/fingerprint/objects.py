@@ -194,7 +194,8 @@ def _create_instance_reducer(cls: Any, context: EncodingContext) -> Reducer:
         reduction = reduce_by_protocol(value, sharing)
         if isinstance(reduction, Reference):
             return _check_reference(value, reduction)
-        if is_named_tuple and encoder.is_binding_globals:  # The globals of its `__new__` may be unbound.
+        # The globals of its `__new__` may be unbound.
+        if is_named_tuple and (encoder.is_binding_globals or encoder.is_building_class):
             reduction = reduction._replace(function=tuple.__new__, arguments=(cls, tuple(value)))
         if is_set:
             reduction = reduction._replace(arguments=(encoder.sort_items(value),))

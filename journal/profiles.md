@@ -70,6 +70,17 @@ It therefore dropped the last lines and the traceback of exactly the long tasks.
 A call holds the user's environment and its function's globals, which never enter the store, so the client writes it to a private file. It does that at the first failures only, and imports
 the code then. The repeat runs in the sandbox of `verify`: a failed task leaves no file, and a plain local call would have truncated the output of an earlier run.
 
+The first version wrote the whole environment to that file, against the promise that only hashes are saved. Three replacements were considered, and the last was built:
+
+| Option | Outcome |
+| --- | --- |
+| Encrypt the file, and keep the key in the store nodes' memory | It would cover every global. But the embedded cluster exits after 10 idle minutes, so a night's failure could not be debugged in the morning. |
+| Take all variables from the debugging shell | It loses those that cells set, and leaves the value of `KEY = os.environ[...]` in the function's pickle. |
+| Save hashes, let the shell supply the values, and encrypt the group under the values that its pickle contains | Chosen. A global from a key file or a module's literal stays readable in the file, as it is in its source on the same account. |
+
+The pickle is searched when the definition is captured, because a large one is in the store by the time of a failure. The repeat also lacked the libraries' options at first:
+a task that failed under `xr.set_options(arithmetic_join="exact")` "succeeded here".
+
 For a Dask task's input file, keeping the graph's nodes would have kept their open datasets alive, and would have needed a rule for each reader. The tracer already knows: the file is among the task's
 own reads, or among the observations of the task that hashed its block. Without a `Client`, a failed call is repeated in the kernel, whose exception had no notes at first.
 

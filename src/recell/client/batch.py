@@ -31,6 +31,7 @@ class TaskDefinition(msgspec.Struct, frozen=True):
 
     `worker_versions` select the workers, besides the group's `environment`. They are no part of `identity`.
     `legacy_identity` is the one that release 0.3.0 computed. It is set only under an import.
+    `quoted_variables` are the environment variables whose values its globals, settings or options contain.
     """
 
     identity: Digest
@@ -38,6 +39,7 @@ class TaskDefinition(msgspec.Struct, frozen=True):
     components: dict[str, Digest]
     worker_versions: dict[str, str] = {}
     legacy_identity: Digest = b""
+    quoted_variables: tuple[str, ...] = ()
 
 
 class Batch(ResultColumn):

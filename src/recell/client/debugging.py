@@ -13,6 +13,7 @@ from typing import Any, cast
 from msgspec.structs import replace
 
 from recell.client.failed_calls import DEBUG_RUN_SUFFIX, FailedCall
+from recell.client.redacted_groups import restore_group
 from recell.client.session import start_session
 from recell.cluster.blocking_store import BlockingStore
 from recell.cluster.process_store import set_process_store_factory
@@ -27,6 +28,7 @@ from recell.formats.digest import Buffer, Digest
 from recell.formats.errors import ContentMissingError, InvalidInputError
 from recell.formats.trace import Sandbox
 from recell.tracing.options.error_modes import call_with_error_modes
+from recell.tracing.options.tasks import TaskOptions
 from recell.tracing.sandbox.tasks import prepare_task
 from recell.tracing.tracer import start_tracer
 from recell.tracing.view import apply_environment
@@ -87,9 +89,16 @@ class _LocalWorkerStore:
         ]
 
 
-def debug_call(call: FailedCall, stops_at_start: bool) -> bool:
+def debug_call(call: FailedCall, stops_at_start: bool, notify: Callable[[str], None]) -> bool:
     """Return whether the call succeeded. Otherwise pdb has inspected its exception, or the user has quit."""
-    view = call.groups[call.calls[-1][0]].view
+    restored = list(map(restore_group, call.groups))
+    groups = [group for group, _ in restored]
+    view = groups[call.calls[-1][0]].view
+    if changed_names := sorted({name for _, names in restored for name in names}):
+        notify(
+            "These environment variables are unset here, or differ from the failed run's, whose values are "
+            f"not saved: {', '.join(changed_names)}"
+        )
     view = replace(view, sandbox=view.sandbox or Sandbox(), abandoned_files=())
     tracer = start_tracer()
     try:
@@ -102,6 +111,7 @@ def debug_call(call: FailedCall, stops_at_start: bool) -> bool:
     run_id = call.source.run_id.removesuffix(DEBUG_RUN_SUFFIX) + DEBUG_RUN_SUFFIX
     session.submitter.source = replace(call.source, run_id=run_id)
     apply_environment(view)
+    TaskOptions().adopt_options(view)
     sys.path.insert(0, view.directory)
     store = _LocalWorkerStore(session.store)
     set_process_store_factory(lambda: cast(ContentStore, store))
@@ -109,8 +119,8 @@ def debug_call(call: FailedCall, stops_at_start: bool) -> bool:
         prepare_task(view, session.store, session.store)
         try:
             for group_index, arguments in call.calls[:-1]:
-                _load_call(call.groups[group_index], arguments, store)()
-            run_call = _load_call(call.groups[call.calls[-1][0]], call.calls[-1][1], store)
+                _load_call(groups[group_index], arguments, store)()
+            run_call = _load_call(groups[call.calls[-1][0]], call.calls[-1][1], store)
         except ContentMissingError as error:
             raise ContentMissingError(
                 f"An input of {call.description} is no longer stored. Run {call.source.name} again: {error}"

@@ -18,7 +18,7 @@ from recell.formats.digest import hash_parts
 from recell.formats.errors import SerializationError
 from recell.formats.merkle import ContentTree
 from recell.formats.resources import Resources
-from recell.tracing.environment.variables import is_session_variable
+from recell.tracing.environment.variables import find_quoted_variables, is_session_variable
 from recell.tracing.locations.path_literals import source_paths
 from recell.tracing.scope import suspend_tracing
 from recell.tracing.view import hash_settings
@@ -114,7 +114,12 @@ class DefinitionCache:
             worker_versions = get_worker_environment(snapshot.modules)
             if self._file_view.assumptions and group.cache:
                 legacy_identity = hash_parts(snapshot.compute_legacy_identity(), *options)
-        definition = TaskDefinition(identity, group, snapshot.components, worker_versions, legacy_identity)
+        buffers = [bytes(snapshot.payload.frames[0]), snapshot.settings]
+        buffers += [item.data for item in view.options.values()]
+        quoted_variables = find_quoted_variables(view.environ, buffers)
+        definition = TaskDefinition(
+            identity, group, snapshot.components, worker_versions, legacy_identity, quoted_variables
+        )
         captured = CapturedDefinition(definition, capture.trees, snapshot, settings)
         self._definitions[task.name] = captured
         return captured

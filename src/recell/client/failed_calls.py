@@ -1,6 +1,6 @@
 """Keeps failed calls in files that only the user can read, for `recell debug` (journal/profiles.md).
 
-A call has the user's environment variables and its function's globals, so it must not enter the store.
+A call has its function's globals, so it must not enter the store.
 """
 
 import contextlib
@@ -14,10 +14,11 @@ import msgspec
 
 from recell.client.batch import Batch
 from recell.client.capture import CapturedArgument, PendingComposite, Unhashed
+from recell.client.redacted_groups import RedactedGroup, redact_group
 from recell.client.refs import Ref
 from recell.client.results import Segment
 from recell.cluster.embedded import get_home_directory
-from recell.execution.messages import CallSource, Failure, TaskGroup
+from recell.execution.messages import CallSource, Failure
 from recell.formats.arguments import Argument
 from recell.formats.digest import Digest, compute_short_id
 
@@ -39,7 +40,7 @@ class FailedCall(msgspec.Struct):
     description: str
     message: str
     worker: str
-    groups: list[TaskGroup]
+    groups: list[RedactedGroup]
     calls: list[tuple[int, Sequence[Argument]]]
 
 
@@ -53,7 +54,7 @@ def save_failed_call(batch: Batch, index: int, failure: Failure) -> bool:
         f"{batch.name}({', '.join(failure.argument_reprs)})",
         failure.message,
         failure.origin.worker,
-        [item.get_group() for item in positions],
+        [redact_group(item.get_group(), item.definition.quoted_variables) for item in positions],
         [(positions[item], next(item.get_arguments([call_index]))) for item, call_index in calls],
     )
     directory, prefix = get_home_directory() / "failures", compute_short_id(batch.source.name)

@@ -54,6 +54,6 @@ def command(name: str, number: int | None, lists_failures: bool, step: bool) -> 
         f"Repeating failure {number} of {len(failures)}, {call.description}, from {date}{worker}: {message}",
         err=True,
     )
-    if not debug_call(call, step):
+    if not debug_call(call, step, lambda text: click.echo(f"recell: {text}", err=True)):
         sys.exit(1)
     click.echo(f"{call.description} succeeded here. Its result and files were discarded.", err=True)

@@ -15,19 +15,19 @@ from recell.tracing.recording.access_log import Note, NoteKind
 from recell.tracing.scope import add_note, is_recording
 from recell.tracing.seccomp.protocol import encode_note_path
 
-_VARIABLE_NAME = "sys.argv"
+VARIABLE_NAME = "sys.argv"
 
 
 class _ObservedArguments(ObservedArguments):
     """The `sys.argv` of a task process."""
 
     is_serialized = False
-    note_path = encode_note_path(Note(NoteKind.VARIABLE, _VARIABLE_NAME))
+    note_path = encode_note_path(Note(NoteKind.VARIABLE, VARIABLE_NAME))
 
     def record_read(self, is_serialized: bool = False) -> None:
         _ObservedArguments.is_serialized |= is_serialized
         if is_serialized or is_recording():  # The serializer suspends tracing.
-            add_note(NoteKind.VARIABLE, _VARIABLE_NAME)
+            add_note(NoteKind.VARIABLE, VARIABLE_NAME)
 
 
 def capture_arguments() -> dict[str, str]:
@@ -35,15 +35,15 @@ def capture_arguments() -> dict[str, str]:
     arguments = [str(item) for item in sys.argv[1:]]
     is_script = script_setting_sources and not has_object_directory() and "ipykernel" not in sys.modules
     is_assigned = type(sys.argv) is _ObservedArguments or not set(arguments).issubset(sys.orig_argv)
-    return {_VARIABLE_NAME: json.dumps(arguments)} if arguments and (is_script or is_assigned) else {}
+    return {VARIABLE_NAME: json.dumps(arguments)} if arguments and (is_script or is_assigned) else {}
 
 
 def is_arguments_input(item: Observation) -> bool:
-    return item.kind is ObservationKind.ENVIRONMENT_VARIABLE and item.subject == _VARIABLE_NAME
+    return item.kind is ObservationKind.ENVIRONMENT_VARIABLE and item.subject == VARIABLE_NAME
 
 
 def adopt_arguments(environ: Mapping[str, str]) -> None:
-    sys.argv = _ObservedArguments([next(iter(sys.argv), ""), *json.loads(environ.get(_VARIABLE_NAME, "[]"))])
+    sys.argv = _ObservedArguments([next(iter(sys.argv), ""), *json.loads(environ.get(VARIABLE_NAME, "[]"))])
 
 
 def observe_serialized_arguments(environ: Mapping[str, str]) -> list[Observation]:
@@ -51,5 +51,5 @@ def observe_serialized_arguments(environ: Mapping[str, str]) -> list[Observation
     if not _ObservedArguments.is_serialized:
         return []
     _ObservedArguments.is_serialized = False
-    state = get_variable_state(_VARIABLE_NAME, environ)
-    return [Observation(ObservationKind.ENVIRONMENT_VARIABLE, _VARIABLE_NAME, state)]
+    state = get_variable_state(VARIABLE_NAME, environ)
+    return [Observation(ObservationKind.ENVIRONMENT_VARIABLE, VARIABLE_NAME, state)]

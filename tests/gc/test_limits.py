@@ -5,10 +5,21 @@ import contextlib
 import json
 import shutil
 
+import msgspec
 import pytest
 
+from recell.client.session import Session
+from recell.cluster.config import load_config
 from recell.cluster.coordinator import Space
 from recell.cluster.coordinator_factory import open_coordinator
+from recell.cluster.exchanges import RUN_EXCHANGE, Exchange, Step
+from recell.cluster.forwarding import FORWARD_REQUEST
+from recell.cluster.limits import QuotaExceededError
+from recell.cluster.replication.primary import SMALL_UPLOAD_SIZE
+from recell.cluster.store_messages import PUT_BLOBS, PutBlobsRequest
+from recell.formats.blob import encode_blob
+from recell.formats.content import Payload
+from recell.formats.merkle import build_tree
 from recell.server.coordinator_space import describe_shortage
 from tests.support.cluster import run_recell, wait_until
 from tests.support.notebooks import Project
@@ -116,3 +127,24 @@ def test_status_and_doctor_announce_a_filling_etcd(create_cluster, monkeypatch):
     wait_until(lambda: any("of its quota of 4.2 MB" in reason for reason in list_reasons()))
     monkeypatch.setenv("RECELL_CLUSTER", str(cluster.cluster_file))
     assert "of its quota of 4.2 MB" in run_recell("doctor", check=False).stdout
+
+
+def test_quota_applies_to_blobs_that_a_store_node_passes_on(create_cluster, tmp_path, monkeypatch):
+    cluster = create_cluster(stores=2, workers=0)
+    monkeypatch.setenv("RECELL_CLUSTER", str(cluster_file := cluster.issue_credential("alice")))
+    Project(tmp_path).run(["import os; data = os.urandom(5000)"], "--name", "alice/first")
+    cluster.run_recell("limits", "--quota", "alice=1K")
+    wait_until(lambda: all(node["metrics"]["users_over_quota"] for node in cluster.get_statuses().values()))
+    tree = build_tree(Payload([bytes(2 * SMALL_UPLOAD_SIZE)]))
+    blobs = list(map(encode_blob, tree.nodes))
+    with contextlib.closing(Session(load_config(cluster_file), str(tmp_path))) as session:
+        client = session.store.client
+        upload = msgspec.Raw(msgspec.msgpack.encode(PutBlobsRequest(client.gc_epoch, blobs)))
+        requests = [
+            client.call_any(RUN_EXCHANGE, (client.gc_epoch, Exchange([Step(blobs)]))),
+            client.call_once(FORWARD_REQUEST, (client.config.store_addresses[0], PUT_BLOBS.name, upload), 10),
+            session.catalog.commit("alice/second", tree.content, "run", blobs=blobs),
+        ]
+        errors = [session.store.start(request).exception() for request in requests]
+        assert list(map(type, errors)) == [QuotaExceededError] * 3
+        assert session.store.find_missing([tree.content])

@@ -5,22 +5,25 @@ import contextlib
 import logging
 import math
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 
 import msgspec
 from rich.filesize import decimal as format_size
 
 from recell.cluster import limits as messages
-from recell.cluster.catalog_messages import AuditEvent
+from recell.cluster.catalog_messages import COMMIT, AuditEvent
 from recell.cluster.catalog_tables import make_audit_write
 from recell.cluster.coordinator import Coordinator
+from recell.cluster.exchanges import RUN_EXCHANGE, Exchange
+from recell.cluster.forwarding import FORWARD_REQUEST
 from recell.cluster.gc.client import COLLECTOR_NAME, call_collector
 from recell.cluster.gc.messages import MEASURE_USAGE
 from recell.cluster.limits import LIMITS_KEY, STORED_BYTES_KEY, Limits, LimitsUpdate, QuotaExceededError
 from recell.cluster.replication.primary import SMALL_UPLOAD_SIZE
-from recell.cluster.store_messages import PUT_BLOBS, PutBlobsRequest
+from recell.cluster.store_messages import PUT_BLOBS
 from recell.cluster.store_service import StoreService
 from recell.execution.protocol import SUBMIT, SubmitRequest
+from recell.formats.blob import Blob
 from recell.formats.errors import ClusterUnavailableError, InvalidInputError, RecellError
 from recell.rpc.connection import Connection
 from recell.rpc.handlers import HandlerTable
@@ -48,7 +51,11 @@ class QuotaService:
         server.register(messages.GET_LIMITS, lambda request, peer: messages.read_limits(self._coordinator))
         server.register(messages.UPDATE_LIMITS, self._update_limits, ["admin"])
         server.set_precondition(SUBMIT, self._check_submission)
-        server.set_precondition(PUT_BLOBS, self._check_upload)
+        server.set_precondition(PUT_BLOBS, lambda request, peer: self._check_upload(request.blobs, peer))
+        # The primaries receive the blobs of these under this node's identity.
+        server.set_precondition(COMMIT, lambda request, peer: self._check_upload(request.blobs, peer))
+        server.set_precondition(RUN_EXCHANGE, self._check_exchange)
+        server.set_precondition(FORWARD_REQUEST, self._check_forwarded_request)
 
     def get_metrics(self) -> dict[str, float]:
         return {"users_over_quota": len(self._refusals)}
@@ -63,9 +70,17 @@ class QuotaService:
             if not all(call.is_resubmitted for call in calls):
                 self._check_quota(peer)
 
-    def _check_upload(self, request: PutBlobsRequest, peer: Connection) -> None:
+    def _check_exchange(self, request: tuple[int, Exchange], peer: Connection) -> None:
+        self._check_upload((blob for step in request[1].steps for blob in step.blobs), peer)
+
+    def _check_forwarded_request(self, request: tuple[str, str, msgspec.Raw], peer: Connection) -> None:
+        _, method_name, body = request
+        if self._refusals and method_name == PUT_BLOBS.name:
+            self._check_upload(PUT_BLOBS.decode_request(memoryview(body)).blobs, peer)
+
+    def _check_upload(self, blobs: Iterable[Blob], peer: Connection) -> None:
         """A run whose results are all saved must be able to store its checkpoint."""
-        if self._refusals and sum(blob.size for blob in request.blobs) >= SMALL_UPLOAD_SIZE:
+        if self._refusals and sum(blob.size for blob in blobs) >= SMALL_UPLOAD_SIZE:
             self._check_quota(peer)
 
     def _check_quota(self, peer: Connection) -> None:

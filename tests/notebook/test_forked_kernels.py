@@ -168,10 +168,33 @@ def test_fork_gets_input_interrupts_and_all_of_its_output_delivered(notebook):
 
 
 @pytest.mark.parametrize(("source", "expected"), [("os._exit(7)", 7), ("os.kill(os.getpid(), 9)", -9)])
-def test_jupyter_sees_the_exit_status_of_the_fork(notebook, source, expected):
+def test_crash_of_the_fork_reaches_jupyter_and_leaves_no_subprocess(notebook, source, expected):
     with notebook.open_forked_kernel() as kernel:
+        start_source = "import subprocess\nprint(subprocess.Popen(['sleep', '600']).pid)"
+        child = psutil.Process(int(notebook.execute_new_cell(kernel, start_source)))
         kernel.send_cell(source)
         assert kernel.manager.provisioner.process.wait(TIMEOUT) == expected
+        wait_until(lambda: has_exited(child))
+
+
+def test_background_program_outlives_a_requested_shutdown(notebook):
+    with notebook.open_forked_kernel() as kernel:
+        notebook.execute_new_cell(kernel, "os.system('nohup sleep 600 >/dev/null 2>&1 & echo $! >pid')")
+        program = psutil.Process(int((notebook.project.directory / "pid").read_text()))
+    assert not has_exited(program)
+    program.terminate()
+
+
+def test_client_sees_no_restart_when_the_fork_takes_over(notebook):
+    with notebook.open_kernel() as kernel:
+        session_id = kernel.client.kernel_info(reply=True, timeout=TIMEOUT)["header"]["session"]
+        request_id, messages = kernel.send_cell(notebook.first_cell), []
+        while not messages or messages[-1]["parent_header"].get("msg_id") != request_id:
+            messages.append(kernel.client.get_iopub_msg(timeout=TIMEOUT))
+        kernel.collect_execution(request_id)
+        assert notebook.execute_new_cell(kernel, ORIGIN) == "libraries"
+    assert {message["header"]["session"] for message in messages} == {session_id}
+    assert "starting" not in [message["content"].get("execution_state") for message in messages]
 
 
 def test_killing_the_kernel_kills_the_fork_and_its_subprocesses(notebook):

@@ -33,14 +33,17 @@ _MAX_BLOCKED_FRACTION = 0.05
 
 
 class _KernelProcess:
-    """`events` has the value of each event of `process` so far, by name. The last one is "exited"."""
+    """`events` has the value of each event of `process` so far, by name. The last one is "exited".
 
-    def __init__(self, process: CellProcess, context: zmq.Context[channels.Socket], history_session: int):
+    `sessions` has the first process's session of IPython's history and its session id, unless it is that one.
+    """
+
+    def __init__(self, process: CellProcess, context: zmq.Context[channels.Socket], sessions: list[Any]):
         self.process, self.events, self._partial_line = process, dict[str, Any](), b""
         address = f"ipc://@recell-kernel-{os.urandom(16).hex()}"
         self.sockets = channels.bind_private_sockets(context, address)
         with contextlib.suppress(BrokenPipeError):  # "exited" follows.
-            os.write(process.request_writer, json.dumps([address, history_session]).encode())
+            os.write(process.request_writer, json.dumps([address, sessions]).encode())
         threading.Thread(target=self._report_exit, daemon=True).start()
 
     def read_events(self) -> None:
@@ -72,12 +75,12 @@ class KernelLauncher:
         self._servers, self._parent_id, self._context = servers, os.getppid(), zmq.Context[channels.Socket]()
         self._sockets = channels.bind_public_sockets(self._context, connection)
         process.wait_for_start()
-        self._kernel = _KernelProcess(process, self._context, 0)
+        self._kernel = _KernelProcess(process, self._context, [0, ""])
         # The fork with libraries before its trial, and during it.
         self._candidate: _KernelProcess | None = None
         self._trial: _KernelProcess | None = None
         self._start_time, self._next_fork_age = time.monotonic(), 0.0
-        self._is_chosen, self._needs_servers = False, True
+        self._is_chosen, self._needs_servers, self._is_shutting_down = False, True, False
         # Of the shell's unfinished requests. They are tracked until the choice and the start of the servers.
         self._pending_ids: set[str] = set()
         self._defers_interrupts = self._has_deferred_interrupt = self._cancels_trial = False
@@ -98,6 +101,9 @@ class KernelLauncher:
                     self._kernel.send_signal(signal.SIGINT)
             if "ready" in self._kernel.events and not self._is_chosen:
                 self._prepare_candidate()
+        if not self._is_shutting_down:  # Jupyter kills the group of a dead kernel, but knows only this one's.
+            with contextlib.suppress(OSError):
+                os.killpg(self._kernel.process.process_id, signal.SIGKILL)
         while self._poll_sockets(_DRAIN_TIMEOUT):
             pass
         self._context.destroy()
@@ -141,10 +147,10 @@ class KernelLauncher:
         if channel == "hb":
             self._sockets[channel].send_multipart(frames)
             return False
-        was_chosen = self._is_chosen
+        was_chosen, header = self._is_chosen, channels.decode_part(frames, "header")
+        self._is_shutting_down |= (message_type := header.get("msg_type")) == "shutdown_request"
         if channel in ("shell", "control") and (self._needs_servers or self._trial or not was_chosen):
-            header, content = (channels.decode_part(frames, name) for name in ("header", "content"))
-            message_type = header.get("msg_type")
+            content = channels.decode_part(frames, "content")
             is_debugging = message_type == "debug_request" and content.get("command") != "debugInfo"
             if is_debugging or message_type in ("execute_request", "interrupt_request", "shutdown_request"):
                 if self._trial:
@@ -190,7 +196,7 @@ class KernelLauncher:
         process = CellProcess(self._servers, [], offer["notebook_key"])
         process.wait_for_start()
         if process.process_id:
-            return _KernelProcess(process, self._context, offer["history_session"])
+            return _KernelProcess(process, self._context, offer["sessions"])
         process.close_pipes()
         return None
 

@@ -208,6 +208,10 @@ class RecellKernel(IPythonKernel):
         self.shell.namespace.set_listener(self.shell.passive_listener)
         return super().do_shutdown(restart)  # type: ignore[no-untyped-call]
 
+    def _publish_status(self, status: str, *arguments: Any, **options: Any) -> None:
+        if not (status == "starting" and self._launcher and self._launcher.inherited_session_id):
+            super()._publish_status(status, *arguments, **options)  # type: ignore[no-untyped-call]
+
     def _end_trial(self, restored_steps: Sequence[Step]) -> None:
         if self._launcher:
             self._launcher.end_trial(restored_steps)

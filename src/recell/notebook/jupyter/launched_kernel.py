@@ -21,7 +21,11 @@ from recell.notebook.preloading.libraries import PreloadedLibraries
 
 
 class LauncherConnection:
-    """The other ends of the pipes of `CellProcess`. With `libraries`, this process is on trial."""
+    """The other ends of the pipes of `CellProcess`. With `libraries`, this process is on trial.
+
+    `inherited_session_id` is that of the first process's messages, or "" in that process. To a client,
+    another id or a second "starting" status would mean that the kernel has restarted.
+    """
 
     def __init__(self, request_reader: int, event_writer: int, libraries: PreloadedLibraries | None) -> None:
         for descriptor in (request_reader, event_writer):
@@ -30,7 +34,7 @@ class LauncherConnection:
         self._has_begun = False
         if not (request := os.read(request_reader, 4096)):
             os._exit(1)
-        self.address, KernelShell.inherited_session = json.loads(request)
+        self.address, (KernelShell.inherited_session, self.inherited_session_id) = json.loads(request)
 
     def report_start(self, shell: KernelShell, notebook: SavedNotebook, has_startup_code: bool) -> None:
         """Offer a trial for the first cell, unless a profile's code would have to precede its imports."""
@@ -47,7 +51,7 @@ class LauncherConnection:
             "source": source,
             "module_names": (module_names := predict_modules(source)),
             "notebook_key": os.path.join(os.getcwd(), os.path.basename(notebook.path)),
-            "history_session": self._history.session_number,
+            "sessions": [self._history.session_number, shell.kernel.session.session],
         }
         self._send_event("ready", offer if module_names else None)
 
@@ -85,6 +89,7 @@ class IPKernelApp(kernelapp.IPKernelApp):
 
     def init_sockets(self) -> None:
         """The launcher encrypts, if the connection file has keys."""
+        self.session.session = self.launcher.inherited_session_id or self.session.session
         secret_key, self.curve_secretkey = getattr(self, "curve_secretkey", None), None
         super().init_sockets()  # type: ignore[no-untyped-call]
         self.curve_secretkey = secret_key

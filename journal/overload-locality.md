@@ -44,3 +44,14 @@ one-second tasks queued for every slot it takes 12.5 s, and 14.4 s without chang
 | Transfers only while the store node's CPU has slack | The signal lags by a whole wave of leases, and is noise on a shared machine. |
 
 My first guess was transfers alone, because of the 140 GB. The counters of the small reproduction showed that redirection comes first.
+
+## On real machines
+
+With the three changes, the burst on 400 workers took 78 s instead of 144, and the store nodes sent 15 GB instead of 140. But 160,000 calls
+were redirected during that cluster's life. Saturated store nodes make workers wait for their commits, so the proxies granted few leases, which
+change 1 took for occupied slots. A map now also stays unless tasks of over 0.5 s, or of unknown cost, hold half of the queue's part of the slots.
+The tick, 8% of a store node's samples, now computes a lane's limits once instead of once per holder.
+
+**That last change has not run on many machines,** and one idle machine does not saturate in that way. With 8 store nodes, 200 workers and
+50 edits of 129,000 tasks in all, three alternating runs took 12.7 to 13.0 s with it and the new index, and 12.2 to 14.1 s before both. A task cost
+the store nodes 0.68 to 0.77 ms against 0.71 to 0.82, and neither commit redirected more than two calls.

@@ -125,4 +125,5 @@ constructs. Among the installed libraries, s3fs does so for each error code that
 On [400 workers](time-breakdown.md), the first runs saturated MooseFS. A lease took 0.3 s at the median and 5.7 s at p99, and 46 quarantines
 hit healthy workers. "Half of the workers" never applied, because the delays were a heavy tail and each queue sees a sixteenth of them. The
 stalls were spread over many machines, which sickness is not, so a stall now counts only while at most a tenth of the machines, or two, have
-had one. Second attempts still start, so a hung rack holds up no task. The price is that its workers keep receiving tasks.
+had one. Second attempts still start, so a hung rack holds up no task. The price is that its workers keep receiving tasks. A second run on
+other machines still had 21 such quarantines, so the rule is not sufficient. I have not found why.

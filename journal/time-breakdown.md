@@ -63,7 +63,41 @@ of two cores, which is all that one process gets, and each sent 67 MB/s.
 - The burst was not a slowdown but a collapse, six times the target. See [overload-locality.md](overload-locality.md).
 - An overloaded file system quarantined workers 46 times during the first runs, although none was sick.
 
-## After
+## After: 9ff69556
 
 **The second question.** Do the changes that this table led to, each measured alone on one machine, remove the check's tail and the
 collapse on real machines, and what is slowest then?
+
+These are other machines of the same sizes, with new data. The two commits were **not alternated** on them, so a small difference means
+nothing: the archive's reading tasks took 7% more CPU time here, its counting tasks 48% more, and the heatwave's counting tasks 34% less.
+
+| Job: wait (before), and limit | Phase | First | 50% | 90% | Last | Workers until 90% | One request: p50; p99 | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| **Heatwave edit: 4.8 s** (4.0 to 5.2, 10 runs; was 6.0). **Limit 2.6 s** | Check | 1.16 | 1.65 | 2.37 | 3.51 | 4% checking, 96% idle | 0.43; 1.8 s | Slower machines. Second attempts began at 1.95 s, and the last two spans had been superseded. |
+| | 1,000 tasks | 2.54 | 2.78 | 2.79 | 2.79 | 2% computing, 1% blocked, 25% saving, 71% idle | Lease 19; 42 ms. Commit 153; 184 ms | No tail |
+| | Cells 11 to 15 | 2.79 | | | 4.78 | Idle | | The client alone. The plot's cell takes 0.7 to 1.1 s. |
+| **Archive edit, tasks: 8.7 s** (8.6 to 10.0; was 8.2). **Limit 2.4 s** | Check | 0.26 | 1.62 | 1.72 | 1.86 | 5% checking | 0.43; 0.68 s | No tail |
+| | 40,000 tasks | 2.29 | 6.38 | 6.39 | 6.40 | 6% computing, 3% blocked, 1% fetching, 73% saving, 16% idle | Lease 38; 118 ms. Commit 1.5; 1.9 s | Waiting for commits |
+| **Archive edit, xarray: 7.0 and 7.4 s** (was 8.4). **Limit 2.4 s** | Check | 0.31 | 1.63 | 2.02 | 5.82 | 5% checking | 0.46; 0.94 s | Not examined; the tasks did not wait for it |
+| | 633 tasks | 2.86 | 4.75 | 4.94 | 5.10 | 5% computing, 2% fetching, 3% saving, 89% idle | Lease 75; 267 ms. Commit 52; 149 ms | Waiting for the client |
+| **A group's day: medians of 10.5 to 18.4 s** on the four login machines, maximum 31 (129 edits, 2.0 a second; was 8.2) | 379,000 tasks | | | | | 5% computing, 3% fetching, 64% saving, 25% idle | Check 0.52; 2.7 s. Commit 3.2; 6.1 s | Store processes were saturated for part of the minute. |
+| **150 edits within 10 s: 78 s** (was 144), medians of 50 to 64. **Limit 19 s** | 343,000 tasks | 4.9 | 73.8 | 73.8 | 73.8 | 5% computing, 6% blocked, 5% fetching, 73% saving, 10% idle | Fetch 2; 433 ms. Commit 2.5; 7.4 s | Store processes were saturated. They sent 15 GB. |
+| **Heatwave first run: 30 s** (was 26). **Limit 5.5 s** | Reading | 3.39 | 17.34 | 17.36 | 17.37 | 4% computing, 90% blocked in the file system | | No tail |
+| **Archive first run, tasks: 64 s** (was 53). **Limit 30 s** | Reading | 3.08 | 52.56 | 52.97 | 56.79 | 6% computing, 86% blocked, 5% saving | | |
+| **Archive first run, xarray: 183 s** (was 128). **Limit 30 s** | Opening | 11.06 | 51.14 | 51.21 | 51.32 | 9% computing, 83% blocked | | No tail |
+| | Filtering | 73.77 | 176.19 | 176.21 | 176.23 | 4% computing, 19% blocked, 4% fetching, 56% saving, 17% idle | | Waiting for commits |
+
+The bare loops were not repeated, so the limits are those of the first machines. The heatwave edit is now within twice its limit. Quarantines
+of healthy workers fell from 46 to 21. **The group's day and all three first runs got worse,** and I did not find out how much of that is the machines.
+On one idle machine, a burst of 129,000 tasks costs the store nodes no more with the new index than just before it
+([figures](overload-locality.md#on-real-machines)). The write logs and the profiles came earlier, and were measured alone at 10 to 19% more CPU
+time per publish and at up to 4% of a no-op map.
+
+## What stands in the way
+
+| Job | Obstacle | Measurement |
+| --- | --- | --- |
+| Heatwave edit | 1.1 s of waiting for MooseFS, and the client's cells, which may not overlap the check | 2.0 s follow the last task. About 1.0 s of the run is the cells' own code, 0.6 s capturing and saving them. |
+| Large edits, the day and the burst | A store process's CPU time per small task: two lookups, a reservation, a blob and an entry, each written twice | The store machines used 4.5 ms of CPU per task in the burst, tunnels and etcd included. In two nodes' profiles, the largest part is the queue's tick (8%), and no other part of the event loop has over 5%. These machines had one store process; a larger one now runs several. |
+| xarray edit | The client builds and submits the tiles' tasks on one core | Workers are 89% idle for 2.1 s. |
+| First runs | The file system's requests per file | Tasks are blocked for 83 to 90% of the time, and the reading tasks take 1.7 to 3.8 times the bare read. Counting their requests is the next step. |

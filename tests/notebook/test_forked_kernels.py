@@ -247,6 +247,19 @@ def test_configuration_file_that_appears_after_the_fork_is_read(project):
         assert notebook.execute_new_cell(kernel, "print(mpl.rcParams['lines.linewidth'])") == "7.0"
 
 
+def test_notebook_that_is_renamed_before_the_fork_is_still_followed(project):
+    notebook = Notebook(project, "import numpy as np")
+    with notebook.open_kernel(RECELL_PRELOAD="off") as kernel:
+        kernel.execute_cell(notebook.first_cell)
+    with notebook.open_kernel() as kernel:
+        project.notebook_path.rename(path := project.directory / "renamed.ipynb")
+        wait_until(lambda: len(list_ready_servers(os.getpid())) == 2)
+        assert kernel.execute_cell(notebook.first_cell).status == "restored"
+        path.write_text(json.dumps(build_notebook([notebook.first_cell, "size = 3"])))
+        kernel.execute_cell("%recell update")
+        assert kernel.execute_cell("size").text == "3"
+
+
 def test_debugger_attaches_to_a_fork(notebook):
     with notebook.open_forked_kernel() as kernel:
         for index, command in enumerate(["initialize", "attach", "debugInfo"]):

@@ -35,15 +35,15 @@ _MAX_BLOCKED_FRACTION = 0.05
 class _KernelProcess:
     """`events` has the value of each event of `process` so far, by name. The last one is "exited".
 
-    `sessions` has the first process's session of IPython's history and its session id, unless it is that one.
+    `identity` is the `KernelIdentity` that the first process has reported, or empty for that process.
     """
 
-    def __init__(self, process: CellProcess, context: zmq.Context[channels.Socket], sessions: list[Any]):
+    def __init__(self, process: CellProcess, context: zmq.Context[channels.Socket], identity: list[Any]):
         self.process, self.events, self._partial_line = process, dict[str, Any](), b""
         address = f"ipc://@recell-kernel-{os.urandom(16).hex()}"
         self.sockets = channels.bind_private_sockets(context, address)
         with contextlib.suppress(BrokenPipeError):  # "exited" follows.
-            os.write(process.request_writer, json.dumps([address, sessions]).encode())
+            os.write(process.request_writer, json.dumps([address, identity]).encode())
         threading.Thread(target=self._report_exit, daemon=True).start()
 
     def read_events(self) -> None:
@@ -75,7 +75,7 @@ class KernelLauncher:
         self._servers, self._parent_id, self._context = servers, os.getppid(), zmq.Context[channels.Socket]()
         self._sockets = channels.bind_public_sockets(self._context, connection)
         process.wait_for_start()
-        self._kernel = _KernelProcess(process, self._context, [0, ""])
+        self._kernel = _KernelProcess(process, self._context, [])
         # The fork with libraries before its trial, and during it.
         self._candidate: _KernelProcess | None = None
         self._trial: _KernelProcess | None = None
@@ -196,7 +196,7 @@ class KernelLauncher:
         process = CellProcess(self._servers, [], offer["notebook_key"])
         process.wait_for_start()
         if process.process_id:
-            return _KernelProcess(process, self._context, offer["sessions"])
+            return _KernelProcess(process, self._context, offer["identity"])
         process.close_pipes()
         return None
 

@@ -209,7 +209,7 @@ class RecellKernel(IPythonKernel):
         return super().do_shutdown(restart)  # type: ignore[no-untyped-call]
 
     def _publish_status(self, status: str, *arguments: Any, **options: Any) -> None:
-        if not (status == "starting" and self._launcher and self._launcher.inherited_session_id):
+        if not (status == "starting" and self._launcher and self._launcher.inherited_identity.session_id):
             super()._publish_status(status, *arguments, **options)  # type: ignore[no-untyped-call]
 
     def _end_trial(self, restored_steps: Sequence[Step]) -> None:

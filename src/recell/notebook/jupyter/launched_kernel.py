@@ -6,7 +6,7 @@ import os
 import sys
 import threading
 from collections.abc import Sequence
-from typing import Any, NoReturn, cast
+from typing import Any, NamedTuple, NoReturn, cast
 
 import zmq
 from ipykernel import kernelapp
@@ -20,12 +20,19 @@ from recell.notebook.jupyter.shell import KernelShell
 from recell.notebook.preloading.libraries import PreloadedLibraries
 
 
-class LauncherConnection:
-    """The other ends of the pipes of `CellProcess`. With `libraries`, this process is on trial.
+class KernelIdentity(NamedTuple):
+    """What a fork has in common with the first process, from which it takes over.
 
-    `inherited_session_id` is that of the first process's messages, or "" in that process. To a client,
-    another id or a second "starting" status would mean that the kernel has restarted.
+    To a client, messages with another `session_id` would mean that the kernel has restarted.
     """
+
+    history_session: int = 0
+    session_id: str = ""
+    notebook_inode: int = 0
+
+
+class LauncherConnection:
+    """The other ends of the pipes of `CellProcess`. With `libraries`, this process is on trial."""
 
     def __init__(self, request_reader: int, event_writer: int, libraries: PreloadedLibraries | None) -> None:
         for descriptor in (request_reader, event_writer):
@@ -34,14 +41,17 @@ class LauncherConnection:
         self._has_begun = False
         if not (request := os.read(request_reader, 4096)):
             os._exit(1)
-        self.address, (KernelShell.inherited_session, self.inherited_session_id) = json.loads(request)
+        self.address, fields = json.loads(request)
+        self.inherited_identity = KernelIdentity(*fields)
+        KernelShell.inherited_session = self.inherited_identity.history_session
 
     def report_start(self, shell: KernelShell, notebook: SavedNotebook, has_startup_code: bool) -> None:
         """Offer a trial for the first cell, unless a profile's code would have to precede its imports."""
         self._history = cast(Any, shell.history_manager)
         threading.Thread(target=self._await_choice, name="recell-launcher", daemon=True).start()
         if self._libraries:
-            if has_startup_code:
+            # The notebook may have been renamed since Jupyter named it.
+            if has_startup_code or notebook.inode != self.inherited_identity.notebook_inode:
                 _exit_process()
             # The other process may record the same input in the same session.
             self._history_cache_size, self._history.db_cache_size = self._history.db_cache_size, sys.maxsize
@@ -51,7 +61,9 @@ class LauncherConnection:
             "source": source,
             "module_names": (module_names := predict_modules(source)),
             "notebook_key": os.path.join(os.getcwd(), os.path.basename(notebook.path)),
-            "sessions": [self._history.session_number, shell.kernel.session.session],
+            "identity": KernelIdentity(
+                self._history.session_number, shell.kernel.session.session, notebook.inode
+            ),
         }
         self._send_event("ready", offer if module_names else None)
 
@@ -89,7 +101,7 @@ class IPKernelApp(kernelapp.IPKernelApp):
 
     def init_sockets(self) -> None:
         """The launcher encrypts, if the connection file has keys."""
-        self.session.session = self.launcher.inherited_session_id or self.session.session
+        self.session.session = self.launcher.inherited_identity.session_id or self.session.session
         secret_key, self.curve_secretkey = getattr(self, "curve_secretkey", None), None
         super().init_sockets()  # type: ignore[no-untyped-call]
         self.curve_secretkey = secret_key

@@ -16,7 +16,7 @@ from recell.notebook.document import Document, read_document
 
 
 class SavedNotebook:
-    """`path` is where `load_document` last found the file."""
+    """`path` is where `load_document` last found the file, and `inode` is its number or 0."""
 
     def __init__(self, directory: str) -> None:
         session_directory, file_name = os.path.split(session_name := os.environ.get("JPY_SESSION_NAME", ""))
@@ -27,7 +27,7 @@ class SavedNotebook:
         self._cell_indices: dict[str, int] = {}
         self._signature = (0, 0)
         self._descriptor: int | None = None
-        self._resolved_path = ""
+        self._resolved_path, self.inode = "", 0
         self._lock = threading.Lock()
         with contextlib.suppress(OSError):
             self._follow_rename()
@@ -62,4 +62,5 @@ class SavedNotebook:
         if previous_descriptor is not None:
             os.close(previous_descriptor)
         self._resolved_path = os.readlink(f"/proc/self/fd/{self._descriptor}")
-        return os.fstat(self._descriptor)
+        self.inode = (status := os.fstat(self._descriptor)).st_ino
+        return status

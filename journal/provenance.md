@@ -29,3 +29,14 @@ compares which saved cells wrote the path, and counts each execution of a volati
 ## Array differences
 
 `diff` never unpickled, so it was safe on a stranger's bundle. A variable's recorded type is the author's claim and cannot make loading safe. The comparison is therefore an option.
+
+## What an independent test found
+
+| Wrong answer | Cause and fix |
+| --- | --- |
+| `uses` omitted appended files and SQLite databases, and `why` said that no run wrote them. | An update in place has no effect record. The volatile reasons name those files, so they count as outputs of unknown content. |
+| A sweep whose variants append to one file and read it gave 1, 3, 3, 3 for the parameters 1, 2, 3, 4. | The same cause. |
+| A sweep whose first two variants fail ran the others at once, although they shared a path. | A failed cell has no record, so only complete variants show that the paths differ. |
+| `uses` missed everything that a volatile task read, such as one that also uses the network. | Nothing needed those observations, so the worker dropped them. They now reach a field of the cell's record that nothing validates. |
+| `uses` stopped at `latest.nc -> v1.nc`. | Every derived output had to keep its name. Now only small files and those of Zarr stores must. |
+| `why` attributed an empty file to any run that wrote one. | An empty file matches only by path. |

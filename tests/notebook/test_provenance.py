@@ -196,3 +196,87 @@ def test_why_numbers_the_cells_of_a_kernel_as_its_notebook_does(project):
             kernel.execute_cell(source)
         kernel.execute_cell("%recell status")  # It waits for the commit.
     assert [cell["index"] for cell in run_json(project, "why", "kernel.txt")["cells"]] == [1, 3]
+
+
+def list_dependent_outputs(project, path):
+    runs = run_json(project, "uses", path)["runs"]
+    return {output for run in runs if run["name"] == project.name for output in run["outputs"]}
+
+
+def test_files_that_were_updated_in_place_are_outputs(project):
+    cells = [
+        "import recell, sqlite3",
+        "text = open('notes.txt').read()",
+        "open('rows.csv', 'a').write(text + '1');",
+        "open('rows.csv', 'a').write('2');",
+        "open('copy.csv', 'w').write(open('rows.csv').read() + '3');",
+        "recell.task(lambda text: open('task.csv', 'a').write(text + '4')).submit(text).result();",
+        "with sqlite3.connect('table.db') as connection:\n"
+        "    connection.execute('create table names as select ?', [text])\n"
+        "connection.close(); del connection",
+        "open('unrelated.csv', 'a').write('5');",
+    ]
+    project.run(cells)
+    assert list_dependent_outputs(project, "notes.txt") == {"rows.csv", "copy.csv", "task.csv", "table.db"}
+    for path, indices in (("rows.csv", [2, 3, 4]), ("copy.csv", [2, 3, 4, 5])):
+        origin = run_json(project, "why", path, "--name", project.name)
+        assert ([cell["index"] for cell in origin["cells"]], list(origin["inputs"])) == (
+            indices,
+            ["notes.txt"],
+        )
+    assert "in place" in project.run_command("why", "table.db", "--name", project.name).stdout
+
+
+def test_inputs_of_volatile_tasks_are_recorded(project):
+    project.run(
+        [
+            "import recell\nread_text = recell.task(cache=False)(lambda path: open(path).read())",
+            "open('direct.txt', 'w').write(read_text.submit('notes.txt').result() + '1');",
+            "read_nested = recell.task(lambda path: read_text.submit(path).result())\n"
+            "open('nested.txt', 'w').write(read_nested.submit('notes.txt').result() + '2');",
+            "open('unrelated.txt', 'w').write(read_text.submit('data/a.txt').result() + '3');",
+        ]
+    )
+    assert list_dependent_outputs(project, "notes.txt") == {"direct.txt", "nested.txt"}
+    assert list(run_json(project, "why", "nested.txt")["inputs"]) == ["notes.txt"]
+
+
+def test_uses_follows_an_output_through_a_link_but_not_an_equal_marker(project, tmp_path):
+    writer = Project(tmp_path, "writer")
+    writer.run(
+        [
+            "open('v1.txt', 'w').write(open('../project/notes.txt').read() + '1')\n"
+            "import os; os.makedirs('a.zarr'); open('done', 'w').close()\n"
+            "for name in ('zarr.json', '0'): open(f'a.zarr/{name}', 'w').write(name * 40)"
+        ]
+    )
+    (project.directory / "latest.txt").symlink_to(writer.directory / "v1.txt")
+    project.write_file("b.zarr/0", "0" * 40)
+    project.write_file("empty.txt", "")
+    project.run(
+        [
+            "open('paper.txt', 'w').write(open('latest.txt').read() + '2');",
+            "open('unrelated.txt', 'w').write(open('empty.txt').read() + open('b.zarr/0').read() + '3');",
+        ]
+    )
+    assert list_dependent_outputs(project, "notes.txt") == {"paper.txt"}
+    assert "No committed run wrote" in project.run_command("why", "empty.txt", exit_code=1).stderr
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "open('shared.txt', 'a').write(f' {limit}')\ntime.sleep(0.5 * (limit == 3))\n"
+        "value = int(open('shared.txt').read().split()[-1])",
+        "assert limit > 2\ntime.sleep(limit == 4)\n"
+        "open('shared.txt', 'w').write(str(limit))\ntime.sleep(2 * (limit == 3))\n"
+        "value = int(open('shared.txt').read())\nassert value == limit == 3",
+    ],
+    ids=["append", "write in a failing cell"],
+)
+def test_sweep_does_not_race_for_a_file_that_no_effect_shows(project, source):
+    project.write_notebook(["import time", source])
+    options = ["--name", project.name, "-p", "limit", "1,2,3,4", "--show", "value", "--json"]
+    process = project.run_command("sweep", project.notebook_path, *options, exit_code=None)
+    values = [item["variables"]["value"] for item in json.loads(process.stdout)["variants"]]
+    assert values == ([None, None, "3", None] if "assert" in source else list("1234"))

@@ -100,6 +100,7 @@ class Batch(ResultColumn):
         self.file_effects: dict[int, Digest] = {}
         self.volatile_reasons: dict[int, list[VolatileReason]] = {}
         self.updated_files: list[UpdatedFile] = []
+        self.volatile_inputs: list[Observation] = []
         self.withdrawn_indices: set[int] = set()
         self.legacy_indices: set[int] = set()
         self.repeated_calls: dict[int, list[tuple[ResultColumn, int]]] = {}

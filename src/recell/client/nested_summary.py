@@ -13,6 +13,7 @@ def merge_nested_tasks(log: TaskLog, context: TaskContext, file_view: FileView) 
     summary = log.summarize()
     observations = list(map(LibraryInputs(context.view).rebase_options, summary.observations))
     context.observations += observations
+    context.observations += log.list_volatile_inputs()  # With any, this task is volatile too.
     context.effects += summary.effects
     context.task_tree = summary.tree
     context.updated_files += log.list_updated_files()

@@ -73,6 +73,10 @@ class TaskLog:
     def list_updated_files(self) -> list[UpdatedFile]:
         return [item for batch in self.batches for item in batch.updated_files]
 
+    def list_volatile_inputs(self) -> list[Observation]:
+        """Return the files that volatile tasks read. They are no part of `TaskSummary.observations`."""
+        return sorted({item for batch in self.batches for item in batch.volatile_inputs})
+
     def describe_first_failure(self) -> str:
         """Return the call and the traceback of a task that has failed, or "" if none has."""
         failure = next((item for batch in self.batches for item in _iterate_failures(batch)), None)

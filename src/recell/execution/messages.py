@@ -144,6 +144,7 @@ class Volatile(msgspec.Struct, array_like=True, gc=False):
     """An execution that must not be reused. The contents of `entry` are stored, but it is not indexed.
 
     Under an import, `searches` are the observations that may have missed an assumed input.
+    `read_files` are for provenance, because `entry` has only the preconditions of its effects.
     """
 
     index: int
@@ -153,6 +154,7 @@ class Volatile(msgspec.Struct, array_like=True, gc=False):
     updated_files: list[UpdatedFile] = []
     searches: list[Observation] = []
     origin: Origin = Origin()
+    read_files: list[Observation] = []
 
 
 class Failure(msgspec.Struct, frozen=True, omit_defaults=True):

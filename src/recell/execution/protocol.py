@@ -340,6 +340,7 @@ class VolatileResult(msgspec.Struct, array_like=True):
     searches: list[Observation] = []
     call_id: int | None = None
     origin: Origin = Origin()
+    read_files: list[Observation] = []
 
 
 class TaskFailure(msgspec.Struct, array_like=True):

@@ -439,6 +439,7 @@ class CellRecorder:
                 summary.tree,
             )
             record.volatile_reasons += summary.volatile_reasons
+            record.volatile_inputs = cell.tasks.list_volatile_inputs()
             add_task_options(record, capture.initial_state, observations)
             record.task_count = cell.tasks.get_counts().submitted
             for batch in cell.tasks.batches:

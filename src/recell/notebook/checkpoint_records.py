@@ -40,11 +40,16 @@ class CheckpointRecords:
 
     def list_in_place_outputs(self, cells: Iterable[CellRecord] | None = None) -> set[str]:
         """Return the subjects of the logs and other files that the run or `cells` modified in place."""
-        reasons = (reason for cell in cells or self.cells for reason in cell.volatile_reasons)
-        paths = {reason.subject for reason in reasons if reason.kind is VolatileKind.MODIFIED_FILE}
-        roots = {"", HOME_ROOT, *self.source.roots}
-        subjects = {path if path.partition("/")[0] in roots else f"{NOTEBOOK_ROOT}/{path}" for path in paths}
+        subjects = list_modified_files(cells or self.cells, self.source.roots)
         return subjects.union(*(cell.logged_texts for cell in self.cells))
+
+
+def list_modified_files(cells: Iterable[CellRecord], root_names: Iterable[str]) -> set[str]:
+    """Return the subjects of the files that `cells` or their tasks modified in place."""
+    reasons = (reason for cell in cells for reason in cell.volatile_reasons)
+    paths = {reason.subject for reason in reasons if reason.kind is VolatileKind.MODIFIED_FILE}
+    roots = {"", HOME_ROOT, *root_names}
+    return {path if path.partition("/")[0] in roots else f"{NOTEBOOK_ROOT}/{path}" for path in paths}
 
 
 async def load_records(

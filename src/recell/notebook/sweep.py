@@ -17,6 +17,7 @@ from recell.client.session import Session
 from recell.formats.errors import InvalidInputError, RecellError
 from recell.formats.records import load_record
 from recell.formats.trace import EffectKind, Effects
+from recell.notebook.checkpoint_records import list_modified_files
 from recell.notebook.checkpoints import StoredCheckpoint, find_checkpoint
 from recell.notebook.dependencies import join_phrases
 from recell.tracing.locations.paths import format_subject
@@ -67,13 +68,15 @@ class Sweep:
         """The first runs alone, so that the cells which no parameter affects execute once.
 
         Variants that write one path could read each other's file, so they run one at a time.
-        If the first writes any file, the second also runs alone to show that.
+        If the first writes any file, the second also runs alone to show that. A failed cell's writes are
+        unknown, so only complete variants count.
         """
-        self._run_variant(variants[0])
-        serial_count = 2 if variants[0].files or variants[0].status == "failed" else 1
-        for variant in variants[1:serial_count]:
-            self._run_variant(variant)
-        remaining = variants[serial_count:]
+        remaining, complete_count = list(variants), 0
+        while remaining:
+            self._run_variant(variant := remaining.pop(0))
+            complete_count += variant.status == "complete"
+            if complete_count > any(item.files for item in variants):
+                break
         if self._job_count > 1 and remaining[1:] and not _find_conflicts(variants):
             with ThreadPoolExecutor(self._job_count) as executor:
                 list(executor.map(self._run_variant, remaining))
@@ -126,9 +129,12 @@ class Sweep:
                 execution_id = (
                     os.urandom(16) if cell.record.volatile_reasons else msgspec.msgpack.encode(cell.entry)
                 )
-                for effect in load_record(self._session.store, cell.entry.effects, Effects).files:
-                    if effect.kind is not EffectKind.MAKE_DIRECTORY:
-                        variant.files.setdefault(effect.path, set()).add(execution_id)
+                effects = load_record(self._session.store, cell.entry.effects, Effects).files
+                subjects = {item.path for item in effects if item.kind is not EffectKind.MAKE_DIRECTORY}
+                for subject in subjects | list_modified_files(
+                    [cell.record], variant.checkpoint.notebook.roots
+                ):
+                    variant.files.setdefault(subject, set()).add(execution_id)
         values = ", ".join(map("=".join, variant.parameters.items()))
         self._notify(f"{values}: {variant.status}" + f" in {variant.error}" * bool(variant.error))
 

@@ -49,6 +49,8 @@ def command(file: str, name: str | None, as_json: bool) -> None:
     )
     if not digests:
         click.echo(f"{file} has no content to compare, so this is the last run that wrote such a path")
+    elif match.is_updated:
+        click.echo(f"{file} was changed in place, so this is the last run that updated such a path")
     elif "" not in digests:
         click.echo(f"{match.equal_count} of the {len(digests)} files that were compared are as it wrote them")
     _print_origin(origin)

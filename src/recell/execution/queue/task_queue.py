@@ -642,6 +642,7 @@ class TaskQueue:
                 result.updated_files,
                 result.searches,
                 self._select_comparable(result.origin),
+                result.read_files,
             )
             self._delivery.answer_waiter(owner).volatile.append(outcome)
         self.table.set_state(task, _FINISHED)

@@ -243,7 +243,10 @@ class ResultWriter:
                 )
                 for path in set(log.modified_in_place).intersection(log.opened_for_update)
             ]
-            return VolatileResult(task_id, entry, reasons, has_modified_in_place, updated_files, searches)
+            read_files = [item for item in inputs if item.kind is ObservationKind.FILE]
+            return VolatileResult(
+                task_id, entry, reasons, has_modified_in_place, updated_files, searches, read_files=read_files
+            )
         return TaskResult(task_id, entry)
 
     def _offer_files(self, offers: list[_Offer]) -> None:

@@ -4,14 +4,19 @@ import os
 from collections.abc import Callable
 from typing import Literal, NamedTuple
 
-from recell.formats.content import Content
+from recell.formats.assumptions import ZARR_METADATA_NAMES
+from recell.formats.content import Content, get_digest, get_size
+from recell.formats.entry import Entry
 from recell.notebook.checkpoints import StoredCheckpoint
 from recell.notebook.provenance.files import NamedPath, compute_file_digest, strip_root
 from recell.notebook.provenance.history import History
 from recell.notebook.provenance.lineage import Lineage
+from recell.tracing.locations.paths import is_covered
 
 # The file has the input's content; it has only its path; it is an output that depends on the input.
 Evidence = Literal["content", "path", "derived"]
+# A smaller output, such as a marker file, equals unrelated files. So it must match by name too.
+MIN_DISTINCTIVE_SIZE = 16
 
 
 class Dependent(NamedTuple):
@@ -23,52 +28,75 @@ class Dependent(NamedTuple):
     outputs: list[str]
 
 
+class _DerivedFiles:
+    """The dependent outputs so far."""
+
+    def __init__(self) -> None:
+        self._distinctive_digests: set[bytes] = set()
+        # The subjects by file name and digest. That is b"" for a file that was updated in place.
+        self._subjects: dict[tuple[str, bytes], set[str]] = {}
+
+    def add_files(self, writes: dict[str, Content]) -> None:
+        stores = {os.path.dirname(item) for item in writes if os.path.basename(item) in ZARR_METADATA_NAMES}
+        for subject, content in writes.items():
+            digest = get_digest(content) if content else b""
+            self._subjects.setdefault((os.path.basename(subject), digest), set()).add(subject)
+            # Unrelated Zarr stores have equal metadata and coordinates.
+            if get_size(content) >= MIN_DISTINCTIVE_SIZE and not is_covered(subject, stores):
+                self._distinctive_digests.add(digest)
+
+    def has_file(self, subject: str, digest: bytes) -> bool:
+        name = os.path.basename(subject)
+        subjects = (item for key in (digest, b"") for item in self._subjects.get((name, key), ()))
+        return digest in self._distinctive_digests or any(_have_same_name(subject, item) for item in subjects)
+
+    def count_files(self) -> int:
+        return sum(map(len, self._subjects.values()))
+
+
 def find_dependents(history: History, path: NamedPath) -> list[Dependent]:
     """Return them newest first."""
     has_content = os.path.isfile(path.path) and os.path.getsize(path.path)
     input_digest = compute_file_digest(path.path) if has_content else None
-    derived: dict[bytes, set[str]] = {}  # The subjects of the dependent outputs, by digest.
+    derived = _DerivedFiles()
 
     def classify_read(subject: str, digest: bytes) -> Evidence | None:
         if digest == input_digest:
             return "content"
         if path.find_member(subject) is not None:
             return "path"
-        return "derived" if any(_have_same_name(subject, item) for item in derived.get(digest, ())) else None
+        return "derived" if derived.has_file(subject, digest) else None
 
     while True:
-        derived_count = sum(map(len, derived.values()))
+        derived_count = derived.count_files()
         dependents = _search_history(history, classify_read, derived)
-        if sum(map(len, derived.values())) == derived_count:
+        if derived.count_files() == derived_count:
             return dependents
 
 
 def _search_history(
-    history: History, classify_read: Callable[[str, bytes], Evidence | None], derived: dict[bytes, set[str]]
+    history: History, classify_read: Callable[[str, bytes], Evidence | None], derived: _DerivedFiles
 ) -> list[Dependent]:
     """Return the runs with a read that `classify_read` accepts, and add their outputs to `derived`."""
-    evidence_by_record: dict[Content, dict[str, Evidence]] = {}
+    evidence_by_record: dict[Entry, dict[str, Evidence]] = {}
     dependents = []
     for checkpoint in reversed(history.checkpoints):  # A writer mostly precedes its readers.
         with history.tolerate_loss(checkpoint):
             entries = checkpoint.manifest.cells
-            for content in {entry.observations for entry in entries} - evidence_by_record.keys():
-                pairs = (
-                    (key, classify_read(key, state)) for key, state in history.load_reads(content).items()
-                )
-                evidence_by_record[content] = {subject: kind for subject, kind in pairs if kind}
-            readers = [index for index, entry in enumerate(entries) if evidence_by_record[entry.observations]]
+            for entry in set(entries) - evidence_by_record.keys():
+                pairs = ((key, classify_read(key, state)) for key, state in history.load_reads(entry).items())
+                evidence_by_record[entry] = {subject: kind for subject, kind in pairs if kind}
+            readers = [index for index, entry in enumerate(entries) if evidence_by_record[entry]]
             if not readers:
                 continue
             lineage, outputs = Lineage(history, checkpoint), set[str]()
             inputs: dict[str, Evidence] = {}
             positions = lineage.list_descendants(readers)
             for entry in map(entries.__getitem__, positions):
-                reads = evidence_by_record[entry.observations].items()
+                reads = evidence_by_record[entry].items()
                 inputs |= {key: kind for key, kind in reads if kind != "derived" or key not in outputs}
-                for subject, digest in history.load_writes(entry.effects).items():
-                    outputs.add(subject)
-                    derived.setdefault(digest, set()).add(subject)
+                outputs.update(writes := history.load_writes(checkpoint, entry))
+                derived.add_files(writes)
             numbers = sorted(filter(None, map(lineage.get_cell_number, positions)))
             dependents.append(Dependent(checkpoint, dict(sorted(inputs.items())), numbers, sorted(outputs)))
     return dependents[::-1]

@@ -7,11 +7,14 @@ from collections.abc import Iterator
 from recell.client.session import Session
 from recell.cluster.concurrency import run_concurrently
 from recell.formats.checkpoint import Checkpoint
-from recell.formats.content import Content, get_digest
+from recell.formats.content import NO_CONTENT, Content
+from recell.formats.entry import Entry
 from recell.formats.errors import ContentMissingError
 from recell.formats.records import load_available_records, load_record
 from recell.formats.trace import EffectKind, Effects, Observation, ObservationKind
+from recell.notebook.checkpoint_records import list_modified_files
 from recell.notebook.checkpoints import StoredCheckpoint, find_checkpoint
+from recell.notebook.records import CellRecord
 from recell.tracing.files.states import ABSENT
 
 _CACHED_RECORD_COUNT = 64
@@ -44,7 +47,8 @@ class History:
                 self.lost_revisions.add(checkpoint.revision)
         # The runs of one notebook share most of their records.
         self.load_observations = functools.lru_cache(_CACHED_RECORD_COUNT)(self._load_observations)
-        self.load_writes = functools.lru_cache(_CACHED_RECORD_COUNT)(self._load_writes)
+        self._load_effects = functools.lru_cache(_CACHED_RECORD_COUNT)(self._fetch_effects)
+        self._load_cell = functools.lru_cache(_CACHED_RECORD_COUNT)(self._fetch_cell)
 
     @contextlib.contextmanager
     def tolerate_loss(self, checkpoint: StoredCheckpoint) -> Iterator[None]:
@@ -53,18 +57,35 @@ class History:
         except ContentMissingError:
             self.lost_revisions.add(checkpoint.revision)
 
-    def load_reads(self, observations: Content) -> dict[str, bytes]:
-        """Return the digest of each file that a cell or its tasks read, by subject."""
-        return {
+    def load_reads(self, entry: Entry) -> dict[str, bytes]:
+        """Return the digest of each file that a cell or its tasks read, by subject. It is b"" if unknown."""
+        record = self._load_cell(entry.result)
+        return dict.fromkeys(record.updatable_inputs, b"") | {
             item.subject: item.state
-            for item in self.load_observations(observations)
+            for item in (*record.volatile_inputs, *self.load_observations(entry.observations))
             if item.kind is ObservationKind.FILE and item.state != ABSENT
         }
+
+    def load_writes(self, checkpoint: StoredCheckpoint, entry: Entry) -> dict[str, Content]:
+        """Return the content of each file that a cell or its tasks wrote, by subject.
+
+        It is NO_CONTENT after an update in place whose result was not saved.
+        """
+        updates = dict.fromkeys(self.load_updates(checkpoint, entry), NO_CONTENT)
+        return updates | self._load_effects(entry.effects)
+
+    def load_updates(self, checkpoint: StoredCheckpoint, entry: Entry) -> set[str]:
+        """Return the subjects of the files that a cell or its tasks changed in place, as by an append."""
+        record = self._load_cell(entry.result)
+        root_names = checkpoint.notebook.roots if record.volatile_reasons else ()
+        return list_modified_files([record], root_names).union(record.updated_files, record.logged_texts)
 
     def _load_observations(self, content: Content) -> list[Observation]:
         return load_record(self.store, content, list[Observation])
 
-    def _load_writes(self, effects: Content) -> dict[str, bytes]:
-        """Return the digest of each file that a cell or its tasks wrote, by subject."""
+    def _fetch_cell(self, content: Content) -> CellRecord:
+        return load_record(self.store, content, CellRecord)
+
+    def _fetch_effects(self, effects: Content) -> dict[str, Content]:
         files = load_record(self.store, effects, Effects).files
-        return {item.path: get_digest(item.content) for item in files if item.kind is EffectKind.WRITE}
+        return {item.path: item.content for item in files if item.kind is EffectKind.WRITE}

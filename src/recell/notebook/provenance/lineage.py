@@ -20,12 +20,12 @@ class Lineage:
                 (ReadKind.VALUE, split_part_name(name)[0]) if kind is ReadKind.PART else (kind, name)
                 for kind, name in (item.read for item in record.dependencies)
             ]
-            reads += [(None, subject) for subject in history.load_reads(cell.entry.observations)]
-            reads += [(None, subject) for subject in record.updated_files]
+            reads += [(None, subject) for subject in history.load_reads(cell.entry)]
+            reads += [(None, subject) for subject in history.load_updates(checkpoint, cell.entry)]
             self._parents.append({writers[item] for item in reads if item in writers})
             writers |= {(ReadKind.VALUE, name): position for name in record.list_written_names()}
             writers |= {(ReadKind.SETTING, name): position for name in record.settings}
-            writers |= {(None, subject): position for subject in history.load_writes(cell.entry.effects)}
+            writers |= {(None, subject): position for subject in history.load_writes(checkpoint, cell.entry)}
 
     def list_ancestors(self, positions: Iterable[int]) -> list[int]:
         """Return `positions` and the cells that they depend on, in order."""

@@ -1,12 +1,12 @@
 """`recell why`: the run, cells, inputs and versions behind an output."""
 
-import functools
 import os
 from typing import NamedTuple
 
 import msgspec
 
-from recell.formats.content import Content
+from recell.formats.content import get_digest, get_size
+from recell.formats.entry import Entry
 from recell.formats.errors import RecellError
 from recell.formats.trace import ObservationKind
 from recell.formats.volatility import format_reasons
@@ -52,6 +52,7 @@ class Match(NamedTuple):
     subjects: list[str]
     equal_count: int
     has_same_path: bool
+    is_updated: bool  # The last of them changed it in place, and the resulting content is unknown.
 
 
 def hash_output(path: NamedPath) -> dict[str, bytes]:
@@ -66,14 +67,22 @@ def hash_output(path: NamedPath) -> dict[str, bytes]:
 def find_writers(history: History, path: NamedPath, digests: dict[str, bytes]) -> list[Match]:
     """Return the runs that best explain `path`, newest first. Equal content counts more than an equal path.
 
-    Raises RecellError unless some run wrote one of `digests`, or wrote `path` and that is absent.
+    Raises RecellError unless some run wrote one of `digests`, or wrote `path` and that is absent, or the
+    last one to write `path` updated it in place.
     """
 
-    @functools.cache
-    def select_writes(effects: Content) -> list[tuple[str, str | None, bytes]]:
-        writes = history.load_writes(effects).items()
-        members = ((subject, path.find_member(subject), digest) for subject, digest in writes)
-        return [item for item in members if item[1] is not None or item[2] == digests.get("")]
+    writes_by_entry: dict[Entry, list[tuple[str, str | None, bytes]]] = {}
+
+    def select_writes(checkpoint: StoredCheckpoint, entry: Entry) -> list[tuple[str, str | None, bytes]]:
+        """An empty file is identified only by its path."""
+        if entry not in writes_by_entry:
+            selected = []
+            for subject, content in history.load_writes(checkpoint, entry).items():
+                member, digest = path.find_member(subject), get_digest(content) if content else b""
+                if member is not None or (get_size(content) and digest == digests.get("")):
+                    selected.append((subject, member, digest))
+            writes_by_entry[entry] = selected
+        return writes_by_entry[entry]
 
     matches = []
     for checkpoint in history.checkpoints:
@@ -81,7 +90,7 @@ def find_writers(history: History, path: NamedPath, digests: dict[str, bytes]) -
             writes = [
                 (position, *item)
                 for position, entry in enumerate(checkpoint.manifest.cells)
-                for item in select_writes(entry.effects)
+                for item in select_writes(checkpoint, entry)
             ]
             equal = [item for item in writes if item[3] == digests.get(item[2] or "")]
             selected = [item for item in equal if item[2] is not None] or equal
@@ -89,11 +98,14 @@ def find_writers(history: History, path: NamedPath, digests: dict[str, bytes]) -
             if selected := writes if "" not in digests or not selected else selected:
                 positions, subjects = frozenset(item[0] for item in selected), {item[1] for item in selected}
                 has_same_path = selected[0][2] is not None
-                matches.append(Match(checkpoint, positions, sorted(subjects), equal_count, has_same_path))
+                is_updated = not (equal_count or selected[-1][3])
+                matches.append(
+                    Match(checkpoint, positions, sorted(subjects), equal_count, has_same_path, is_updated)
+                )
     if not matches:
         raise RecellError(f"No committed run wrote {path.path}, or a file with its content")
     best = max(matches, key=lambda match: (match.equal_count, match.has_same_path))
-    if digests and not best.equal_count:
+    if digests and not (best.equal_count or best.is_updated):
         raise RecellError(
             f"No committed run wrote the present content of {path.path}. "
             f"{best.checkpoint.revision} last wrote other content to {format_subject(best.subjects[0])}"
@@ -109,9 +121,9 @@ def trace_origin(history: History, match: Match) -> Origin:
     modules: set[str] = set()
     for position in lineage.list_ancestors(match.positions):
         record, entry = checkpoint.cells[position].record, checkpoint.cells[position].entry
-        reads = history.load_reads(entry.observations).items()
+        reads = history.load_reads(entry).items()
         inputs |= {format_subject(key): state.hex() for key, state in reads if key not in written_subjects}
-        written_subjects.update(history.load_writes(entry.effects))
+        written_subjects.update(history.load_writes(checkpoint, entry))
         for item in history.load_observations(entry.observations):
             if item.state:
                 states[item.kind][item.subject] = item.state

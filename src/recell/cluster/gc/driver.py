@@ -85,6 +85,8 @@ class TraversalDriver:
         assert progress.stage is not None
         with self._activity.track_driver():
             for phase in phases[progress.stage :]:
+                if phase in _TRACE_PHASES and self._record and not self._step[1]:
+                    await self._cancel_former_steps(phase)
                 if phase not in _TRACE_PHASES:
                     await self.run_phase(phase)
                 while phase in _TRACE_PHASES and self._has_untraced_marks:
@@ -123,6 +125,11 @@ class TraversalDriver:
             for address in self._list_addresses()
         ]
         await asyncio.gather(*calls, return_exceptions=True)
+
+    async def _cancel_former_steps(self, phase: Phase) -> None:
+        """They could send marks during this driver's first round, and report that to a former driver."""
+        if errors := await self._poll_nodes(phase, [], {}):
+            raise errors[0]
 
     def _list_addresses(self) -> list[str]:
         return [member.address for member in self._store.placement.members.values() if member.is_up]

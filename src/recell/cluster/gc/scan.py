@@ -21,7 +21,7 @@ from recell.cluster.gc.use_times import round_up_time
 from recell.cluster.placement import ObjectName
 from recell.cluster.replication.records import Record, decode_records
 from recell.formats.batches import split_by_length
-from recell.formats.entry import KEY_SIZE, Key
+from recell.formats.entry import KEY_SIZE, EntryKind, Key
 from recell.formats.errors import ClusterUnavailableError
 
 ROWS_PER_STEP = 512
@@ -64,7 +64,9 @@ class Scanner:
             after, old_sizes, version = rows[-1][0], inventory.changed_sizes, partition.scanned_version
             inventory.count_objects(category, [old_sizes.get(row[0], KEY_SIZE + len(row[1])) for row in rows])
             if self._traversal.plan.purpose is Purpose.GC:
-                self._trace_changed_keys([key for key, record, _ in rows if record >= version])
+                changed_rows = [row for row in rows if row[1] >= version]
+                self._trace_changed_keys([row[0] for row in changed_rows])
+                self._mark_retired_entries(changed_rows)
             # Even an unchanged record may have a later use time here than on the former primary.
             self._mark_recent_entries(rows)
             self._add_candidates(category, [(key, use_time) for key, _, use_time in rows])
@@ -108,6 +110,15 @@ class Scanner:
                     marks_by_time[time].append(mark)
             for time, key_marks in marks_by_time.items():
                 self._tracer.trace_keys(time, key_marks)
+
+    def _mark_retired_entries(self, rows: Sequence[tuple[Key, Record, int]]) -> None:
+        """They may have moved here after their sweep, under a deletion barrier that a failure has lost."""
+        plan = self._traversal.plan
+        if plan.is_durable and (
+            records := {row[0]: row[1] for row in rows if row[0][0] == EntryKind.RETIRED}
+        ):
+            entry_lists = zip(records, decode_records(list(records.values())), strict=True)
+            self._tracer.mark_references(plan.cutoff, entry_lists)
 
     def _mark_recent_entries(self, rows: Sequence[tuple[Key, Record, int]]) -> None:
         """An entry that is retained for its last use passes that time on. A sweep examines the others."""

@@ -1,9 +1,12 @@
 """Runs the phases of traversals on one store node, as a TraversalDriver directs."""
 
 import asyncio
+import contextlib
 import dataclasses
 import itertools
+import sqlite3
 from collections import Counter
+from collections.abc import Iterator
 
 from recell.cluster.gc import messages
 from recell.cluster.gc.messages import (
@@ -15,11 +18,11 @@ from recell.cluster.gc.messages import (
     TraversalPlan,
 )
 from recell.cluster.gc.phases import SWEPT_CATEGORIES, run_partition_phase
-from recell.cluster.gc.traversal import Traversal, check_cycle_epoch
+from recell.cluster.gc.traversal import SENT_MARKS, Traversal, check_cycle_epoch
 from recell.cluster.gc.verification import read_replica
 from recell.cluster.replication.messages import PEER_ROLES
 from recell.cluster.store_service import StoreService
-from recell.formats.errors import ClusterError, ClusterUnavailableError
+from recell.formats.errors import ClusterError, ClusterUnavailableError, RecellError
 from recell.rpc.connection import Connection
 from recell.rpc.handlers import HandlerTable
 from recell.storage.compaction import compact_packs
@@ -38,6 +41,7 @@ class _ActiveTraversal:
     step: tuple[int, int] = (0, 0)
     task: asyncio.Task[None] | None = None
     results: dict[int, PartitionResult] = dataclasses.field(default_factory=dict)
+    fatal_error: Exception | None = None
 
     def cancel_step(self) -> None:
         if self.task is not None:
@@ -89,6 +93,25 @@ class TraversalService:
         active.cancel_step()
         active.traversal.close()
 
+    @contextlib.contextmanager
+    def _remove_on_fatal_error(self, active: _ActiveTraversal) -> Iterator[None]:
+        """An unexpected error may have lost marks in the temporary databases, which have no journal."""
+        try:
+            yield
+        except RecellError:
+            raise
+        except Exception as error:
+            key = (active.traversal.plan.purpose, active.traversal.plan.generation)
+            if self._active.get(key) is active:
+                self._remove_traversal(key)
+            active.fatal_error = error
+            if isinstance(error, sqlite3.OperationalError):
+                active.fatal_error = ClusterError(
+                    f"{self._store.node_id} cannot keep marks in its temporary directory (TMPDIR): {error}"
+                )
+                raise active.fatal_error from error
+            raise
+
     async def _open_traversal(
         self, plan: TraversalPlan, placement_version: int, *, may_create: bool
     ) -> _ActiveTraversal:
@@ -109,6 +132,8 @@ class TraversalService:
                         self._remove_traversal(other)
             if active is None:
                 active = self._active[key] = _ActiveTraversal(Traversal(plan, store, self._chunk_numbers))
+                # A removed traversal may have sent marks that it never reported.
+                active.traversal.counts[SENT_MARKS] = int(plan.is_durable)
             active.cancel_step()
             active.step = (0, 0)
             active.traversal.begin_cycle(plan)
@@ -123,7 +148,8 @@ class TraversalService:
     async def _add_marks(self, request: messages.MarkRequest, peer: Connection) -> None:
         plan = request.plan
         active = await self._open_traversal(plan, plan.placement_version, may_create=plan.is_durable)
-        await active.traversal.receive_chunks(request.chunks)
+        with self._remove_on_fatal_error(active):
+            await active.traversal.receive_chunks(request.chunks)
 
     async def _poll_phase(self, request: PhaseRequest, peer: Connection) -> PhaseResult:
         plan = request.plan
@@ -136,9 +162,11 @@ class TraversalService:
             active.step = request.step
         if active.task is None:
             indexes = [index for index in request.indexes if index not in active.results]
-            active.task = asyncio.create_task(self._run_phase(active, request.phase, indexes))
+            active.task = asyncio.create_task(self._run_step(active, request.phase, indexes))
         task = active.task
         await asyncio.wait([task], timeout=POLL_TIMEOUT)
+        if active.fatal_error:
+            raise active.fatal_error
         if active.task is not task:
             raise ClusterUnavailableError("the traversal has ended, or another store node has resumed it")
         error = task.exception() if task.done() else None
@@ -150,6 +178,10 @@ class TraversalService:
         result = PhaseResult(active.results, dict(active.traversal.counts))
         active.results, active.traversal.counts = {}, Counter()
         return result
+
+    async def _run_step(self, active: _ActiveTraversal, phase: Phase, indexes: list[int]) -> None:
+        with self._remove_on_fatal_error(active):
+            await self._run_phase(active, phase, indexes)
 
     async def _run_phase(self, active: _ActiveTraversal, phase: Phase, indexes: list[int]) -> None:
         traversal, get_time = active.traversal, asyncio.get_running_loop().time

@@ -29,6 +29,7 @@ from recell.formats.task_tree import TaskTable, encode_task_tree
 
 NOTEBOOK_COUNT = 100
 RESULT_SIZE = 600
+STEP_ARGUMENTS = {"idle": [], "first": ["gc"], "routine": ["gc", "--mode", "routine"], "full": ["gc"]}
 EDITOR_SOURCE = """
 import sys, time, recell
 
@@ -122,8 +123,7 @@ def measure_store(root: Path, task_count: int, steps: list[str], map_interval: f
                 elif step == "full":
                     # Dropping a run makes the next cycle a full one, in any release.
                     run_timed([*RECELL_COMMAND, "delete", names.pop()], environment)
-                arguments = {"idle": [], "first": ["gc"], "routine": ["gc"], "full": ["gc"]}.get(step, [step])
-                measurement.measure_command(step, *arguments)
+                measurement.measure_command(step, *STEP_ARGUMENTS.get(step, [step]))
             check_equal("the editor's exit status", editor.poll(), None)
         finally:
             editor.kill()

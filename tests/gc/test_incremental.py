@@ -353,3 +353,16 @@ async def test_routine_cycles_under_faults_lose_nothing_and_leave_only_removed_r
         assert await user.find_problems() == []
         full_report = await user.collect_garbage()
         assert routine_report.live_blobs == full_report.live_blobs + full_report.reclaimed_blobs
+
+
+@simulated
+async def test_command_that_reuses_marks_returns_the_disk_space_of_a_small_deletion():
+    async with create_gc_cluster() as cluster:
+        user = await SimulatedUser.connect(cluster)
+        await user.run_notebook("large", tuple(range(100, 300)))
+        await user.collect_garbage(DAY)
+        await user.run_task(0)
+        cluster.clock_offset += 2 * DAY
+        report = await user.collect_garbage(DAY)
+        assert not report.is_full and 0 < report.reclaimed_bytes < report.live_bytes / 100
+        assert report.freed_disk_bytes >= 2 * report.reclaimed_bytes

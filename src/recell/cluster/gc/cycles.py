@@ -20,7 +20,7 @@ from recell.cluster.store_service import StoreService
 from recell.formats.errors import ClusterError, ClusterUnavailableError, StorageFullError
 
 FULL_CYCLE_INTERVAL = 7 * 86400.0
-# Compaction scans a node's index, so a cycle that reuses marks omits it until this much of the store is dead.
+# Compaction scans a node's index, so a cycle of GcMode.ROUTINE omits it until this much of the store is dead.
 MIN_COMPACTED_FRACTION = 0.01
 
 MARK_PHASES = (Phase.TRACE_ROOTS, Phase.SCAN)
@@ -212,7 +212,8 @@ class CycleRunner:
             return
         counts, generation = progress.counts, progress.generation
         dead_bytes = generation.uncompacted_bytes + counts.get("reclaimed_bytes", 0)
-        if counts.get("is_full") or dead_bytes > MIN_COMPACTED_FRACTION * counts.get("live_bytes", 0):
+        may_omit = not counts.get("is_full") and self._request and self._request.mode is GcMode.ROUTINE
+        if not may_omit or dead_bytes > MIN_COMPACTED_FRACTION * counts.get("live_bytes", 0):
             await driver.run_stages((*MARK_PHASES, *SWEEP_PHASES, Phase.COMPACT))
             dead_bytes = 0
         generation.uncompacted_bytes = dead_bytes

@@ -67,9 +67,11 @@ def test_prune_delete_and_gc_return_disk_space(private_cluster, project):
     assert predicted["reclaimed_bytes"] == report["reclaimed_bytes"]
     assert report["reclaimed_bytes"] // RESULT_SIZE == report["live_bytes"] // RESULT_SIZE == TASK_COUNT
 
-    def measure_disk_bytes():
-        return sum(path.stat().st_size for path in list_store_files(private_cluster))
+    def measure_disk_bytes(excluded_name=""):
+        paths = list_store_files(private_cluster)
+        return sum(path.stat().st_size for path in paths if path.name != excluded_name)
 
+    assert measure_disk_bytes("failover.reserve") <= 1.2 * 2 * report["live_bytes"]
     # Each node resizes its failover reserve once a second.
     wait_until(lambda: measure_disk_bytes() <= 1.2 * 2 * report["live_bytes"], timeout=5)
     assert run_json(project, "fsck")["problems"] == []

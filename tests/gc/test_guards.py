@@ -61,6 +61,10 @@ class Races:
 
         self.interleave(CatalogService, "_write_if_unchanged", is_selected, action)
 
+    def set_free_space(self, has_space):
+        for node in self.cluster.nodes.values():
+            node.disk.free_bytes = 1 << 40 if has_space else RESERVED_BYTES - 1
+
     async def create_garbage(self):
         checkpoint = await self.other.run_notebook("old", CELL)
         await self.other.collect_garbage()
@@ -164,7 +168,7 @@ class Races:
         await self.delete_and_collect()
         await self.other.verify_checkpoint(checkpoint)
 
-    async def fail_over_with_deletion_in_flight(self, is_from_aborted_cycle=False):
+    async def fail_over_with_deletion_in_flight(self, is_from_aborted_cycle=False, has_space=False):
         """The backup never hears of an entry's deletion, then becomes its primary."""
         await self.user.run_notebook("notebook", (1000,))
         await self.user.catalog.open_session()
@@ -180,14 +184,12 @@ class Races:
             and key in msgspec.msgpack.decode(body, type=WriteBatch).records
         )
         if is_from_aborted_cycle:
-            for node in self.cluster.nodes.values():  # Replicated marks would commit the deletion too.
-                node.disk.free_bytes = RESERVED_BYTES - 1
+            self.set_free_space(has_space)  # Replicated marks would commit the deletion too.
             primary.process.spawn(primary.store.delete([key], []))
         cycle = asyncio.create_task(self.other.collect_garbage())
         await asyncio.wait([cycle], timeout=1)
         cycle.cancel()
-        for node in self.cluster.nodes.values():
-            node.disk.free_bytes = 1 << 40
+        self.set_free_space(True)
         primary.crash()
         await self.cluster.wait_until_stable()
         if await self.other.lookup(EntryKind.TASK, task):
@@ -206,6 +208,21 @@ class Races:
         )
         await self.other.collect_garbage()
         await self.other.verify_checkpoint(checkpoint)
+
+    async def move_partitions_without_replicated_marks(self):
+        """The disks have no room for marks, so a new primary cannot continue the trace."""
+        checkpoint = await self.user.run_notebook("notebook", CELL)
+        self.set_free_space(False)
+
+        async def free_space_and_drain():
+            self.set_free_space(True)
+            await self.drain_node()
+
+        self.interleave(TraversalDriver, "run_phase", lambda phase: True, free_space_and_drain)
+        try:
+            await self.other.collect_garbage()
+        finally:  # A loss also fails the cycle that is repeated for the moved partitions.
+            await self.other.verify_checkpoint(checkpoint)
 
     async def reuse_entries_on_six_nodes(self):
         """Return results that only their stamped entries protect."""
@@ -455,6 +472,10 @@ GUARDS = {
         (traversal_service, "check_cycle_epoch", do_nothing),
         (ProgressRecord, "save_progress", lambda *_: asyncio.sleep(0)),
     ),
+    "placement_change_aborts": (
+        Races.move_partitions_without_replicated_marks,
+        (Traversal, "check_plan", do_nothing),
+    ),
     "new_primary_loads_marks": (
         Races.move_partitions_before_blob_sweep,
         (Traversal, "_load_chunk", lambda *arguments: False),
@@ -519,10 +540,20 @@ def test_race_loses_data_without_its_guard(guard_name, monkeypatch):
     [
         Races.collect_during_registration,
         Races.move_partitions_before_trace,
+        functools.partial(
+            Races.fail_over_with_deletion_in_flight, is_from_aborted_cycle=True, has_space=True
+        ),
         Races.discard_reused_entry_then_collect,
     ],
 )
 def test_cycle_tolerates_concurrent_change(race, monkeypatch):
+    run_race(race, monkeypatch)
+
+
+def test_horizon_alone_stops_an_outdated_cycle(monkeypatch):
+    race, _, *other_replacements = GUARDS["outdated_cycle_stops"]
+    for replacement in other_replacements:
+        monkeypatch.setattr(*replacement)
     run_race(race, monkeypatch)
 
 

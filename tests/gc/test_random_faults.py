@@ -11,6 +11,8 @@ from recell.cluster.catalog_messages import NotebookNotFoundError, PinKind
 from recell.cluster.catalog_tables import SESSIONS
 from recell.cluster.change_logs import make_log_keys
 from recell.cluster.gc.driver import TraversalDriver
+from recell.cluster.gc.mark_log import decode_chunk
+from recell.cluster.replication.records import decode_records
 from recell.formats.entry import Entry, EntryKind, make_key
 from recell.formats.errors import ClusterUnavailableError, SessionExpiredError
 from tests.support.gc_simulation import SimulatedUser, compute_fingerprint, create_gc_cluster
@@ -114,8 +116,16 @@ async def test_gc_under_faults_keeps_checkpoints_and_finally_frees_everything(se
         partition_count = len(user.store.routes.primaries)
         log_keys = set(make_log_keys(range(partition_count), partition_count))  # They are permanent.
         for node in cluster.nodes.values():
-            keys = {key for key, _ in node.storage.engine.scan_records() if key[0] != EntryKind.GC_MARKS}
-            assert node.storage.engine.scan_digests() == [] and keys <= log_keys
+            records = {key: item for key, item in node.storage.engine.scan_records() if key not in log_keys}
+            assert node.storage.engine.scan_digests() == []
+            # Each partition also keeps one chunk without marks, which has the version of its last scan.
+            assert {key[0] for key in records} <= {EntryKind.GC_MARKS}
+            assert len(cluster.placement.get_indexes(records)) == len(
+                {*cluster.placement.get_indexes(records)}
+            )
+            assert not any(
+                decode_chunk(item.variant).groups for (item,) in decode_records([*records.values()])
+            )
 
 
 @pytest.mark.parametrize("seed", range(SEED_COUNT // 6))

@@ -209,3 +209,20 @@ def test_worker_with_local_work_takes_foreign_calls_only_within_a_budget():
 def test_long_tasks_move_beyond_the_transfer_budget():
     driver = create_overdue_backlog(task_cost=60.0)
     assert all(driver.pull_tasks("other", has_local_work=True) for _ in range(8))
+
+
+def test_calls_of_a_lost_holder_move_beyond_the_transfer_budget():
+    driver = create_overdue_backlog()
+    driver.queue.remove_worker("late")
+    driver.queue.advance_time(0.01)
+    assert all(driver.pull_tasks("other", has_local_work=True) for _ in range(8))
+
+
+@pytest.mark.parametrize(("own_task_cost", "expected_count"), [(30.0, 8), (0.001, 1)])
+def test_transfer_budget_limits_extra_slots_only_beside_short_local_work(own_task_cost, expected_count):
+    driver = create_overdue_backlog()
+    dispatcher, offer = driver.queue.dispatcher, protocol.ExtraSlotOffer(excluded_users=frozenset(["bob"]))
+    dispatcher.costs.record_cost(b"own", own_task_cost, 1)
+    driver.submit_calls("bob", [8], group_id=b"own", arguments=list(map(create_content, range(9))))
+    driver.answer_lookups()
+    assert sum(len(dispatcher.grant_extra_lease("other", offer)) for _ in range(8)) == expected_count

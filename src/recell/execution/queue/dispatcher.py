@@ -100,7 +100,10 @@ class Dispatcher:
         leases = self._create_second_attempts(worker)
         self._free_size = MESSAGE_SIZE
         worker.accepts_open_calls = not self._workers.has_pending_substitute(worker)
-        self._limit_transfers(worker, request.has_local_work)
+        # Under overload every holder is late. If all took each other's calls, they would only wait.
+        worker.accepts_transfers = self._transfer_budget > 0 or not (
+            request.has_local_work or _has_local_work(worker, self._lanes)
+        )
         while lane := admission.take_reserved_lane() or self._find_lane(worker, request.preferred_groups):
             if len(leases) >= request.lease_count or self._free_size <= 0:
                 break
@@ -113,7 +116,7 @@ class Dispatcher:
         grant = Grant(
             leases, lane is not None, None, None, bool(worker.oversized_lanes), admission.get_reservation()
         )
-        grant.has_local_work = self._has_local_work(worker)
+        grant.has_local_work = _has_local_work(worker, self._lanes)
         if lane is None:
             self._workers.park_worker(worker)
             return grant
@@ -135,7 +138,9 @@ class Dispatcher:
         worker.oversized_lanes = set()
         # `min_depth` bounds the blocked parents of regular slots. Extra slots have a bound of their own.
         worker.silent_time, worker.min_depth, self._free_size = 0.0, 0, MESSAGE_SIZE
-        self._limit_transfers(worker, has_local_work=True)
+        worker.accepts_transfers = self._transfer_budget > 0 or not _has_local_work(
+            worker, self.short_work.list_lanes(self._slot_share)
+        )
         if lane := self.short_work.find_lane(worker, offer, self._slot_share):
             leases.append(self._create_lease(lane, worker, LEASE_DURATION))
             leases[0].is_extra = True
@@ -207,20 +212,12 @@ class Dispatcher:
     def _find_lane(self, worker: WorkerRecord, preferred_groups: Sequence[GroupId] = ()) -> Lane | None:
         return self._lanes.find_lane(worker, self._slot_share, preferred_groups)
 
-    def _has_local_work(self, worker: WorkerRecord) -> bool:
-        return any(worker in lane.backlogs and worker.accepts_lane(lane) for lane in self._lanes)
-
-    def _limit_transfers(self, worker: WorkerRecord, has_local_work: bool) -> None:
-        """Under overload every holder is late. If all took each other's calls, they would only wait."""
-        worker.accepts_transfers = self._transfer_budget > 0 or not (
-            has_local_work or self._has_local_work(worker)
-        )
-
     def _announce_repeats(self, lane: Lane) -> None:
         for exclusion, backlog in lane.repeats.items():
             self._outbox.wakes += self._workers.wake_allowed_workers(lane, exclusion, backlog.count)
 
     def _update_reservations(self, lane: Lane, elapsed: float = 0.0) -> None:
+        lane.lost_backlogs = [item for holder, item in lane.backlogs.items() if holder and holder.is_lost]
         for backlog in lane.backlogs.values() if elapsed else ():
             if backlog.holder not in self._workers.unwoken_holders:
                 backlog.wait_time += elapsed
@@ -359,6 +356,10 @@ class Dispatcher:
         self._counters["proxied_leases_total"] += lane.is_proxied
         self._counters["claims_total"] += len(lease.calls)
         return lease
+
+
+def _has_local_work(worker: WorkerRecord, lanes: Iterable[Lane]) -> bool:
+    return any(worker in lane.backlogs and worker.accepts_lane(lane) for lane in lanes)
 
 
 def _create_empty_lease(lane: Lane, worker: WorkerRecord) -> Lease:

@@ -65,6 +65,7 @@ class Lane(msgspec.Struct, eq=False):
     `backlogs` has the latter by holder, and the holders cache `held_size` bytes of their inputs. Any worker
     may take the `open_count` calls of `open_backlogs`. The others are reserved for their holders.
     If it `is_cheap_to_move`, its tasks take much longer than the transfer of their inputs.
+    The holders of `lost_backlogs` are lost, so no limit on transfers applies to their calls.
     Every queue has a similar share of the group's calls, unless the lane `is_proxied`. In that case,
     workers claimed `recent_claim_count` calls in the last `recent_wait_time` seconds with any queued.
     When those began, the queue had granted `initial_lease_count` leases of all proxied lanes.
@@ -89,6 +90,7 @@ class Lane(msgspec.Struct, eq=False):
     open_count: int = 0
     held_size: int = 0
     is_cheap_to_move: bool = False
+    lost_backlogs: "list[Backlog]" = []
     submitted_count: int = 0
     recent_claim_count: int = 0
     initial_lease_count: int = 0
@@ -129,9 +131,11 @@ class Lane(msgspec.Struct, eq=False):
         if not worker.accepts_open_calls:
             return self.backlogs.get(worker)
         own_backlog = self.backlogs.get(worker) or self.backlogs.get(None)
-        if own_backlog or not (worker.accepts_transfers or self.is_cheap_to_move):
+        if own_backlog:
             return own_backlog
-        return next(iter(self.open_backlogs), None)
+        if worker.accepts_transfers or self.is_cheap_to_move:
+            return next(iter(self.open_backlogs), None)
+        return next((backlog for backlog in self.lost_backlogs if backlog.count), None)
 
     def set_open(self, backlog: Backlog, is_open: bool) -> None:
         """An open backlog moves to the end of the rotation."""

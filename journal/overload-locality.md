@@ -35,6 +35,20 @@ cluster with simulated task processes. It has 27,760 tasks. Two rounds each, on 
 Neither 2 nor 3 gains anything without the other. With only 34 holders among the 100 workers, the burst went from 11.3 to 6.0 s. With three
 one-second tasks queued for every slot it takes 12.5 s, and 14.4 s without change 2. Those are single runs.
 
+## The budget and a small edit
+
+At first the budget applied to every extra slot, and to the calls of lost holders. One worker of six held the 10 MB inputs of 12 tasks of 0.2 s, and another user's
+long tasks filled all slots. With one store node, on a shared machine, in single runs:
+
+| An extra slot is limited | The holder is busy, s | The holder is paused, s |
+| --- | --- | --- |
+| Always | 2.3 | 10.3 |
+| Never | 1.7 | 1.5 |
+| If the worker holds inputs of short work at that queue (chosen) | 1.2 | 1.4 |
+
+"Never" was not chosen, because in a burst behind long tasks every holder has short work of its own. A lost holder's inputs must move anyway, so they are exempt too.
+A burst of 12 edits on 16 workers and 2 cores, with `--load 3`, took 7.6 to 19.0 s before and 9.3 to 19.7 s after, in four rounds each. The 100-worker burst was not repeated.
+
 ## Not built
 
 | Option | Why not |

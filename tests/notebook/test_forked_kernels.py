@@ -1,6 +1,7 @@
 """Kernels that are forks of a preload server: neither a cell nor Jupyter can tell."""
 
 import contextlib
+import functools
 import json
 import os
 import queue
@@ -14,6 +15,7 @@ import zmq
 from jupyter_client.connect import write_connection_file
 from jupyter_client.kernelspec import KernelSpecManager
 from jupyter_client.manager import KernelManager
+from jupyter_client.provisioning import local_provisioner
 
 from recell.notebook.controller import kernel_channels
 from recell.notebook.controller.servers import list_addresses
@@ -177,10 +179,29 @@ def test_crash_of_the_fork_reaches_jupyter_and_leaves_no_subprocess(notebook, so
         wait_until(lambda: has_exited(child))
 
 
+def test_signals_that_jupyter_ignores_hide_no_exit_and_prevent_no_fork(project, monkeypatch):
+    """A shell script starts `jupyter lab &` with SIGINT ignored."""
+
+    def ignore_signals():
+        for number in (signal.SIGINT, signal.SIGCHLD):
+            signal.signal(number, signal.SIG_IGN)
+
+    launch_kernel = functools.partial(local_provisioner.launch_kernel, preexec_fn=ignore_signals)
+    monkeypatch.setattr(local_provisioner, "launch_kernel", launch_kernel)
+    notebook = Notebook(project, "")
+    for expected in ("new", "engine"):
+        with notebook.open_kernel() as kernel:
+            assert notebook.execute_new_cell(kernel, ORIGIN) == expected
+            wait_until(lambda: list_ready_servers(os.getpid()))
+            kernel.send_cell("os._exit(7)")
+            assert kernel.manager.provisioner.process.wait(TIMEOUT) == 7
+
+
 def test_background_program_outlives_a_requested_shutdown(notebook):
     with notebook.open_forked_kernel() as kernel:
         notebook.execute_new_cell(kernel, "os.system('nohup sleep 600 >/dev/null 2>&1 & echo $! >pid')")
         program = psutil.Process(int((notebook.project.directory / "pid").read_text()))
+        kernel.manager.shutdown_wait_time = TIMEOUT  # After half of it, Jupyter terminates the group.
     assert not has_exited(program)
     program.terminate()
 

@@ -85,7 +85,7 @@ class KernelLauncher:
         self._pending_ids: set[str] = set()
         self._defers_interrupts = self._has_deferred_interrupt = self._cancels_trial = False
         for number in FORWARDED_SIGNALS:
-            if signal.getsignal(number) is not signal.SIG_IGN or number == signal.SIGINT:
+            if signal.getsignal(number) is not signal.SIG_IGN:
                 signal.signal(number, lambda number, frame: self._handle_signal(number))
 
     def relay_messages(self) -> NoReturn:

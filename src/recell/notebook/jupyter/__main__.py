@@ -38,10 +38,15 @@ def _run_launcher() -> None:
     jupyter_id, is_leader = os.getppid(), os.getsid(0) == os.getpid()
     if os.environ.get("JPY_PARENT_PID") != str(jupyter_id) or not is_leader or sys.argv[1:2] != ["-f"]:
         return
+    import json
+    import signal
+
+    # If SIGCHLD is ignored, a child has no exit status. A server starts after the launcher has installed its
+    # handler of SIGINT, and would refuse a later launcher that still ignores it.
+    signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+    signal.signal(signal.SIGINT, signal.default_int_handler)
     if (servers := find_servers(jupyter_id)) is None:
         return
-    import json
-
     try:
         with open(sys.argv[2], "rb") as file:
             connection = json.load(file)

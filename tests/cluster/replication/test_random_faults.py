@@ -38,6 +38,9 @@ CATCH_UP_DEFECTS = {
     "logs used for a lost disk": (planner._EpochPlanner, "_has_lost_base", lambda *arguments: False),
 }
 
+# Tried first. Each also runs without the defect below. A change in timing can move a detection elsewhere.
+DETECTING_SEEDS = {"no epoch check on reads": 23, "empty disks trusted": 23, "overflow forgotten": 3}
+
 
 @pytest.mark.parametrize("seed", range(24))
 def test_histories_are_linearizable_and_nothing_saved_is_lost(seed):
@@ -71,7 +74,7 @@ def test_simulation_detects_a_seeded_defect(monkeypatch, defect):
     simulate = simulate_faults if defect in DEFECTS else simulate_catch_up
     monkeypatch.setattr(linearizability, "MAX_STATE_COUNT", 50_000)
     violations = []
-    for seed in range(3 if defect == "overflow forgotten" else 0, 60):  # Seeds 0 to 2 never overflow.
+    for seed in dict.fromkeys([DETECTING_SEEDS.get(defect, 0), *range(60)]):
         try:
             run_simulation(simulate(seed))
         except* AssertionError as group:

@@ -147,6 +147,16 @@ class Placement(msgspec.Struct, frozen=True):
     def unavailable_count(self) -> int:
         return sum(not partition.replicas for partition in self.partitions)
 
+    @property
+    def underreplicated_count(self) -> int:
+        """The available partitions that may have data on fewer than `replica_count` members that are up."""
+        live_ids = {node_id for node_id, member in self.members.items() if member.is_up}
+        return sum(
+            any(len(live_ids.intersection(nodes)) < self.replica_count for nodes in partition.history)
+            for partition in self.partitions
+            if partition.replicas
+        )
+
     def get_indexes(self, names: Iterable[ObjectName]) -> list[int]:
         """Return the partition index of each name."""
         return get_partition_indexes(names, len(self.partitions))

@@ -1,10 +1,11 @@
 """A returning node of a large store catches up by what it missed. All times are virtual."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
-from recell.cluster.replication import grace
+from recell.cluster.replication import grace, planner
 from recell.formats.errors import ClusterUnavailableError
 from tests.cluster.replication.test_changed_disks import publish_after_replica_copy, restart_with_disk
 from tests.cluster.replication.test_failover import StoredData
@@ -124,6 +125,65 @@ async def test_lost_disk_is_refilled_without_a_grace_period(change):
         await data.verify()
 
 
+@pytest.mark.parametrize("change", ["removal", "empty disk", "drain"])
+@simulated
+async def test_losing_the_substitute_ends_the_grace_period(change):
+    async with SimulatedCluster(store_count=4, partition_count=1) as cluster:
+        client = await cluster.connect_client()
+        cluster.get_replicas(KEY)[0].crash()
+        data = await StoredData(cluster, client).write()  # The absent node has none of it.
+        await asyncio.sleep(5)
+        substitute, target = cluster.get_replicas(KEY)[1], cluster.get_partition(KEY).target
+        # Leave the targets unchanged, as for most partitions of a large cluster.
+        with mock.patch.object(planner, "assign_targets", return_value=[target]):
+            if change == "empty disk":
+                restart_with_disk(substitute, cluster.create_disk())
+            elif change == "drain":
+                await client.change_member(substitute.id, "drain")
+            else:
+                substitute.crash()
+                await asyncio.sleep(5)
+                await client.change_member(substitute.id, "remove")
+            await wait_until(lambda: cluster.placement.is_clean, timeout=20)
+        check_replicas_equal(cluster)
+        await data.verify()
+
+
+@simulated
+async def test_second_absent_replica_of_three_ends_the_grace_period():
+    async with SimulatedCluster(store_count=5, replica_count=3, partition_count=1) as cluster:
+        data = await write_old_data(cluster, await cluster.connect_client())
+        for node in cluster.get_replicas(KEY)[:2]:
+            node.crash()
+        await wait_until(lambda: len(cluster.placement.down_versions) == 2)
+        await wait_until(lambda: cluster.placement.is_clean, timeout=20)
+        check_replicas_equal(cluster)
+        await data.verify()
+
+
+@pytest.mark.parametrize("is_graceful", [False, True])
+@simulated
+async def test_partner_that_is_lost_during_the_grace_period_loses_nothing(is_graceful):
+    async with SimulatedCluster(store_count=4, partition_count=1) as cluster:
+        client = await cluster.connect_client()
+        old_data = await write_old_data(cluster, client)
+        absent, partner = cluster.get_replicas(KEY)
+        if is_graceful:
+            await absent.stop()
+        absent.crash()
+        new_data = await StoredData(cluster, client).write()
+        assert cluster.placement.underreplicated_count == 1
+        restart_with_disk(partner, cluster.create_disk())
+        client.retry_timeout = 15
+        await expect_unavailable(client.lookup([old_data.items[0][0]]))
+        absent.start()
+        await cluster.wait_until_stable()
+        assert cluster.placement.underreplicated_count == 0
+        check_replicas_equal(cluster)
+        await old_data.verify()
+        await new_data.verify()
+
+
 @simulated
 async def test_overflowing_log_falls_back_to_a_scan():
     with simulate_large_store(max_log_bytes=1000):
@@ -220,6 +280,30 @@ async def test_corrupt_blob_is_repaired_before_the_partition_is_clean(monkeypatc
         restart_with_disk(node, node.disk)
         await cluster.wait_until_stable()
         assert node.storage.engine.get_blobs([blob.digest]) == [blob]
+
+
+@simulated
+async def test_blob_whose_repair_overlaps_the_return_of_its_node_is_copied(monkeypatch):
+    monkeypatch.setattr("recell.cluster.store_service.REPAIR_INTERVAL", 1e6)
+    async with SimulatedCluster(partition_count=1) as cluster:
+        blob = (await write_old_data(cluster, await cluster.connect_client())).blobs[0]
+        node = cluster.get_replicas(KEY)[1]
+        engine = node.storage.engine
+        engine.drop_corrupt_blobs(engine.locate_blobs([blob.digest])[1])
+        node.process.pause()
+        await wait_until(lambda: node not in cluster.get_replicas(KEY))
+        absence_epoch = cluster.get_partition(KEY).epoch
+
+        async def rejoin_before_the_response(*_):
+            """The primary has repaired the blob on the replicas of the epoch without `node`."""
+            await wait_until(lambda: node.store.placement.partitions[0].epoch > absence_epoch)
+
+        monkeypatch.setattr(node.store.client, "route_items", rejoin_before_the_response)
+        with mock.patch.object(grace.GracePeriod, "select_due_steps", return_value=[]):
+            node.process.resume()
+            await node.process.spawn(node.store.repair_blobs([blob.digest]))
+        await cluster.wait_until_stable()
+        assert engine.get_blobs([blob.digest]) == [blob]
 
 
 @pytest.mark.parametrize(

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from recell.cluster.placement import Partition
+from recell.cluster.placement import Placement
 from recell.cluster.replication.messages import StreamKind
 from recell.cluster.replication.tracker import PlacementTracker
 from recell.storage.engine import StorageEngine
@@ -27,7 +27,7 @@ class GracePeriod:
 
     def select_due_steps(self, steps: list[tuple[int, StreamKind]]) -> list[tuple[int, StreamKind]]:
         """Return the `steps`, each a partition index and a kind of data, that the backfill may begin."""
-        now, partitions = asyncio.get_running_loop().time(), self._tracker.placement.partitions
+        now, placement = asyncio.get_running_loop().time(), self._tracker.placement
         duration = min(self._engine.files.get_used_bytes() / BYTES_PER_GRACE_SECOND, MAX_GRACE_PERIOD)
         durations = {
             StreamKind.RECORDS: duration * (TRAVERSAL_FRACTION if self.is_traversal_waiting else 1),
@@ -36,7 +36,7 @@ class GracePeriod:
         return [
             (index, kind)
             for index, kind in steps
-            if not _is_awaiting_base(partitions[index]) or now >= self._start_times[index] + durations[kind]
+            if not _is_awaiting_base(placement, index) or now >= self._start_times[index] + durations[kind]
         ]
 
     def _apply_placement(self) -> None:
@@ -48,6 +48,15 @@ class GracePeriod:
         }
 
 
-def _is_awaiting_base(partition: Partition) -> bool:
-    """Return whether the partition moves back to its `base` when the absent nodes return."""
-    return set(partition.target) == set(partition.base) != set(partition.replicas)
+def _is_awaiting_base(placement: Placement, index: int) -> bool:
+    """Return whether the return of one absent node would complete the recovery of the partition at `index`.
+
+    A set in `history` with too few nodes has lost a disk, and a draining holder waits for the recovery.
+    """
+    partition = placement.partitions[index]
+    return (
+        set(partition.target) == set(partition.base)
+        and len(set(partition.base) - set(partition.replicas)) == 1
+        and all(len(nodes) == placement.replica_count for nodes in partition.history)
+        and not any(placement.members[node_id].is_draining for node_id in partition.holders)
+    )

@@ -80,8 +80,9 @@ class RecentWrites:
         if index in self._gaps:
             return None
         epoch = self._tracker.placement.partitions[index].epoch
-        rows = [row for _, row in self._parts[index] if row.kind == kind and row.position[0] < epoch]
-        return b"".join([row.parts[index] for row in rows])
+        rows = [row for _, row in self._parts[index] if row.kind == kind]
+        # Write number 0 is a change of this node alone, which no stream of the current epoch replicates.
+        return b"".join([row.parts[index] for row in rows if row.position[0] < epoch or not row.position[1]])
 
     def has_names(self, indexes: Iterable[int]) -> bool:
         return any(self._parts[index] or index in self._gaps for index in indexes)

@@ -17,10 +17,10 @@ RESOURCES = {"large": (64, 256 << 30), "medium": (8, 256 << 30), "small": (64, 9
 
 @pytest.fixture
 def configure_hosts(tmp_path):
-    def configure(*lines):
+    def configure(*lines, base_port=None):
         return configure_cluster(
             ClusterDirectory(tmp_path / "cluster"),
-            ClusterRequest(hosts=parse_hosts("\n".join(lines))),
+            ClusterRequest(hosts=parse_hosts("\n".join(lines)), base_port=base_port),
             lambda _, hosts: {host: RESOURCES[host] for host in hosts},
         )
 
@@ -61,11 +61,18 @@ def test_existing_nodes_stay_when_a_host_gets_more_processes(configure_hosts):
         configure_hosts("medium data=/c")
 
 
+def test_added_nodes_use_the_base_port_of_the_cluster(configure_hosts):
+    configure_hosts("large store=1", "medium store=1", "small store=1", base_port=7402)
+    config = configure_hosts("large store=3", "tiny worker")
+    assert [node.address for node in config.nodes[-3:]] == ["large:7406", "large:7407", "tiny:7403"]
+
+
 @pytest.mark.parametrize(
     ("lines", "message"),
     [
         (["a worker=2", "a worker=4"], "already has `worker`"),
         (["a store store=2"], "given twice"),
+        (["a store="], "has no value"),
         (["a store=65"], "<= 64"),
         (["a store=4", "b worker", "c worker"], "on different machines, not 1"),
     ],

@@ -11,11 +11,12 @@ from recell.cluster.config import ClusterConfig
 from recell.cluster.coordinator_factory import open_coordinator
 from recell.cluster.credentials import get_expiry
 from recell.cluster.embedded import get_embedded_directory, get_home_directory, resolve_cluster
+from recell.cluster.placement import Placement
 from recell.fingerprint.environment import PYTHON, describe_differences, get_installed_versions
 from recell.formats.errors import AuthenticationError, RecellError
 from recell.notebook.dependencies import join_phrases
 from recell.server.administration import call_all_stores
-from recell.server.cluster_status import get_cluster_status
+from recell.server.cluster_status import describe_replication, get_cluster_status, get_placement
 from recell.server.node_description import get_release
 from recell.server.platform_checks import (
     Finding,
@@ -40,7 +41,8 @@ def run_checks() -> Iterator[Finding]:
         nodes = get_cluster_status(config)
         yield from _check_certificates(config, nodes)
         yield from _check_nodes(nodes)
-        yield from _check_storage(config, [node for node in nodes if "store" in node.roles and node.metrics])
+        stores = [node for node in nodes if "store" in node.roles and node.metrics]
+        yield from _check_storage(config, stores, get_placement(config, nodes))
         yield _check_environments(config)
         yield from check_accounts(nodes)
     except RecellError as error:
@@ -105,7 +107,9 @@ def _check_nodes(nodes: Sequence[NodeStatus]) -> Iterator[Finding]:
         yield Finding("cluster", "warning", f"the release on {_list_ids(different)} is not {get_release()}")
 
 
-def _check_storage(config: ClusterConfig, stores: Sequence[NodeStatus]) -> Iterator[Finding]:
+def _check_storage(
+    config: ClusterConfig, stores: Sequence[NodeStatus], placement: Placement | None
+) -> Iterator[Finding]:
     warnings = []
     stores_by_device = collections.defaultdict(list)
     for node in stores:
@@ -115,14 +119,18 @@ def _check_storage(config: ClusterConfig, stores: Sequence[NodeStatus]) -> Itera
             warnings.append(f"{node.id} keeps its data on {node.volume.network_type}; use a local disk")
         if node.metrics["storage_free_bytes"] < _LOW_DISK_BYTES:
             warnings.append(f"{node.id} has under {_LOW_DISK_BYTES >> 30} GiB free; run `recell gc`")
+    # The store nodes of one machine never hold two copies of anything.
+    machines = {node_id: item.machine for node_id, item in placement.members.items()} if placement else {}
     warnings += [
         f"{_list_ids(nodes)} share one device, whose failure can lose every copy"
         for nodes in stores_by_device.values()
-        if len(nodes) > 1
+        if len({machines.get(node.id, node.id) for node in nodes}) > 1
     ]
     if config.replicas == 1:
         warnings.append("each result has a single copy")
-    if any(node.metrics["store_recovering_partitions"] for node in stores):
+    if placement and placement.underreplicated_count:
+        warnings.append(" ".join(describe_replication(placement)))
+    elif any(node.metrics["store_recovering_partitions"] for node in stores):
         warnings.append("some partitions are still being copied to their replicas")
     if any(node.metrics["store_unavailable_partitions"] for node in stores):
         yield Finding("storage", "error", "some partitions are unavailable until a store node returns")

@@ -26,7 +26,7 @@ from recell.cluster.deployment.topology import DEFAULT_BASE_PORT, HOST_LINE_SYNT
 from recell.cluster.embedded import find_cluster_directory, load_default_config
 from recell.formats.errors import InvalidInputError
 from recell.server import coordinator_backup, launcher
-from recell.server.cluster_status import get_cluster_status, get_placement
+from recell.server.cluster_status import describe_replication, get_cluster_status, get_placement
 from recell.server.etcd_member import is_member_healthy
 from recell.server.hosts import measure_hosts
 from recell.server.revocation import authorize_recovery
@@ -83,9 +83,8 @@ def _add_request_options(function: Callable[..., None]) -> Callable[..., None]:
         click.option(
             "--base-port",
             type=click.IntRange(1, 65532),
-            default=DEFAULT_BASE_PORT,
-            show_default=True,
-            help="First of the ports used on each host: four, and one for each further store process.",
+            help="First of the ports used on each host: four, and one for each further store process. "
+            f"Default: {DEFAULT_BASE_PORT}, or that of an existing cluster.",
         ),
         click.option("--remote-shell", help=f"Runs a command on a host. Default: {DEFAULT_REMOTE_SHELL}."),
         click.option("--python", help="Interpreter on the hosts. Default: the path of this one."),
@@ -176,10 +175,17 @@ def print_status(directory_path: str | None, as_json: bool) -> None:
     directory = find_cluster_directory(directory_path)
     config = load_config(directory.cluster_file) if directory_path else load_default_config()
     statuses = get_cluster_status(config, directory)
+    placement = get_placement(config, statuses)
     if as_json:
-        placement = get_placement(config, statuses)
-        replica_count = placement.replica_count if placement else config.replicas
-        print_json({"nodes": statuses, "replicas": replica_count, "single_machine": config.is_single_machine})
+        print_json(
+            {
+                "nodes": statuses,
+                "replicas": placement.replica_count if placement else config.replicas,
+                "single_machine": config.is_single_machine,
+                "unavailable_partitions": placement.unavailable_count if placement else None,
+                "underreplicated_partitions": placement.underreplicated_count if placement else None,
+            }
+        )
         return
     print_table(
         ["NODE", "ROLES", "STATE", "ADDRESS", "PID", "VERSION"],
@@ -191,6 +197,8 @@ def print_status(directory_path: str | None, as_json: bool) -> None:
     for node in statuses:
         if node.reason:
             click.echo(f"{node.id}: {node.reason}")
+    for line in describe_replication(placement) if placement else ():
+        click.echo(line)
     if config.is_single_machine:
         click.echo("One machine holds all copies.")
 

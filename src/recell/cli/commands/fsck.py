@@ -37,7 +37,7 @@ def _print_report(report: FsckReport) -> None:
         f"({format_size(report.verified_bytes)}) across all replicas. Problems: {report.problem_count:,}."
     )
     if report.recovering_partitions:
-        click.echo(f"{report.recovering_partitions} partitions are still copying blobs to a new replica.")
+        click.echo(f"{report.recovering_partitions} partitions have not copied all blobs to a new replica.")
     if report.problem_count:
         click.echo(
             "Objects with an intact replica were repaired. Run `recell fsck` again to list what is lost."

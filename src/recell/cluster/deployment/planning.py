@@ -26,7 +26,7 @@ class ClusterRequest(msgspec.Struct, frozen=True, kw_only=True):
     """Either `hosts` or node counts for this machine. None keeps an existing cluster's value."""
 
     hosts: Sequence[topology.HostSpec] | None = None
-    base_port: int = topology.DEFAULT_BASE_PORT
+    base_port: int | None = None
     store_count: int | None = None
     worker_count: int | None = None
     use_etcd: bool = False
@@ -52,7 +52,7 @@ def configure_cluster(
         specs = topology.assign_etcd_members(request.hosts)
         launcher = _update_launcher(LauncherConfig(remote_shell=DEFAULT_REMOTE_SHELL), request)
         store_counts = _choose_store_counts(nodes, specs, launcher, probe_hosts)
-        topology.add_host_nodes(nodes, specs, request.base_port, store_counts)
+        topology.add_host_nodes(nodes, specs, request.base_port or topology.DEFAULT_BASE_PORT, store_counts)
     else:
         worker_count = choose_slot_count() if request.worker_count is None else request.worker_count
         topology.add_local_nodes(nodes, "store", request.store_count or DEFAULT_STORE_COUNT)
@@ -122,7 +122,8 @@ def _extend_cluster(
     former_ids = {credential.user for credential in ledger.list_credentials(directory)}
     launcher = _update_launcher(config.launcher, request) if has_hosts else config.launcher
     store_counts = _choose_store_counts(nodes, request.hosts or (), launcher, probe_hosts)
-    topology.add_host_nodes(nodes, request.hosts or (), request.base_port, store_counts, former_ids)
+    base_port = request.base_port or topology.get_base_port(config.etcd_nodes)
+    topology.add_host_nodes(nodes, request.hosts or (), base_port, store_counts, former_ids)
     if sum("etcd" in node.roles for node in nodes) > len(config.etcd_nodes):
         raise InvalidInputError("the etcd members of an existing cluster cannot be changed")
     counts: dict[NodeRole, int | None] = {"store": request.store_count, "worker": request.worker_count}

@@ -11,7 +11,7 @@ import msgspec
 from recell.cluster.config import NodeConfig, NodeRole
 from recell.cluster.deployment.ports import LOOPBACK_HOST, choose_loopback_address
 from recell.formats.errors import InvalidInputError
-from recell.rpc.address import join_address
+from recell.rpc.address import join_address, split_address
 
 DEFAULT_BASE_PORT = 7401
 ETCD_MEMBER_COUNT = 3
@@ -49,7 +49,9 @@ def parse_hosts(text: str) -> list[HostSpec]:
 
 def _parse_line(words: list[str], earlier_specs: list[HostSpec]) -> HostSpec:
     fields: dict[str, str | None] = {}
-    for name, _, value in (word.partition("=") for word in words[1:]):
+    for name, separator, value in (word.partition("=") for word in words[1:]):
+        if separator and not value:
+            raise InvalidInputError(f"`{name}=` has no value")
         if (name := name.lower()) in fields:
             raise InvalidInputError(f"`{name}` is given twice")
         fields[name] = value or (None if name == "store" else "1")
@@ -70,6 +72,11 @@ def list_unsized_hosts(nodes: Sequence[NodeConfig], specs: Sequence[HostSpec]) -
     """Return the hosts that get their first store nodes, in a number that `specs` leave open."""
     store_hosts = {node.host for node in nodes if "store" in node.roles}
     return sorted({spec.host for spec in specs if spec.store is None} - store_hosts)
+
+
+def get_base_port(etcd_nodes: Sequence[NodeConfig]) -> int:
+    """Return the `base_port` of a cluster. Unlike its other nodes, `etcd_nodes` date from its creation."""
+    return split_address(etcd_nodes[0].address)[1] - _ETCD_PORT_OFFSET if etcd_nodes else DEFAULT_BASE_PORT
 
 
 def add_host_nodes(

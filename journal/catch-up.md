@@ -97,3 +97,15 @@ Seeds 0 to 35 gave 38,124 completed index operations and no violation.
 
 A further 31 seeds, and 30 with slow nodes too, passed. The changed timing moved the older defects to other seeds, and on one of them the search that
 refutes a history did not end in 8 minutes. The test of seeded defects now skips a seed after 50,000 states.
+
+## Found by an independent test
+
+| Fault | Correction |
+| --- | --- |
+| The grace period continued after the substitute had lost its disk, although the outage's writes were then known to be on one machine. It also continued with two of three replicas absent, and held up the substitute's `drain`. | It applies only while one node of `base` is absent, no set in `history` has lost a disk, and no holder is draining. Ending it at any third replica set was rejected: a machine's processes are declared down one by one, so one can briefly substitute for its sibling. |
+| An evicted node dropped a corrupt blob, and rejoined while its repair request was in flight. It logged the digest under the new epoch, which the listing omits, and the partition became clean with one copy. | Rows that no stream replicates are always listed. |
+| `cluster status` showed nothing about data with one copy, and `doctor` said that it was being copied. | Both count the partitions in which a set of `history` has too few nodes up, and name the command that ends the wait. |
+| `doctor` warned that a machine's store processes "share one device, whose failure can lose every copy". | It warns only if they belong to several machines. |
+| Processes added to a host took ports from 7401, whatever the cluster's `--base-port`. With 7402, one took etcd's peer port. | The default is the existing cluster's. |
+
+Only one of the 26 seeds tried detected the seeded defect "empty disks trusted", because a partner must fail during the refill.

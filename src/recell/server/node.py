@@ -62,6 +62,10 @@ class Node:
             self.services.close()
         _logger.info("stopped")
 
+    @property
+    def is_draining(self) -> bool:
+        return self._drain_task is not None
+
     def start_drain(self) -> None:
         """Stop once every service has finished or handed over its work."""
         if self._drain_task is None:

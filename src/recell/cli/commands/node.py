@@ -110,6 +110,7 @@ def command(
 
     from recell.server.batch.worker_lifetime import CredentialLifetime, WorkerLifetime
     from recell.server.embedded_lifetime import EmbeddedLifetime
+    from recell.server.index_restart import restart_on_index_damage
     from recell.server.node import Node
     from recell.server.store_startup import StoreStartup
 
@@ -132,7 +133,8 @@ def command(
         process.services.add(
             CredentialLifetime(get_expiry(config.credential).timestamp(), process.start_drain)
         )
-    uvloop.run(process.serve(listen_host, on_listening))
+    with restart_on_index_damage(lambda: process.is_draining):
+        uvloop.run(process.serve(listen_host, on_listening))
 
 
 def _describe_additional_worker(

@@ -11,6 +11,8 @@ import zlib
 
 import pytest
 
+from recell.cluster.placement import Partition, Placement
+from recell.cluster.replication.holdings import Holdings
 from recell.formats.errors import StorageFullError
 from recell.storage import (
     bloom_filter,
@@ -337,5 +339,36 @@ def test_running_node_merges_its_runs(tmp_path, monkeypatch):
             while storage.engine.index.run_count >= run_merging.FAN_IN:
                 await asyncio.sleep(0.01)
         assert storage.engine.get_records(keys) == keys
+
+    run_with_storage(tmp_path, scenario)
+
+
+@pytest.mark.parametrize("reader", ["scan", "released partition"])
+def test_event_loop_does_not_read_a_long_range_of_tombstones(tmp_path, monkeypatch, reader):
+    monkeypatch.setattr(run_merging, "MAX_SKIPPED_TOMBSTONES", 100, raising=False)
+    generator, read_rows, row_counts = random.Random(0), SortedRun.read_rows, []
+    *deleted_keys, last_key = sorted(b"b" + generator.randbytes(32) for _ in range(20_000))
+
+    def count_rows(*arguments):
+        rows = read_rows(*arguments)
+        row_counts.append(len(rows or ()) * (threading.current_thread() is threading.main_thread()))
+        return rows
+
+    async def scan_digests(storage):
+        return await storage.read_index(storage.engine.scan_digests)
+
+    async def scenario(storage):
+        add_rows(storage.engine.index, dict.fromkeys(deleted_keys) | {last_key: bytes(24)}, 5000)
+        monkeypatch.setattr(SortedRun, "read_rows", count_rows)
+        if reader == "scan":
+            assert await scan_digests(storage) == [last_key[1:]]
+            storage.engine.delete_blobs([last_key[1:]])
+        else:
+            placement = Placement(0, 1, {}, [Partition(replicas=("other",), is_clean=True)])
+            await Holdings(storage, "node", placement)._release_blobs(0)
+        assert sum(row_counts) < 5000
+        await storage.sync()
+        await storage.flush_index()
+        assert await scan_digests(storage) == []
 
     run_with_storage(tmp_path, scenario)

@@ -78,7 +78,7 @@ class StoreService:
         claim_disk(engine, config.cluster_id, node.id)
         member = Member(node.address, node.machine, engine.disk_id, boot_id=rng.randbytes(8).hex())
         initial = create_placement(config.partition_count, config.replicas)
-        self._tracker = tracker = PlacementTracker(node.id, member, initial, coordinator, engine)
+        self._tracker = tracker = PlacementTracker(node.id, member, initial, coordinator, storage)
         self._peers = peers = Peers(tracker, create_pool(), create_pool())
         self._marks = marks = DiskMarks(tracker, storage)
         self._recent_writes = recent_writes = RecentWrites(tracker, engine)

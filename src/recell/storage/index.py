@@ -12,7 +12,7 @@ SortedRows: TypeAlias = tuple[list[bytes], list[bytes | None]]
 
 
 class UncachedReadError(Exception):
-    """A read with `is_cached_only` needs the disk. Repeat it after calling `load_blocks` on any thread."""
+    """A read with `is_cached_only` would block. Repeat it after calling `load_blocks` on any thread."""
 
     def __init__(self, load_blocks: Callable[[], None], known_rows: Changes | None = None) -> None:
         self.load_blocks = load_blocks

@@ -30,7 +30,7 @@ MANIFEST_VERSION = 1
 # A start verifies the newest runs up to this size. `verify_remaining_runs` does the rest.
 VERIFIED_SIZE_AT_START = 64 << 20
 MERGED_BLOCKS_PER_STEP = 256
-MAX_SCANNED_BLOCKS = 1024
+MAX_SAVED_SCANS = 64
 WRITE_SIZE = 4 << 20
 # The index is rewritten if that saves this fraction of the node's disk use, and at least MIN_SAVED_SIZE.
 MIN_SAVED_FRACTION = 0.02
@@ -55,6 +55,8 @@ class RunIndex:
         self._manifest_lock = threading.Lock()
         self._unverified_runs: list[SortedRun] = []
         self._merging_runs: set[SortedRun] = set()
+        # By their arguments, the scans that a thread ran because they pass many tombstones, and their runs.
+        self._saved_scans: dict[tuple[bytes, bytes, int], tuple[object, list[tuple[bytes, bytes]]]] = {}
 
     @property
     def run_count(self) -> int:
@@ -90,7 +92,7 @@ class RunIndex:
             (self._directory / _SUSPECT_NAME).touch()
 
     def close(self) -> None:
-        self._runs, self._unverified_runs = (), []
+        self._runs, self._unverified_runs, self._saved_scans = (), [], {}
 
     def get(self, keys: Sequence[bytes], *, is_cached_only: bool = False) -> list[bytes | None]:
         return run_merging.find_rows(self._runs, keys, is_cached_only)[0]
@@ -98,14 +100,13 @@ class RunIndex:
     def scan(
         self, start: bytes, stop: bytes, limit: int, *, is_cached_only: bool = False
     ) -> list[tuple[bytes, bytes]]:
-        runs, rows = self._runs, list[tuple[bytes, bytes]]()
-        row_count = sum(run.info.row_count for run in runs)
-        block_count = sum(run.info.block_count for run in runs)
-        while runs and start < stop and len(rows) < limit:
-            step_size = min((limit - len(rows)) * block_count // row_count, MAX_SCANNED_BLOCKS)
-            (keys, values), start = run_merging.read_range(runs, start, stop, step_size, is_cached_only)
-            rows += [(key, value) for key, value in zip(keys, values, strict=True) if value is not None]
-        return rows[:limit]
+        runs, arguments = self._runs, (start, stop, limit)
+        scanned_runs, saved_rows = self._saved_scans.get(arguments, (None, []))
+        if scanned_runs is runs:
+            return saved_rows.copy()
+        if (rows := run_merging.scan_rows(runs, *arguments, is_cached_only)) is None:
+            raise UncachedReadError(functools.partial(self._save_scan, *arguments))
+        return rows
 
     def add_rows(self, batches: Iterable[SortedRows], row_count: int) -> Steps:
         return self._write_run(batches, row_count, ())
@@ -149,6 +150,15 @@ class RunIndex:
             if (self._directory / name).is_file():
                 (self._directory / name).unlink()
         self._remove_unlisted_files()
+
+    def _save_scan(self, start: bytes, stop: bytes, limit: int) -> None:
+        """Scan on any thread. The repeated scan reports an error, unless a merge removed the file."""
+        runs = self._runs
+        with contextlib.suppress(CorruptDataError, OSError):
+            rows = run_merging.scan_rows(runs, start, stop, limit, is_cached_only=False)
+            if len(self._saved_scans) >= MAX_SAVED_SCANS:
+                self._saved_scans = {}
+            self._saved_scans[start, stop, limit] = (runs, rows or [])
 
     def _verify_newest_runs(self, max_size: int) -> None:
         self._unverified_runs = list(self._runs)
@@ -241,7 +251,7 @@ class RunIndex:
             data = msgspec.msgpack.encode((MANIFEST_VERSION, [run.info for run in runs]))
             parts = [crc32(data).to_bytes(CRC_SIZE, "little"), data]
             write_file_durably(self._directory / _MANIFEST_NAME, parts, 0o600)
-            self._runs = runs
+            self._runs, self._saved_scans = runs, {}
 
     def _read_manifest(self) -> list[RunInfo]:
         path = self._directory / _MANIFEST_NAME

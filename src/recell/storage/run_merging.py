@@ -19,6 +19,9 @@ MIN_RUN_SIZE = 256 * 1024
 MAX_PENDING_READS = 256
 # Reads end roughly in order, and each wait costs a switch of the GIL, so a lookup waits only for its last.
 AWAITED_READ_COUNT = 8
+MAX_SCANNED_BLOCKS = 1024
+# A scan that passes more takes too long for one step of the event loop.
+MAX_SKIPPED_TOMBSTONES = 4096
 # Above every key, since a key starts with the byte of its key space.
 END_KEY = b"\xff"
 
@@ -63,6 +66,26 @@ def find_rows(
         known_rows = {key: values[index] for index, key in enumerate(keys) if index not in deferred_indexes}
         raise UncachedReadError(functools.partial(_load_extents, uncached[-AWAITED_READ_COUNT:]), known_rows)
     return values, deleted_indexes
+
+
+def scan_rows(
+    runs: Sequence[SortedRun], start: bytes, stop: bytes, limit: int, is_cached_only: bool
+) -> list[tuple[bytes, bytes]] | None:
+    """Return the first `limit` live rows. With `is_cached_only`, return None if that takes too long."""
+    rows: list[tuple[bytes, bytes]] = []
+    row_count = sum(run.info.row_count for run in runs)
+    block_count = sum(run.info.block_count for run in runs)
+    tombstone_count = 0
+    while runs and start < stop and len(rows) < limit:
+        if is_cached_only and tombstone_count > MAX_SKIPPED_TOMBSTONES:
+            return None
+        step_size = min(
+            max(limit - len(rows), tombstone_count) * block_count // row_count, MAX_SCANNED_BLOCKS
+        )
+        (keys, values), start = read_range(runs, start, stop, step_size, is_cached_only)
+        rows += [(key, value) for key, value in zip(keys, values, strict=True) if value is not None]
+        tombstone_count += values.count(None)
+    return rows[:limit]
 
 
 def read_range(

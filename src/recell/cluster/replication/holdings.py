@@ -1,13 +1,16 @@
 """Erases the local data of partitions that this node has stopped holding."""
 
 import asyncio
+import functools
 from collections.abc import Iterator
 
 import msgspec
 
 from recell.cluster.placement import NodeId, Placement
+from recell.formats.digest import Digest
 from recell.formats.errors import InvalidInputError
 from recell.storage.engine import StorageEngine
+from recell.storage.node_storage import AsyncStorage
 
 _OWNER_METADATA = "owner"
 _JOIN_EPOCHS_METADATA = "join_epochs_by_partition"
@@ -32,8 +35,9 @@ class Holdings:
     Blobs are immutable. A node keeps those of its target partitions, which saves copying them back.
     """
 
-    def __init__(self, engine: StorageEngine, node_id: NodeId, placement: Placement) -> None:
-        self._engine = engine
+    def __init__(self, storage: AsyncStorage, node_id: NodeId, placement: Placement) -> None:
+        self._storage = storage
+        self._engine = engine = storage.engine
         self._node_id = node_id
         self._placement = placement
         encoded = engine.get_metadata(_JOIN_EPOCHS_METADATA)
@@ -91,17 +95,19 @@ class Holdings:
 
     async def _release_blobs(self, index: int) -> None:
         after = b""
-        while True:
-            partition = self._placement.partitions[index]
-            if not partition.is_clean or self._is_held(index) or self._node_id in partition.target:
-                return
-            digests = self._engine.scan_digests(self._placement.get_prefixes(index), after)
-            if not digests:
-                self._indexes_with_blobs.discard(index)
-                return
+        while digests := await self._storage.read_index(functools.partial(self._scan_released, index, after)):
             self._engine.delete_blobs(digests)
             after = digests[-1]
             await asyncio.sleep(_RELEASE_DELAY)
+        if digests is not None:
+            self._indexes_with_blobs.discard(index)
+
+    def _scan_released(self, index: int, after: Digest) -> list[Digest] | None:
+        """Return the partition's next digests, or None if this node must keep them."""
+        partition = self._placement.partitions[index]
+        if not partition.is_clean or self._is_held(index) or self._node_id in partition.target:
+            return None
+        return self._engine.scan_digests(self._placement.get_prefixes(index), after)
 
     def _is_held(self, index: int) -> bool:
         return self._placement.partitions[index].holds_records(self._node_id)

@@ -15,6 +15,7 @@ from recell.cluster.replication.holdings import Holdings
 from recell.cluster.store_messages import NotPrimaryError
 from recell.formats.errors import ClusterUnavailableError
 from recell.storage.engine import StorageEngine
+from recell.storage.node_storage import AsyncStorage
 
 PLACEMENT_KEY = "replication/placement"
 
@@ -41,11 +42,11 @@ class PlacementTracker:
         member: Member,
         initial: Placement,
         coordinator: Coordinator,
-        engine: StorageEngine,
+        storage: AsyncStorage,
     ) -> None:
         self.node_id = node_id
         self.member = member
-        saved = engine.get_metadata(_METADATA_NAME)
+        saved = storage.engine.get_metadata(_METADATA_NAME)
         self.placement = _decoder.decode(saved) if saved else initial
         self.guard = GcGuard()
         self.is_member = False
@@ -60,8 +61,8 @@ class PlacementTracker:
         """Called in the synchronous step that adopts a placement."""
         self._initial = initial
         self._coordinator = coordinator
-        self._engine = engine
-        self._holdings = Holdings(engine, node_id, self.placement)
+        self._engine = storage.engine
+        self._holdings = Holdings(storage, node_id, self.placement)
         self._revision = self._gc_revision = -1
         self._refresh_lock = asyncio.Lock()
         self._refresh_requested = asyncio.Event()

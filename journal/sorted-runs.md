@@ -122,7 +122,29 @@ Just after a fill, while merges ran, the map took 63 to 214 ms instead of about 
   design would go from 8.2 to 16.7 µs. The rest of the 43 µs is the block path and probing the filters again after each wait, probably; it was not profiled.
   Rows stored in the order of their fan-out would need one read for hundreds of keys, but a scan would then need one for each row.
 - The memory limit was emulated by dropping pages, not by a cgroup.
-- A scan over a long stretch of tombstones takes one step of the event loop, until a merge drops them.
+- Erasing a partition's records still passes its tombstones on the event loop. The last pass must not yield, because writes under the old placement may arrive.
+
+## Faults that a review found
+
+| Fault | Cause | Fix |
+| --- | --- | --- |
+| One failed read during a start lost a single copy's entries | Only `open` required a read error to repeat. The scans after it reported EIO as damage, which cleared the index | Each failed read of a start marks the index as suspect and ends the start |
+| A bad sector under the log position failed every start | That read was outside `open` and set no marker, so a run of over 64 MiB was never verified | The same rule |
+| One failed read during the migration lost the entries | EIO in a mapped page is SIGBUS, as a wild pointer is. Release 0.3.0 needed two crashes | The file is read by system calls, and then converted once more |
+| A deleted row could read as empty, and a deleted blob as present | The directory listed tombstones, and took the key's last two bytes and the nil for a row. One seed in 2³² gives them a valid CRC | It lists no tombstone |
+| A scan over 600,000 deleted rows blocked the event loop for 818 ms | Tombstones stay until the oldest run merges, and each start scans the released partitions | After 4,096 tombstones a thread repeats the scan and saves its result: longest turn 43 ms, and 1.2 s in all |
+
+A saved scan is valid only for the runs that it read. Eight flushes or merges that each end during an attempt therefore make it block after all.
+
+Damage in an older run is found after the node has joined, so the node now executes its own command again. Rebuilding inside the running process was not tried:
+the disk's identity may change, and every service holds state derived from it, whereas the fault tests already cover a restart.
+A read error does not restart it, because an immediate second error would clear an index that an operator could have saved.
+
+Nothing else failed in 39 seeds of a model with power loss and ENOSPC at each sync and rename. Omitting either sync of a new run, or dropping tombstones in each merge, fails that test.
+Four stores of 90,000 to 106,000 entries that release 0.3.0 wrote, compacted and was killed on equalled their model after about 20 kills each during the migration, and after four more under load.
+
+`prefetch_rows` had 77 of 1,429 samples on a loaded store node, and was suspected of reading each row twice. It is the first read: the lookup's own read after it had
+1 sample. The only repeated read of note is that of the use times after the confirmation, with 9 samples, and was left alone.
 
 ## Wrong guesses
 

@@ -154,6 +154,21 @@ def test_lmdb_file_without_its_last_free_pages_is_migrated(tmp_path):
     assert open_index(tmp_path).scan(b"\0", b"\2", 1000) == sorted(expected.items())
 
 
+@pytest.mark.parametrize("has_checksum", [False, True])
+def test_index_whose_last_writer_kept_no_checksum_is_migrated(tmp_path, has_checksum):
+    """Releases before 0.3.0 write none, and leave that of 0.3.0 outdated."""
+    (tmp_path / "index").mkdir()
+    write_lmdb_index(tmp_path, dict.fromkeys(KEYS[:2], b"value"))
+    with (
+        lmdb.open(str(tmp_path / "index"), lock=False) as environment,
+        environment.begin(write=True) as transaction,
+    ):
+        transaction.delete(KEYS[0])
+        if not has_checksum:
+            transaction.delete(b"s/row-checksum")
+    assert open_index(tmp_path / "index").scan(b"\0", b"\xff", 10) == [(KEYS[1], b"value")]
+
+
 def test_migration_on_a_full_disk_fails_and_keeps_the_lmdb_index(tmp_path):
     run_with_storage(tmp_path, lambda storage: flush_records(storage, [(key, key) for key in KEYS]))
     rows = read_rows(tmp_path)

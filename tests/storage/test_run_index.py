@@ -343,11 +343,17 @@ def test_running_node_merges_its_runs(tmp_path, monkeypatch):
     run_with_storage(tmp_path, scenario)
 
 
-@pytest.mark.parametrize("reader", ["scan", "released partition"])
+SYNCHRONOUS_ERASURE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+
+
+@pytest.mark.parametrize(
+    "reader", ["scan", "blob release", pytest.param("rejoin", marks=SYNCHRONOUS_ERASURE)]
+)
 def test_event_loop_does_not_read_a_long_range_of_tombstones(tmp_path, monkeypatch, reader):
     monkeypatch.setattr(run_merging, "MAX_SKIPPED_TOMBSTONES", 100, raising=False)
     generator, read_rows, row_counts = random.Random(0), SortedRun.read_rows, []
-    *deleted_keys, last_key = sorted(b"b" + generator.randbytes(32) for _ in range(20_000))
+    prefix = b"\1" if reader == "rejoin" else b"b"
+    *deleted_keys, last_key = sorted(prefix + generator.randbytes(32) for _ in range(20_000))
 
     def count_rows(*arguments):
         rows = read_rows(*arguments)
@@ -363,6 +369,11 @@ def test_event_loop_does_not_read_a_long_range_of_tombstones(tmp_path, monkeypat
         if reader == "scan":
             assert await scan_digests(storage) == [last_key[1:]]
             storage.engine.delete_blobs([last_key[1:]])
+        elif reader == "rejoin":
+            placements = [Placement(0, 1, {}, [Partition(holders={"node": epoch})]) for epoch in (1, 2)]
+            holdings = Holdings(storage, "node", placements[0])
+            for placement in placements:
+                await holdings.adopt_placement(placement, is_member=True)
         else:
             placement = Placement(0, 1, {}, [Partition(replicas=("other",), is_clean=True)])
             await Holdings(storage, "node", placement)._release_blobs(0)

@@ -172,6 +172,18 @@ def test_declared_cpus_count_and_the_profile_outlives_its_cluster(create_cluster
     assert 0.6 <= plan["cells"][0]["core_hours"] * 3600 <= function["core_s"]
 
 
+def test_profile_says_that_it_lacks_the_tasks_of_a_store_node_that_is_down(create_cluster, tmp_path):
+    cluster, project = create_cluster(stores=3, workers=1), Project(tmp_path)
+    project.environment["RECELL_CLUSTER"] = str(cluster.cluster_file)
+    project.run(["import recell\nrecell.task(lambda index: -index).map(range(100)).result()"])
+    assert "did not answer" not in project.run_command("profile", project.name).stdout
+    cluster.kill_nodes("store-1")
+    # It ends only after the failover.
+    project.run(["import recell\nrecell.task(lambda index: +index).map(range(100)).result()"])
+    text = project.run_command("profile", project.name, "--run", "2").stdout
+    assert "The tasks of 1 store node(s) that did not answer are missing" in text
+
+
 def test_kernel_has_a_profile_and_a_failure_to_debug(cluster, tmp_path):
     project = Project(tmp_path)
     environment = project.environment | {

@@ -1,6 +1,7 @@
 """Real workers that lack a mount, hang on it or get no CPU time, beside healthy ones."""
 
 import errno
+import html
 import json
 import os
 import socket
@@ -131,6 +132,17 @@ def test_missing_mount_fails_no_task_and_quarantines_its_worker(site, source):
     site.mount_on_sick_worker("empty")
     assert site.run_script(source) == EXPECTED
     assert f"did not find {site.root}/inputs/" in site.wait_for_quarantine()
+
+
+def test_status_metrics_and_dashboard_show_the_reason_for_a_quarantine(site):
+    site.mount_on_sick_worker("empty")
+    assert site.run_script(define_task("return read_input(index)")) == EXPECTED
+    reason, cluster = site.wait_for_quarantine(), site.cluster
+    assert f"{SICK_WORKER}: {reason}" in cluster.run_recell("cluster", "status").stdout
+    labels = f'node="{SICK_WORKER}",reason="{reason}",roles="worker",state="quarantined"'
+    assert f"recell_node_degraded{{{labels}}} 1" in cluster.run_recell("cluster", "metrics").stdout
+    page = html.unescape(cluster.fetch_dashboard())
+    assert '<td class="quarantined">' in page and f"{SICK_WORKER}: {reason}" in page
 
 
 def test_volatile_task_is_repeated_if_its_listing_lacks_some_entries(site):

@@ -280,3 +280,17 @@ def test_sweep_does_not_race_for_a_file_that_no_effect_shows(project, source):
     process = project.run_command("sweep", project.notebook_path, *options, exit_code=None)
     values = [item["variables"]["value"] for item in json.loads(process.stdout)["variants"]]
     assert values == ([None, None, "3", None] if "assert" in source else list("1234"))
+
+
+@pytest.mark.xfail(strict=True, reason="Only the cells of a checkpoint are searched")
+@pytest.mark.parametrize("is_script", [True, False], ids=["script", "failed cell"])
+def test_uses_lists_the_output_of_a_task_outside_a_checkpoint(project, is_script):
+    source = (
+        "import recell\n"
+        "recell.task(lambda: open('out.txt', 'w').write(open('notes.txt').read() + '1')).submit().result()"
+    )
+    if is_script:
+        project.run_python(project.write_file("model.py", source))
+    else:
+        project.run(["1", source + "\n1 / 0"], exit_code=1)
+    assert [run["outputs"] for run in run_json(project, "uses", "notes.txt")["runs"]] == [["out.txt"]]

@@ -1,34 +1,12 @@
 """The promises hold while store nodes are slow, evicted and needed again, and operators see why."""
 
-import os
-import subprocess
-import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
 from tests.promises.faults import SLOW_DELAYS
 from tests.promises.slowness import slow_down_node
 from tests.promises.test_faults_under_load import USERS, wait_for_successes
 from tests.promises.workload import PARTNER_SITE
-from tests.support.cluster import RECELL_COMMAND, wait_until
-
-TOKEN = "dashboard-test-token"
-
-
-def fetch_dashboard(cluster):
-    environment = {
-        **os.environ,
-        "RECELL_CLUSTER": str(cluster.cluster_file),
-        "RECELL_DASHBOARD_TOKEN": TOKEN,
-    }
-    command = [*RECELL_COMMAND, "dashboard"]
-    with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, text=True) as process:
-        try:
-            url = process.stdout.readline().strip().partition("?")[0]
-            request = urllib.request.Request(url, headers={"Authorization": f"Bearer {TOKEN}"})
-            with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as response:
-                return response.read().decode()
-        finally:
-            process.terminate()
+from tests.support.cluster import wait_until
 
 
 def test_promises_hold_while_store_nodes_are_slow(start_run, create_cluster):
@@ -50,7 +28,7 @@ def test_promises_hold_while_store_nodes_are_slow(start_run, create_cluster):
                 assert "store-2: slow disk: a durable write" in cluster.run_recell("cluster", "status").stdout
                 metrics = cluster.run_recell("cluster", "metrics").stdout
                 assert 'recell_node_degraded{node="store-2",reason="slow disk: ' in metrics
-                assert "store-2: slow disk: a durable write" in fetch_dashboard(cluster)
+                assert "store-2: slow disk: a durable write" in cluster.fetch_dashboard()
                 cluster.start()
                 run.injector.inject_fault("kill", "store-1", 3)
                 wait_for_successes(workload, users, 3)

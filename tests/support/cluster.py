@@ -8,6 +8,7 @@ import signal
 import subprocess
 import sys
 import time
+import urllib.request
 from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import Future, wait
 from pathlib import Path
@@ -120,6 +121,20 @@ class LocalCluster:
     def get_statuses(self) -> dict[str, dict[str, Any]]:
         nodes = json.loads(self.run_recell("cluster", "status", "--json").stdout)["nodes"]
         return {node["id"]: node for node in nodes}
+
+    def fetch_dashboard(self) -> str:
+        """Return the HTML of the overview."""
+        token = "dashboard-test-token"
+        variables = {"RECELL_CLUSTER": str(self.cluster_file), "RECELL_DASHBOARD_TOKEN": token}
+        command, environment = [*RECELL_COMMAND, "dashboard"], {**os.environ, **variables}
+        with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, text=True) as process:
+            try:
+                url = process.stdout.readline().strip().partition("?")[0]
+                request = urllib.request.Request(url, headers={"Authorization": f"Bearer {token}"})
+                with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as response:
+                    return response.read().decode()
+            finally:
+                process.terminate()
 
     def get_pid(self, node_id: str) -> int | None:
         return get_node_pid(self.directory, node_id)

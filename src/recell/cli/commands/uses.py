@@ -72,3 +72,5 @@ def command(file: str, name: str | None, as_json: bool) -> None:
                 click.echo(f"  {title} {join_phrases(items, limit=MAX_LISTED_ITEMS)}")
     if not (runs or as_json):
         click.echo(f"None of {len(history.checkpoints):,} committed runs read {file}")
+    if not as_json:
+        click.echo("recell: Scripts, pruned runs and failed cells have no record to search", err=True)

@@ -55,4 +55,5 @@ async def fetch_profile(store: StoreClient, run: ProfiledRun) -> RunProfile:
             if (cell := cells.setdefault(part.index, part)) is not part:
                 cell.merge_profile(part)
     ordered_cells = sorted(cells.values(), key=lambda cell: cell.timeline.start_time)
-    return RunProfile(run, ordered_cells, max(len(store.routes.addresses) - len(responses), 0))
+    member_count = len((await store.fetch_placement()).members)  # The routes omit those that are down.
+    return RunProfile(run, ordered_cells, max(member_count - len(responses), 0))

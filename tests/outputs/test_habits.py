@@ -144,3 +144,26 @@ def test_removing_a_large_tree_follows_no_link_and_is_restored(project):
         create_tree()
         assert project.run(cells).executed == executed
         assert sorted(path.name for path in list_inodes(project.directory)) == ["1", "analysis.ipynb", "file"]
+
+
+@pytest.mark.parametrize(
+    "template", ["{}", "recell.task(lambda: {}).submit().result()"], ids=["cell", "task"]
+)
+def test_write_through_a_relative_link_stays_in_the_directory_of_its_run(project, template):
+    targets = {"latest": "runs/current", "runs/current": "../data/1", "absent": "data/2"}
+    for name in ("data/1", "runs/notes"):
+        project.write_file(name, "old")
+    for name, target in targets.items():
+        (project.directory / name).symlink_to(target)
+    colleague = project.copy_for_colleague()
+    writes = "[open(name, 'wb', 0).write(b'new') for name in ('latest', 'absent')]"
+    cells = ["import recell", template.format(writes)]
+    project.run(cells)
+    paths = [project.write_file(name, "edited") for name in ("data/1", "data/2")]
+    assert colleague.run(cells).executed == []
+    assert [path.read_text() for path in paths] == ["edited"] * 2
+    assert [(colleague.directory / name).read_text() for name in ("data/1", "data/2")] == ["new"] * 2
+    (colleague.directory / "runs/current").unlink()
+    (colleague.directory / "runs/current").symlink_to("notes")
+    colleague.run(cells)
+    assert (colleague.directory / "runs/notes").read_text() == "new"

@@ -56,6 +56,20 @@ class PathNormalizer:
             return self.follow_own_links(normalized, follows_last=False)
         return normalized
 
+    def normalize_link_target(self, path: str) -> str | None:
+        """As `normalize_path`, for the target of the link `path`, which was just normalized.
+
+        A relative target of a relative `path` stays relative, since it is another file in a notebook's copy.
+        """
+        if os.path.islink(physical_path := os.path.realpath(path)):  # The links form a loop.
+            return None
+        prefix, directory = self._policy.notebook_prefix, os.path.dirname(path)
+        if path != self._latest_literal and (path.startswith(prefix) or path in self._log.anchors):
+            directory = os.path.relpath(directory, prefix)
+        target = os.path.join(directory, os.fsdecode(read_link(self._outputs.locate(path))))
+        normalized = self.normalize_path(target, prefix[:-1])
+        return normalized if normalized not in (None, path) else self.normalize_path(physical_path)
+
     def follow_own_links(self, path: str, follows_last: bool = True) -> str:
         """Replace the symbolic links in `path` that the work made. They may not exist before its next run."""
         for _ in range(_MAX_LINK_DEPTH * self.has_made_symlinks):

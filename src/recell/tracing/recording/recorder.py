@@ -242,8 +242,8 @@ class Recorder:
             return None
         if os.path.islink(self.outputs.locate(path)):
             self.record_link_read(path)
-            target = self.paths.normalize_path(os.path.realpath(path))
-            return self.record_open(target, flags) if target and not os.path.islink(target) else None
+            target = self.paths.normalize_link_target(path)
+            return self.record_open(target, flags) if target else None
         status = self.inputs.get_status(path)
         is_exclusive = flags & os.O_CREAT and flags & os.O_EXCL
         if status and not stat.S_ISREG(status.st_mode):

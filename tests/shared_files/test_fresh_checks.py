@@ -171,3 +171,16 @@ def test_digest_from_ranges_equals_that_of_the_stored_file(tmp_path, monkeypatch
     monkeypatch.setattr(hashing, "RANGE_SIZE", 2 * CHUNK_SIZE)
     (tmp_path / "input").write_bytes(os.urandom(size))
     assert get_present_digest(FileDigests(), tmp_path / "input") == hash_directly(tmp_path / "input")
+
+
+def test_restored_write_whose_times_reach_the_server_late_is_noticed(create_mount, cluster, tmp_path):
+    mount, project = create_mount(is_moosefs=True), Project(tmp_path)
+    writer = f"open('{mount.path}/input', 'wb', 0).write(b'new')"
+    first, second = (f"print({index}, open('{mount.path}/input').read())" for index in (1, 2))
+    project.run([writer])
+    (mount.source / "input").write_text("old")
+    time.sleep(1)  # The mount then shows the times of that write.
+    delay = "import time; time.sleep(1.2)"  # The run's first checks distrust all times.
+    project.run([first, second])
+    result = project.run([delay, first, writer, second])
+    assert (result.statuses[2], result.texts[3]) == ("restored", "2 new\n")

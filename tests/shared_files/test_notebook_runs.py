@@ -50,6 +50,26 @@ def test_own_change_is_noticed_within_a_run(create_mount, cluster, change):
     project.run([READ_TASK, "before = read_all()", f"{CHANGES[change]}\n{comparison}", comparison])
 
 
+@pytest.mark.parametrize(
+    "template",
+    [
+        pytest.param("{}", id="cell"),
+        pytest.param(
+            "recell.task(lambda: {}).submit().result()",
+            id="task",
+            marks=pytest.mark.xfail(strict=True, reason="a rename publishes the file under one name only"),
+        ),
+    ],
+)
+def test_cell_is_not_restored_after_an_earlier_one_writes_to_a_hard_link(create_mount, cluster, template):
+    project = Project(create_mount().path)
+    (project.directory / "other").hardlink_to(project.write_file("input", "old"))
+    first, second = (f"import recell; print({index}, open('input').read())" for index in (1, 2))
+    project.run([first, second])
+    writer = template.format("open('other', 'wb', 0).write(b'new')")
+    assert project.run([first, writer, second]).texts[2] == "2 new\n"
+
+
 def test_task_sees_an_input_that_changed_after_the_run_checked_it(create_mount, cluster, tmp_path):
     mount, project = create_mount(source="logs"), Project(tmp_path)  # Writes to "logs" are not traced.
     (mount.source / "input").write_text("old")

@@ -13,10 +13,11 @@ import collections
 import contextlib
 import functools
 import itertools
+import os
 import posix
 import threading
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from concurrent.futures import Future
 
 from recell.formats.command_start import take_command_start
@@ -36,7 +37,7 @@ from recell.tracing.files.checks import (
 from recell.tracing.files.delegation import MAX_SHARD_LENGTH, MIN_SHARD_LENGTH, FileWorkers, check_on_workers
 from recell.tracing.files.digests import FileDigests
 from recell.tracing.files.hashing import FileVersion, estimate_cost
-from recell.tracing.files.mounts import Mount, get_mount_table
+from recell.tracing.files.mounts import Mount, find_device_mount, get_mount_table
 from recell.tracing.files.observation_tables import ObservationTables
 from recell.tracing.files.record_checks import (
     MIN_REHEARSAL_TIME,
@@ -111,6 +112,15 @@ class FileSnapshot:
         self._discard_early_checks()
         if self._cache:
             self._cache.invalidate(changed_paths)
+
+    def record_overwrites(self, statuses: Mapping[str, os.stat_result | None]) -> None:
+        """Report untraced writes to the files that had `statuses`. Their new times may show late."""
+        if self._cache:
+            self._cache.record_overwrites(
+                path
+                for path, status in statuses.items()
+                if status and find_device_mount(status.st_dev).timestamp_delay
+            )
 
     def invalidate_all(self) -> None:
         """Report work that may have changed any file."""

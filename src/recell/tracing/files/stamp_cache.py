@@ -177,6 +177,11 @@ class StampCache:
             for deferred in self._deferred:
                 deferred.changed_names |= names
 
+    def record_overwrites(self, paths: Iterable[str]) -> None:
+        """Let later checks of `paths` wait for the file times of writes that have just ended."""
+        with self._lock:
+            self._write_times.update((path.rpartition("/")[2], time.monotonic()) for path in paths)
+
     def invalidate_all(self) -> None:
         with self._lock:
             self.generation += 1
@@ -211,6 +216,8 @@ class StampCache:
                     self._may_change_any_file = True
                     self.invalidate_all()
                 case WorkEnded(is_volatile):
+                    if self._stamps or self._deferred:
+                        self._examine_writes()
                     self._write_times.update(dict.fromkeys(self._written_names, time.monotonic()))
                     is_volatile |= self._may_change_any_file
                     open_paths = _list_open_outputs() if self._written_names else []

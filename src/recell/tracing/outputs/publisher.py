@@ -216,6 +216,7 @@ class Publisher:
                 )
                 for path in batch[len(unordered) :]:
                     publish_file(path)
+        self._files.record_overwrites(replaced)
         self._files.digests.add_installed_files(self._large_files)
 
     def _find_exchanged_files(

@@ -643,6 +643,43 @@ with distributed.Client(n_workers=0, **options) as client:
     assert "instead of scheduler='processes'" in process.stderr
 
 
+def test_computed_path_is_checked_for_a_pickled_array_and_for_writers_that_call_a_scheduler(project):
+    project.write_file("count1.txt", "1")
+    cell = """
+import dask.array as da, dask.dataframe as dd, numpy as np, pandas as pd
+def scale(values, index):
+    return values * int(open(f'count{index}.txt').read())
+array = da.ones(1, dtype=int).map_blocks(scale, 1, meta=np.ones(0, int))
+frame = dd.from_pandas(pd.DataFrame({'a': [1]})).map_partitions(scale, 1, meta={'a': int})
+"""
+    project.run([cell])
+    reader = f"""
+import cloudpickle, numpy as np, pandas as pd, pickle
+from dask.array import to_npy_stack
+state = recell.load_checkpoint({project.name!r})
+array, frame = state['array'], state['frame']
+copy = pickle.loads(cloudpickle.dumps(array))
+def read_orc(path):
+    return pd.read_orc(f'{{path}}/part.0.orc').a
+def print_results(path):
+    for compute_values in [
+        copy.compute,
+        lambda: (to_npy_stack(path, array), np.load(f'{{path}}/0.npy'))[1],
+        lambda: (frame.to_orc(path), read_orc(path))[1],
+        lambda: (frame.to_orc(path, compute=False).compute(), read_orc(path))[1],
+    ]:
+        try:
+            print(compute_values()[0])
+        except InputChangedError as error:
+            print('count1.txt' in str(error))
+print_results('first')
+with open('count1.txt', 'w') as file:
+    file.write('7')
+print_results('second')
+"""
+    assert project.run_python("-c", PRINT_TOTALS + reader).stdout.split() == ["1"] * 4 + ["True"] * 4
+
+
 def test_loaded_user_function_can_be_combined_with_newer_files(project):
     project.write_file("count1.txt", "1")
     project.run(

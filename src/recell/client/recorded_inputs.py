@@ -293,7 +293,10 @@ class LoadedInputs(CheckpointInputs):
                 and (path := self._mapper.to_path(strip_selector(item.subject)))
             ]
             states = [(path, self._versions[path].state) for path in _list_versions(files, self._mapper)]
-        return PickledInputs(tuple(sorted(states)), tuple(sorted(listings)), bool(self.namespace))
+        unread_files = UnreadFiles((), self._commit_time, self.function_texts)
+        return PickledInputs(
+            tuple(sorted(states)), tuple(sorted(listings)), bool(self.namespace), unread_files
+        )
 
     def list_files(self) -> list[str]:
         files = [item for item in self._dask_observations if item.kind is ObservationKind.FILE]

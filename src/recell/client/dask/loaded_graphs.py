@@ -11,6 +11,7 @@ import contextvars
 import functools
 import inspect
 import sys
+import types
 import warnings
 import weakref
 from collections.abc import Callable, Collection, Iterable, Iterator
@@ -19,7 +20,15 @@ from typing import Any
 
 import dask.config
 from dask._expr import HLGExpr
-from dask.base import DaskMethodsMixin, collections_to_expr, compute, optimize, persist, unpack_collections
+from dask.base import (
+    DaskMethodsMixin,
+    collections_to_expr,
+    compute,
+    compute_as_if_collection,
+    optimize,
+    persist,
+    unpack_collections,
+)
 from dask.core import flatten
 from dask.delayed import Delayed
 from dask.highlevelgraph import HighLevelGraph
@@ -95,9 +104,10 @@ def _install_hook() -> None:
     patch_function("dask._expr", "optimize_until", _bind_optimized, is_optional=True)
     for name in ("to_delayed", "to_dask_array", "map_partitions"):
         patch_function(_FRAME_MODULE, f"FrameBase.{name}", _bind_converted, is_optional=True)
-    for name in ("DataFrame.to_bag", "Series.to_bag"):
+    for name in ("DataFrame.to_bag", "Series.to_bag", "FrameBase.to_hdf", "FrameBase.to_orc"):
         patch_function(_FRAME_MODULE, name, _bind_converted, is_optional=True)
-    patch_function("dask.dataframe", "to_bag", _bind_converted, is_optional=True)
+    for name in ("to_bag", "to_hdf", "to_orc"):
+        patch_function("dask.dataframe", name, _bind_converted, is_optional=True)
     for name in ("Bag.to_dataframe", "Bag.to_delayed", "Item.to_delayed"):
         patch_function("dask.bag.core", name, _bind_converted, is_optional=True)
     patch_function("dask.array.core", "Array.to_delayed", _bind_converted, is_optional=True)
@@ -121,8 +131,10 @@ def _bind_optimized(original: Any, expression: Any, stage: str) -> Any:
 
 def _bind_converted(original: Any, /, *args: Any, **kwargs: Any) -> Any:
     result, source = original(*args, **kwargs), args[0] if args else kwargs.get("df")
-    is_collection = isinstance(result, DaskMethodsMixin)
-    _copy_checks(source, [result] if is_collection else getattr(result, "flat", result))
+    items = result if isinstance(result, list) else [result]
+    if not isinstance(result, DaskMethodsMixin):
+        items = getattr(result, "flat", items)
+    _copy_checks(source, [item for item in items if isinstance(item, DaskMethodsMixin)])
     return result
 
 
@@ -226,17 +238,38 @@ def _describe_untraced_function(sources: list[Any]) -> str:
 
 def _select_traced_scheduler(original: Any, /, *args: Any, **kwargs: Any) -> Any:
     """Wrap `get_scheduler`. Dask's own schedulers hide the reads of native code and of other processes."""
-    scheduler, sources = original(*args, **kwargs), kwargs.get("collections")
-    is_traced = (getattr(scheduler, "__module__", None) or "").startswith("recell.")
-    is_executing = sys._getframe(2).f_code in (
-        inspect.unwrap(compute).__code__,
-        inspect.unwrap(persist).__code__,
-    )
-    if is_traced or not (is_executing and sources and (reason := _describe_untraced_function(sources))):
+    scheduler, caller = original(*args, **kwargs), sys._getframe(2)
+    is_executing = caller.f_code in (inspect.unwrap(compute).__code__, inspect.unwrap(persist).__code__)
+    if not (sources := kwargs.get("collections") if is_executing else _list_written_collections(caller)):
         return scheduler
-    if selection := kwargs.get("scheduler") or dask.config.get("scheduler", None):
-        warnings.warn(f"Using recell.dask_get instead of scheduler={selection!r}: {reason}", stacklevel=4)
-    return dask_get
+    is_traced = (getattr(scheduler, "__module__", None) or "").startswith("recell.")
+    if not is_traced and (reason := _describe_untraced_function(sources)):
+        if selection := kwargs.get("scheduler") or dask.config.get("scheduler", None):
+            warnings.warn(f"Using recell.dask_get instead of scheduler={selection!r}: {reason}", stacklevel=4)
+        scheduler = dask_get
+    return scheduler if is_executing else _add_input_checks(scheduler, sources)
+
+
+def _list_written_collections(caller: types.FrameType) -> list[Any]:
+    """`to_npy_stack`, `to_hdf` and `to_orc` give `compute_as_if_collection` only their input's graph."""
+    writer = caller.f_back if caller.f_code is inspect.unwrap(compute_as_if_collection).__code__ else None
+    if writer is None or not writer.f_globals.get("__name__", "").startswith("dask."):
+        return []
+    return [item for item in writer.f_locals.values() if isinstance(item, DaskMethodsMixin)]
+
+
+def _add_input_checks(scheduler: Callable[..., Any], sources: list[Any]) -> Callable[..., Any]:
+    """Check `sources` now and after the call of `scheduler`, as `compute` would."""
+    _check_expression(lambda _: None, collections_to_expr(sources))
+    has_inputs, check_inputs = _watch_inputs(sources)
+
+    def compute_checked(*args: Any, **kwargs: Any) -> Any:
+        results = scheduler(*args, **kwargs)
+        if has_inputs():
+            check_inputs()
+        return results
+
+    return compute_checked
 
 
 def _watch_client_call(original: Any, client: Any, /, collections: Any, *args: Any, **kwargs: Any) -> Any:

@@ -109,6 +109,7 @@ class Ref:
 class RefList(Sequence[Ref]):
     """An immutable sequence of Refs. As a task argument it arrives as a list of values."""
 
+    __slots__ = ("_offsets", "segments")
     __recell_immutable__ = True
 
     def __init__(self, refs: Iterable[Ref] = (), *, segments: Iterable[Segment] = ()) -> None:

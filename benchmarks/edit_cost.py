@@ -3,12 +3,15 @@
 Each edit runs in a new process with an empty client cache, under a name of its own, as a colleague's does.
 The sizes alternate. `first_s` is the first edit after the author's run, and `after_invalidation_s` the first
 after another notebook's tasks were invalidated. Exits with 1 if the medians differ by over --max-ratio.
+With --imported, a partner makes the edits on a second cluster, which has imported the author's bundle.
 """
 
 import argparse
+import contextlib
 import itertools
 import json
 import random
+import resource
 import statistics
 import sys
 import tempfile
@@ -31,10 +34,11 @@ class EditedNotebook:
     """A notebook in `directory` with `task_count` new tasks above its threshold."""
 
     def __init__(self, directory: Path, task_count: int) -> None:
-        self._directory, self._task_count = directory, task_count
+        self._directory, self.task_count = directory, task_count
         self._offset = random.randrange(10**12)
         self._thresholds = itertools.count()
-        self.name = ""
+        self.name = self._imported_name = ""
+        self.cpu_times: list[float] = []
         directory.mkdir()
 
     def create_edit(self) -> tuple[list[str], str]:
@@ -43,14 +47,22 @@ class EditedNotebook:
         sources = [
             "import recell",
             "@recell.task\ndef simulate(index):\n    return index * 3",
-            f"values = simulate.map(range({offset}, {offset + self._task_count}))",
+            f"values = simulate.map(range({offset}, {offset + self.task_count}))",
             f"selected = values[:{EDITED_TASK_COUNT}]",
             f"threshold = {threshold}",
             "@recell.task\ndef subtract(value, threshold):\n    return value - threshold\n"
             "print(sum(subtract.map(selected, threshold=threshold).result()))",
         ]
-        self.name = f"edit-{offset}-{threshold}"
+        self.name = self._imported_name or f"edit-{offset}-{threshold}"
         return sources, f"{sum(3 * (offset + index) - threshold for index in range(EDITED_TASK_COUNT))}\n"
+
+    def export_bundle(self) -> None:
+        run_timed([*RECELL_COMMAND, "export", self.name, "bundle"], {}, self._directory)
+
+    def import_bundle(self) -> None:
+        """Later edits continue the import, whose name they keep."""
+        self._imported_name = f"partner-{self._offset}"
+        run_timed([*RECELL_COMMAND, "import", "bundle", "--name", self._imported_name], {}, self._directory)
 
     def run_edit(self, is_first_run: bool = False) -> float:
         """Return the wall time of `recell run`."""
@@ -59,31 +71,37 @@ class EditedNotebook:
         options = ("-q", "--name", self.name, "-o", "output.ipynb", "--report", "report.json")
         with tempfile.TemporaryDirectory() as home:
             command = [*RECELL_COMMAND, "run", "analysis.ipynb", *options]
+            start_time = get_child_cpu_time()
             seconds, _ = run_timed(command, {"RECELL_HOME": home}, self._directory)
+            self.cpu_times += [] if is_first_run else [get_child_cpu_time() - start_time]
         output, report = (json.loads((self._directory / name).read_text()) for name in options[4::2])
         check_equal("answer", "".join(output["cells"][-1]["outputs"][-1]["text"]), expected)
         executed_count = sum(cell["tasks"]["executed"] for cell in report["cells"])
-        check_equal("executed tasks", executed_count, EDITED_TASK_COUNT + is_first_run * self._task_count)
+        check_equal("executed tasks", executed_count, EDITED_TASK_COUNT + is_first_run * self.task_count)
         return seconds
 
 
-def measure_edits(root: Path, task_counts: list[int], edit_count: int) -> float:
+def get_child_cpu_time() -> float:
+    usage = resource.getrusage(resource.RUSAGE_CHILDREN)
+    return usage.ru_utime + usage.ru_stime
+
+
+def measure_edits(root: Path, notebooks: list[EditedNotebook], edit_count: int) -> float:
     """Print a record for each size. Return the ratio of the last size's median to that of the first."""
-    notebooks = [EditedNotebook(root / f"notebook-{count}", count) for count in task_counts]
-    for notebook in notebooks:
-        notebook.run_edit(is_first_run=True)
     rounds = [[notebook.run_edit() for notebook in notebooks] for _ in range(edit_count)]
     other = EditedNotebook(root / "other", 1000)
     other.run_edit(is_first_run=True)
     run_timed([*RECELL_COMMAND, "invalidate", other.name, "--cell", 3], {}, root / "other")
     medians = []
-    for task_count, notebook, samples in zip(task_counts, notebooks, zip(*rounds, strict=True), strict=True):
+    for notebook, samples in zip(notebooks, zip(*rounds, strict=True), strict=True):
         medians.append(statistics.median(samples))
         print_record(
             "edit_cost",
-            upstream_tasks=task_count,
+            upstream_tasks=notebook.task_count,
             wall_s=summarize_samples(samples),
+            client_cpu_s=summarize_samples(notebook.cpu_times),
             first_s=round(samples[0], 3),
+            first_client_cpu_s=round(notebook.cpu_times[0], 3),
             after_invalidation_s=round(notebook.run_edit(), 3),
             next_s=round(notebook.run_edit(), 3),
         )
@@ -96,8 +114,19 @@ if __name__ == "__main__":
     parser.add_argument("--edits", type=int, default=5)
     parser.add_argument("--workers", type=int, default=4)
     parser.add_argument("--max-ratio", type=float, default=1.25)
+    parser.add_argument("--imported", action="store_true")
     options = parser.parse_args()
-    with start_default_cluster(3, options.workers) as root:
-        ratio = measure_edits(root, options.sizes, options.edits)
+    with contextlib.ExitStack() as clusters:
+        root = clusters.enter_context(start_default_cluster(3, options.workers))
+        notebooks = [EditedNotebook(root / f"notebook-{count}", count) for count in options.sizes]
+        for notebook in notebooks:
+            notebook.run_edit(is_first_run=True)
+        if options.imported:
+            for notebook in notebooks:
+                notebook.export_bundle()
+            clusters.enter_context(start_default_cluster(3, options.workers))
+            for notebook in notebooks:
+                notebook.import_bundle()
+        ratio = measure_edits(root, notebooks, options.edits)
     print_record("edit_cost_ratio", ratio=round(ratio, 2))
     sys.exit(ratio > options.max_ratio)

@@ -18,6 +18,16 @@ count_searches()
 del count_searches
 """
 SEARCH_COUNT = "__import__('recell.client.session').client.session.get_session().confirmer.search_count"
+INTERRUPT_BEFORE_SECOND_CELL = """
+def add_interrupt(kernel=get_ipython().kernel):
+    def publish_input(code, *arguments, publish=kernel._publish_execute_input):
+        publish(code, *arguments)
+        if code == "value = 2":
+            __import__("signal").raise_signal(2)
+    kernel._publish_execute_input = publish_input
+add_interrupt()
+del add_interrupt
+"""
 
 
 @pytest.fixture
@@ -86,3 +96,14 @@ def test_no_answer_outlives_the_queued_cells(project):
         expressions = {"type": f"type({lookup}).__name__"}
         reply = kernel.client.execute("", silent=True, user_expressions=expressions, reply=True)
         assert reply["content"]["user_expressions"]["type"]["data"]["text/plain"] == "'Miss'"
+
+
+def test_interrupt_between_two_queued_cells_fails_the_second(project):
+    with open_kernel(project) as kernel:
+        kernel.client.execute(INTERRUPT_BEFORE_SECOND_CELL, silent=True, reply=True)
+        replies = [item.reply for item in send_cells(kernel, ["value = 1", "value = 2", "print(value)"])]
+    assert [(item["status"], item.get("ename")) for item in replies] == [
+        ("ok", None),
+        ("error", "KeyboardInterrupt"),
+        ("ok", None),
+    ]

@@ -4,6 +4,7 @@ import contextlib
 import functools
 import os
 import re
+import signal
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
@@ -61,6 +62,7 @@ class RecellKernel(IPythonKernel):
         self._pending_session = PendingSession(os.getcwd())
         self._interactive: InteractiveEngine | None = None
         self._requests = RequestQueue()
+        self._has_early_interrupt = False
         self._startup_code = StartupCode(self.shell)
         self._magic = RecellMagic(self)
         self.shell.register_magic_function(self._magic.run_command, "line", "recell")
@@ -94,6 +96,14 @@ class RecellKernel(IPythonKernel):
         with contextlib.suppress(Exception):  # ipykernel reports an invalid message.
             self._requests.add_message(self.session, message)
         await super().shell_channel_thread_main(message)  # type: ignore[no-untyped-call]
+
+    def pre_handler_hook(self) -> None:
+        """Defer SIGINT until `do_execute`, or ipykernel would skip the cell and send no reply."""
+        self._has_early_interrupt = False
+        if self.get_parent("shell")["header"]["msg_type"] == "execute_request":  # type: ignore[no-untyped-call]
+            self.saved_sigint_handler = signal.signal(signal.SIGINT, self._record_early_interrupt)
+        else:
+            super().pre_handler_hook()  # type: ignore[no-untyped-call]
 
     def get_interactive_engine(self) -> InteractiveEngine:
         if self._interactive is None:
@@ -165,8 +175,11 @@ class RecellKernel(IPythonKernel):
             "allow_stdin": allow_stdin,
         }
         try:
+            signal.signal(signal.SIGINT, signal.default_int_handler)
             if self._launcher:
                 self._launcher.begin_request()
+            if self._has_early_interrupt:
+                raise KeyboardInterrupt
             if not (silent or source.is_empty or is_magic_cell(code)):
                 return (await self.execute_cell(source, index, cell_id or "", self.shows_status, **options))[
                     0
@@ -211,6 +224,9 @@ class RecellKernel(IPythonKernel):
     def _publish_status(self, status: str, *arguments: Any, **options: Any) -> None:
         if not (status == "starting" and self._launcher and self._launcher.inherited_identity.session_id):
             super()._publish_status(status, *arguments, **options)  # type: ignore[no-untyped-call]
+
+    def _record_early_interrupt(self, *_: object) -> None:
+        self._has_early_interrupt = True
 
     def _end_trial(self, restored_steps: Sequence[Step]) -> None:
         if self._launcher:

@@ -154,3 +154,15 @@ def test_task_is_repeated_with_the_options_of_its_libraries(project):
     ]
     project.run(cells, exit_code=1)
     assert "(Pdb)" in run_debugger(project, "", project.name)
+
+
+def test_variable_that_a_global_path_contains_is_not_needed(project):
+    source = (
+        "import os, recell\nDIRECTORY = '/archive/' + os.getcwd().split('/')[-2]\n"
+        + READER % "DIRECTORY"
+        + "fetch.submit(0).result()"
+    )
+    project.environment["CAMPAIGN"] = project.root.name
+    project.run_python(project.write_file("model.py", source), exit_code=1)
+    del project.environment["CAMPAIGN"]
+    assert "(Pdb)" in run_debugger(project, "", "model")

@@ -67,11 +67,14 @@ def restore_group(redacted: RedactedGroup) -> tuple[TaskGroup, list[str]]:
 
     Raises InvalidInputError if one of its `quoted_variables` differs.
     """
-    own_environ, constants = copy_environ(), _list_string_constants(redacted.script_path)
+    own_environ, known_texts = copy_environ(), _list_string_constants(redacted.script_path)
+    # A user's or a project's name occurs in paths, and so in globals, although this shell may not set it.
+    paths = (redacted.script_path, os.getcwd(), *redacted.public_environ.values())
+    known_texts.update(own_environ.values(), *(path.split("/") for path in paths))
     environ, changed_names = dict(redacted.public_environ), []
     for name, digest in sorted(redacted.digests.items()):
         own_values = [own_environ[name]] if name in own_environ else []
-        candidates = own_values if is_host_variable(name) else (*own_values, *constants)
+        candidates = own_values if is_host_variable(name) else (*own_values, *known_texts)
         value = next((item for item in candidates if _hash_values(redacted.salt, name, item) == digest), None)
         if value is None:
             changed_names.append(name)

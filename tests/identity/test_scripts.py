@@ -51,3 +51,29 @@ def test_task_has_the_globals_that_a_script_compiled_with(cluster, tmp_path):
         "import recell\nprint(scale(3), recell.task(lambda: scale(3)).submit().result())",
     )
     assert project.run_python("main.py").stdout == "6 6\n"
+
+
+SHARED_DEFINITION = '''
+import math
+from os import path
+import recell
+
+def get_root(number):
+    """The docstring is no part of the identity."""
+    return math.sqrt(number)
+
+@recell.task
+def describe_number(number):
+    COUNT("describe_number")
+    return [path.basename(f"a/{math.floor(item)}") for item in (number, get_root(number))]
+'''
+SHARED_CALL = "print(describe_number.submit(9).result())"
+
+
+def test_notebook_reuses_a_task_that_calls_a_function_of_an_imported_module(cluster, tmp_path):
+    project = Project(tmp_path)
+    project.write_file("script.py", SHARED_DEFINITION + SHARED_CALL)
+    assert project.run_python("script.py").stdout == "['9', '3']\n"
+    assert project.take_counts()[1] == {"describe_number": 1}
+    result = project.run([SHARED_DEFINITION, SHARED_CALL])
+    assert (result.texts[-1], result.counts) == ("['9', '3']\n", {})

@@ -13,6 +13,7 @@ import ast
 import copy
 import functools
 import linecache
+import sys
 import types
 import warnings
 from typing import TypeAlias, TypeGuard
@@ -21,12 +22,13 @@ from recell.fingerprint.code_analysis import iterate_code
 
 Definition: TypeAlias = ast.FunctionDef | ast.AsyncFunctionDef | ast.Lambda
 _Statements: TypeAlias = tuple[ast.stmt, ...]
+_SCRIPT_PATH = getattr(sys.modules.get("__main__"), "__file__", None)
 
 
 def normalize_layout(code: types.CodeType) -> types.CodeType:
     """Return what the source of `code` compiles to without comments and line breaks, or else `code`."""
     statements = _find_statements(code)
-    return _pair_code(statements, _get_flags(code))[code] if statements else code
+    return _pair_code(statements, _get_flags(code), _is_in_script(code))[code] if statements else code
 
 
 def find_definition(code: types.CodeType) -> Definition | None:
@@ -39,7 +41,11 @@ def remove_docstring(code: types.CodeType) -> types.CodeType | None:
     statements = _find_statements(code)
     if (node := _find_node(statements, code)) not in statements or not _has_docstring(node):
         return None
-    return _pair_code(statements, _get_flags(code), keeps_docstrings=False).get(code)
+    return _pair_code(statements, _get_flags(code), _is_in_script(code), keeps_docstrings=False).get(code)
+
+
+def _is_in_script(code: types.CodeType) -> bool:
+    return code.co_filename == _SCRIPT_PATH and code.co_name != "<module>"
 
 
 def _has_docstring(node: ast.AST | None) -> TypeGuard[ast.FunctionDef]:
@@ -52,8 +58,8 @@ def _find_statements(code: types.CodeType) -> _Statements:
         statements = _parse_source("".join(linecache.getlines(code.co_filename)))
         # IPython compiles each top-level statement separately, and an import compiles the whole file.
         enclosing = tuple(item for item in statements if (item.end_lineno or 0) >= code.co_firstlineno)[:1]
-        candidates = (enclosing, statements)
-        return next((item for item in candidates if code in _pair_code(item, _get_flags(code))), ())
+        options = (_get_flags(code), _is_in_script(code))
+        return next((item for item in (enclosing, statements) if code in _pair_code(item, *options)), ())
     except (SyntaxError, ValueError):
         return ()
 
@@ -91,10 +97,16 @@ def _compile_tree(tree: ast.Module | str, flags: int) -> list[types.CodeType]:
 
 @functools.lru_cache(maxsize=256)
 def _pair_code(
-    statements: _Statements, flags: int, keeps_docstrings: bool = True
+    statements: _Statements, flags: int, is_script: bool, keeps_docstrings: bool = True
 ) -> dict[types.CodeType, types.CodeType]:
+    """If `is_script`, the normalized code is that of a notebook with `statements`.
+
+    `name.function()` has other bytecode if the same compilation imports `name`, which IPython's never does.
+    """
     original = _compile_tree(ast.Module(list(statements), []), flags)
     body = list(statements if keeps_docstrings else map(_strip_docstring, statements))
+    if is_script:
+        body = [item for item in body if not isinstance(item, ast.Import | ast.ImportFrom)]
     normalized = _compile_tree(ast.unparse(ast.Module(body, [])), flags)
     if [code.co_qualname for code in original] != [code.co_qualname for code in normalized]:
         return {}

@@ -182,7 +182,7 @@ def test_tasks_that_slice_a_saved_mean_are_not_merged_for_its_inputs():
 
 def test_calls_of_a_user_function_share_a_process(session):
     def get_process_id(block):
-        return np.array([os.getpid()])
+        return xr.DataArray([os.getpid()]).values  # recell installs hooks in xarray, but none in NumPy.
 
     blocks = da.from_array(np.random.default_rng().random(40), chunks=1)
     process_ids = blocks.map_blocks(get_process_id, meta=np.empty(0, int)).compute()

@@ -8,6 +8,7 @@ import pytest
 import zarr
 from dask.core import flatten
 
+from recell.client.dask.graph.nodes import collect_unsaved_nodes
 from recell.client.dask.graph.source import GraphSource
 from recell.client.dask.graph.translation import translate_source
 from recell.client.dask.planning.grouping import group_saved_nodes
@@ -176,3 +177,18 @@ def test_mask_is_saved_only_if_a_second_threshold_needs_nothing_else_of_the_inpu
     ]:
         saved_count = sum(node.key[0] == mask.name for node in list_stored_nodes(result.sum()))
         assert saved_count == mask.npartitions * is_saved
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="listed in docs/known-issues.md")
+def test_tasks_of_a_mask_do_not_depend_on_whether_its_limit_is_already_saved():
+    source = da.from_zarr(zarr.zeros((1460, 192, 256), chunks=(365, 192, 256), dtype="f4"))
+    columns = source.rechunk((-1, 8, -1))
+    computed = columns.map_blocks(lambda block: block[:1], chunks=(1, 8, 256), dtype="f4")
+    saved = da.from_zarr(zarr.zeros(computed.shape, chunks=computed.chunksize, dtype="f4"))
+    source_reads = []
+    for limit in (computed, saved):
+        mask = source.rechunk((365, 48, -1)) > limit.rechunk((1, 48, -1))
+        stored = list_stored_nodes((mask[1:].astype("i1") + mask[:-1] >= 2).sum(), limit)
+        steps, _ = collect_unsaved_nodes([node for node in stored if node.key[0] == mask.name], ())
+        source_reads.append({node.key for node in steps if node.key[0] == source.name})
+    assert source_reads[0] == source_reads[1]

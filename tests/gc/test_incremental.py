@@ -366,3 +366,26 @@ async def test_command_that_reuses_marks_returns_the_disk_space_of_a_small_delet
         report = await user.collect_garbage(DAY)
         assert not report.is_full and 0 < report.reclaimed_bytes < report.live_bytes / 100
         assert report.freed_disk_bytes >= 2 * report.reclaimed_bytes
+
+
+@simulated
+async def test_marks_of_data_that_a_long_session_holds_stay_bounded(monkeypatch):
+    """Each cycle marks the references of a stamped entry again, with a higher time."""
+
+    def measure_mark_bytes():
+        engines = [node.storage.engine for node in cluster.nodes.values()]
+        return sum(
+            len(row[1]) for engine in engines for row in engine.scan_records(kinds=[EntryKind.GC_MARKS])
+        )
+
+    monkeypatch.setattr(cycles, "MIN_EXAMINED_LIMIT", 0)
+    async with create_gc_cluster() as cluster:
+        user, sizes = await SimulatedUser.connect(cluster), []
+        await user.catalog.open_session()
+        entries = [await user.run_task(task) for task in CELL]
+        cluster.clock_offset += 2 * DAY
+        for _ in range(12):
+            await user.run_routine_cycle(DAY)
+            sizes.append(measure_mark_bytes())
+        assert max(sizes) <= 6 * sizes[0]
+        await user.verify_contents(*(entry.result for entry in entries))

@@ -13,6 +13,7 @@ from recell.cluster.gc.messages import GcMode, GcRequest, Phase, Purpose, Traver
 from recell.cluster.gc.phases import MISSING_RECORDS, UNSWEPT_PARTITIONS
 from recell.cluster.gc.progress import Generation, Progress, ProgressRecord
 from recell.cluster.gc.roots import Roots, begin_cycle, read_roots, remove_expired_records
+from recell.cluster.gc.tracing import EXAMINED_OBJECTS
 from recell.cluster.gc.traversal import OutdatedMarksError
 from recell.cluster.gc.use_times import compute_cutoff
 from recell.cluster.placement import Placement
@@ -22,6 +23,10 @@ from recell.formats.errors import ClusterError, ClusterUnavailableError, Storage
 FULL_CYCLE_INTERVAL = 7 * 86400.0
 # Compaction scans a node's index, so a cycle of GcMode.ROUTINE omits it until this much of the store is dead.
 MIN_COMPACTED_FRACTION = 0.01
+# A mark is stored again whenever it rises. So a cycle is full once the routine ones have examined this many
+# times as many objects as the last full one, and at least MIN_EXAMINED_LIMIT.
+EXAMINED_LIMIT_FACTOR = 3
+MIN_EXAMINED_LIMIT = 2_000_000
 
 MARK_PHASES = (Phase.TRACE_ROOTS, Phase.SCAN)
 # Each sweep marks the references of its survivors, so referrers are swept before what they reference.
@@ -35,7 +40,7 @@ SWEEP_PHASES = (
 )
 FSCK_PHASES = (Phase.VERIFY, Phase.TRACE, Phase.COMPARE_REPLICAS, Phase.DISCARD_MARKS)
 
-_ACCUMULATED_COUNTS = ("reclaimed_", "freed_disk_bytes", "examined_objects", "is_full")
+_ACCUMULATED_COUNTS = ("reclaimed_", "freed_disk_bytes", EXAMINED_OBJECTS, "is_full")
 
 
 async def fetch_indexed_placement(store: StoreService) -> Placement:
@@ -166,7 +171,16 @@ class CycleRunner:
             generation = previous.generation
             unchanged_count = roots.count_unchanged_records(generation.root_revision)
             generation.has_removed_roots |= unchanged_count != generation.root_count
-            is_recent = abs(self._get_time() - generation.start_time) < FULL_CYCLE_INTERVAL
+            examined_count = previous.counts.get(EXAMINED_OBJECTS, 0)
+            if previous.counts.get("is_full"):
+                generation.full_examined_count = examined_count
+            elif not is_continued:  # A continued command keeps its counts.
+                generation.routine_examined_count += examined_count
+            examined_limit = max(MIN_EXAMINED_LIMIT, EXAMINED_LIMIT_FACTOR * generation.full_examined_count)
+            is_recent = (
+                abs(self._get_time() - generation.start_time) < FULL_CYCLE_INTERVAL
+                and generation.routine_examined_count <= examined_limit
+            )
             is_exact = bool(request.keep_unused) and not generation.has_removed_roots
             is_allowed = request.mode is GcMode.ROUTINE or (request.mode is GcMode.AUTOMATIC and is_exact)
             if is_continued or (is_allowed and is_recent and plan.cutoff >= math.floor(previous.plan.cutoff)):

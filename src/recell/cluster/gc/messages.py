@@ -14,7 +14,7 @@ MAX_LISTED_PROBLEMS = 100
 class GcMode(enum.Enum):
     """When a cycle discards the marks of the earlier ones. It always does if they cannot be reused."""
 
-    ROUTINE = "routine"  # Once they are FULL_CYCLE_INTERVAL old.
+    ROUTINE = "routine"  # Once they are FULL_CYCLE_INTERVAL old, or may have grown severalfold.
     AUTOMATIC = "automatic"  # Also if a run or pin was removed since, or `keep_unused` is 0.
     FULL = "full"
 

@@ -16,6 +16,9 @@ class Generation(msgspec.Struct):
     """The number of runs, pins and imports at `root_revision`."""
     has_removed_roots: bool = False
     uncompacted_bytes: int = 0
+    full_examined_count: int = 0
+    routine_examined_count: int = 0
+    """The objects that the cycles after the full one have examined. Each may have added a stored mark."""
 
 
 class Progress(msgspec.Struct):

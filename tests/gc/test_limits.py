@@ -84,6 +84,9 @@ def test_limits_bind_one_user_and_keep_saved_results(create_cluster, tmp_path, m
         project.write_notebook(cells)
         result = project.run_command("run", project.notebook_path, "--name", "alice/second", exit_code=1)
         assert "over the storage quota of 1.0 MB" in result.stdout + result.stderr
+    project.run_command("export", "alice/first", tmp_path / "bundle")
+    result = project.run_command("import", tmp_path / "bundle", "--name", "alice/copy", exit_code=1)
+    assert "over the storage quota of 1.0 MB" in result.stderr
     switch_user("bob")
     project.run(make_cells(20), "--name", "bob/first")
     project.run_command("delete", "bob/first")

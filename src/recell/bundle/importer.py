@@ -20,7 +20,7 @@ from recell.bundle.extraction import Extractor
 from recell.bundle.ingestion import confirm_contents, ingest_entries, ingest_packs
 from recell.bundle.manifest import Pack, PackKind
 from recell.bundle.reader import BundleReader
-from recell.bundle.transfer import CHECK_ACCESS, publish_entries
+from recell.bundle.transfer import ADMIT_IMPORT, CHECK_ACCESS, publish_entries
 from recell.bundle.verification import load_checked_records, verify_packs
 from recell.bundle.writer import ProgressCallback
 from recell.cluster.catalog_client import CatalogClient
@@ -92,6 +92,8 @@ class Importer:
         reader, manifest = self._reader, self._reader.manifest
         await self._check_name()
         self._namespace = await self._choose_namespace()
+        if not self._is_repeated:
+            await self._store.call_any(ADMIT_IMPORT, None)
         is_attached = should_attach and await self._needs_attaching()
         check = asyncio.create_task(self._check_bundle(is_attached, output_view))
         try:

@@ -89,6 +89,7 @@ class BundleService:
         server.register(INDEX_IMPORT, lambda namespace, peer: self._index_import(namespace))
         server.register(transfer.CHECK_ACCESS, self._check_access)
         server.register(IS_BUNDLE_READABLE, _is_bundle_readable)
+        server.register(transfer.ADMIT_IMPORT, lambda request, peer: None)  # Only its precondition acts.
         server.register(transfer.START_INGEST, self._start_ingestion)
         server.register(transfer.GET_PROGRESS, self._get_progress)
         server.register(GET_ATTACHED_BLOBS, self._get_attached_blobs)

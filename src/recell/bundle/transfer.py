@@ -67,6 +67,8 @@ INGEST_ENTRIES = Method("bundle.ingest_entries", EntriesRequest, None)
 OPEN_LOCATION = Method("bundle.open_location", str, None)
 # Takes a bundle's URL and digest, and raises unless the node can read it.
 CHECK_ACCESS = Method("bundle.check_access", tuple[str, str], None)
+# Raises if the caller may not begin a new import, because of a storage quota.
+ADMIT_IMPORT = Method("bundle.admit_import", None, None)
 # Makes the node look for attached imports now, and forget why earlier attempts failed.
 START_INGEST = Method("bundle.start_ingest", None, None)
 # Takes a namespace. Returns the ingested and total bytes, or raises the error of the last attempt.

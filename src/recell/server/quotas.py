@@ -10,6 +10,7 @@ from collections.abc import Awaitable, Callable, Iterable
 import msgspec
 from rich.filesize import decimal as format_size
 
+from recell.bundle.transfer import ADMIT_IMPORT
 from recell.cluster import limits as messages
 from recell.cluster.catalog_messages import COMMIT, AuditEvent
 from recell.cluster.catalog_tables import make_audit_write
@@ -51,6 +52,7 @@ class QuotaService:
         server.register(messages.GET_LIMITS, lambda request, peer: messages.read_limits(self._coordinator))
         server.register(messages.UPDATE_LIMITS, self._update_limits, ["admin"])
         server.set_precondition(SUBMIT, self._check_submission)
+        server.set_precondition(ADMIT_IMPORT, lambda request, peer: self._check_quota(peer))
         server.set_precondition(PUT_BLOBS, lambda request, peer: self._check_upload(request.blobs, peer))
         # The primaries receive the blobs of these under this node's identity.
         server.set_precondition(COMMIT, lambda request, peer: self._check_upload(request.blobs, peer))

@@ -56,6 +56,22 @@ its command began, so a resumed cycle answers only the callers that preceded it.
 - Barrier marks first went out in every round of a trace, as before. Clients that kept moving entries then prolonged one trace to 262 rounds in the simulation (54 in 0.3.0's design).
   They matter only until a partition's entries are swept, so they now leave with those sweeps.
 
+## What a second reading found
+
+Each of the first four deleted live data in the simulation (tests/gc/test_interruptions.py). The randomized tests had missed them: in a notebook-shaped
+checkpoint several marks reach each blob, so one lost mark rarely changes anything. A checkpoint with a chain of linked blobs shows it.
+
+| Defect | Fix |
+| --- | --- |
+| An error of the temporary database, as on a full `TMPDIR`, lost a chunk from the queue. The next cycle reused that table. | Any unexpected error removes the node's traversal, which is then loaded from the replicated chunks. |
+| A node reported sent marks to the former driver, after their receiver had answered the new one. The trace ended early. | A driver first cancels the former steps on all nodes. |
+| A traversal that expired between two polls lost the same report. | A new traversal reports that it has sent marks. |
+| With `--keep-unused 0s`, an entry was retired after that kind's sweep and recomputed, and a failover lost the barrier's marks. A session still held its result. | A new primary marks the references of changed retired entries. |
+| A plain `gc`, and the cycle for a nearly full disk, skipped compaction below 1% of dead bytes. | Only `--mode routine` skips it. |
+| Each cycle stored the marks of all stamped entries again: 10 times the bytes after 12 cycles under one open session. | A cycle is full once the routine ones have examined three times as much as the last full one. |
+
+For the second defect I first made every resumed trace run two rounds. With phases of 10 s and a failover every 21 s, the cycle then did not finish in 250 s.
+
 ## Measurements
 
 Four store nodes on one 32-core machine that other work shared, at load averages of 25 to 140. One run each, so the versions met different loads. A user ran a map of 40 tasks

@@ -15,7 +15,7 @@ One user could fill the store for all, anybody's `gc --keep-unused 0s` deleted e
 
 Runs used to count for the user named before the `/`. Anybody may create such a name, and so could have used up a colleague's quota. They now count for their committer.
 
-Refusing commits would lose finished work, and refusing sessions would block reads. The store nodes refuse new calls and large uploads instead, from a measurement that they
+Refusing commits would lose finished work, and refusing sessions would block reads. The store nodes refuse new calls, new imports and large uploads instead, from a measurement that they
 poll. For the same lack of owners, the minimum retention protects all unreferenced data, also the caller's.
 
 ## Usage

@@ -58,6 +58,23 @@ random calls would then take further samples. The anomaly `x - x.mean(0)` before
 | Keeping a library call's result transient if it drew no random numbers and was quick | The result's form would depend on timing, or on a flag. In the fingerprint that flag repeats the call as above. Outside it, a later graph could get a digest where it needs the value. |
 | Listing whole modules such as `scipy.ndimage` as cheap steps | `median_filter` of a small block would no longer be saved. |
 
+## The archive on 400 workers
+
+Its first xarray run took 183 s after these changes, and 128 s before ([time-breakdown.md](time-breakdown.md)). The tasks are not the cause:
+
+| | Before | After |
+| --- | --- | --- |
+| 400 workers: CPU time of an open; a digest; a filter | 87; 17; 66 ms | 35; 19; 36 ms |
+| 400 workers: tasks | 120,674 | 120,349 |
+| 1,200 files, 2 workers, shared machine, one run each: tasks | 3,662 | 3,662 |
+| The same: CPU time of the task processes; workers; store; client | 435; 26; 16; 17 s | 89; 13; 8; 11 s |
+
+The opening tasks took 10 s longer, with the chunk servers at 91% of their CPU instead of 70%. The largest loss is one episode. From 124 to 164 s, one store machine stayed at 71 to 81% of its
+CPU and received 21 to 28 MB/s, while most others fell to 5 to 13 MB/s. In the earlier run it had received up to 64 MB/s. Up to 6,550 saves were open, on all workers, and the longest took 76 s.
+No store node logged a warning, and no profile covers that period, so why that node slowed down is unknown. Faster tasks may have pushed it into overload.
+
+The test of kept processes first passed without its fix: its function used only NumPy, in which recell installs no hook.
+
 ## What stands in the way
 
 A saved byte costs about 13 ms of CPU time per MB of compressed data on the store nodes, and about 7 in the worker. Dask's first run saves nothing.

@@ -73,7 +73,10 @@ My first test of "reads files" was `fetch_count == 0`. By reading, that also hol
 - **A second threshold.** An edit of the `window` of xclim's warm spell index repeated the rechunk of the input, because the mask `tasmax > percentile` has several uses and was recomputed.
   A mask is now saved if a later comparison of its size needs nothing else of the files. `(x > t).sum("time") > n` and `x.where(x > 0) > t` save none.
   At `--scale 0.1` the edit's transient data fell from 974 to 210 MB, and no rechunk executes. 7 of the 18 tasks of the mask's batch still executed with "new arguments", although
-  planning both graphs without a summary gives equal groups. I did not find why.
+  planning both graphs without a summary gives equal groups. A dump of both runs' stages showed why. In the first run, the percentile and the mask slice the same
+  input blocks, so the mask's 18 tasks take transient slices. In the edit, a summary replaces the percentile, those blocks have few uses, and 7 other tasks read the files themselves.
+  They compute the whole mask, not a part. No summary names the mask, because the edited cell defines it. The second edit has the plan of the first, and reuses it.
+  Planning a cut-off graph like the whole one would repeat the slicing, so the fix is a summary for the unchanged steps of an edited cell. That was not built.
 - **Core dimensions.** The layer of `apply_gufunc` declares its blocks without them, so `regrid`'s 1,265 MB were planned as 4 MB. Every variable below such a call then looked
   expanded, and was never saved. The call now takes the size of its output layer.
 - **`set_index`.** Dask's optimizer moves a filter such as `frame[frame.x > t]` below the shuffle and into the reader, so the edited graph has no shuffle in common with the first.

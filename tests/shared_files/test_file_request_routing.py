@@ -77,13 +77,14 @@ def test_requests_share_only_a_check_that_began_after_their_run():
     assert asyncio.run(send_requests()) == ([b"first", b"first", b"second", b"second"], 0)
 
 
-def test_worker_that_has_stalled_is_asked_last():
+@pytest.mark.parametrize("event_name", ["is_serving", "is_running"])
+def test_worker_that_has_stalled_is_asked_last(event_name):
     async def send_requests():
         workers = list(map(FakeWorker, "abc"))
         route_request, request = create_handlers(workers)[ROUTE_FILE_REQUEST], FileRequest(b"paths", 0, 0.1)
         await route_request(request, CLIENT)
         (first_worker,) = (worker for worker in workers if worker.request_count)
-        first_worker.is_serving.clear()
+        getattr(first_worker, event_name).clear()
         assert [(await route_request(request, CLIENT)).body for _ in range(3)] == [b"paths"] * 3
         return sorted(worker.request_count for worker in workers)
 
@@ -97,10 +98,10 @@ def test_late_shard_goes_to_a_second_worker_and_stays_there(monkeypatch):
         workers[0].is_serving.clear()  # It answers pings, so only the other shards show that it is late.
         async with asyncio.timeout(60):
             assert [await send_bodies(bodies) for _ in range(3)] == [bodies] * 3
-        return workers[0].request_count
+        return workers[0].request_count, sum(worker.request_count for worker in workers)
 
     monkeypatch.setattr("recell.execution.files.client.EXPECTED_CHECK_DURATION", 600)
-    assert asyncio.run(send_checks()) == 1
+    assert asyncio.run(send_checks()) == (1, 3 * 3 + 1)
 
 
 def test_late_shard_gets_two_substitutes_if_workers_are_spare(monkeypatch):

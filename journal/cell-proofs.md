@@ -67,6 +67,12 @@ One event was not logged: a repeated import restores a lost entry, which then hi
 | Log every import | Each first import would make every user of the cluster download their task lists once. |
 | Log one marker key, only when an import is repeated | Chosen |
 
+`edit_cost --imported` on a shared machine, seven alternating edits without a preload server: the client's median CPU time was 1.04 s below 1,000 tasks and 1.05 s below 100,000.
+The first edit after the import took 0.93 and 2.38 s, or 15 µs per task, because an import publishes no proof. With a preload server, the command's CPU time omits the forked run, so that first attempt measured nothing.
+
+A partner's notebook with random task results stayed consistent after each of these: two collections; an invalidation; a repeated import; every copy of its results corrupted;
+`delete` with collections; and a new, attached import.
+
 ## Independent test
 
 Real runs of a notebook with random task results, nested tasks and a random cell stayed consistent, and their checkpoints loaded whole, after each of these:

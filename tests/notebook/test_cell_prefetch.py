@@ -20,6 +20,7 @@ def test_prefetched_cells_are_found_without_a_lookup(cluster, monkeypatch):
     codes, state = [os.urandom(32) for _ in range(3)], State()
     entries = [prepare_save(code, "left", state)[1].save_cell().entry for code in codes]
     index = prefetch_cells(codes)
+    monkeypatch.setattr(get_session().store, "lookup", None)
     monkeypatch.setattr(get_session().confirmer, "find_cells", None)
     assert [index.find_cell(code, state).entry for code in codes] == entries
 

@@ -57,6 +57,16 @@ thread receives the requests while a cell runs, which gives the exact order.
 With more than 8 store nodes, the client connects to one and has it forward small requests, up to 4 MiB a second. A map still connects to the queues that it uses, which costs
 a distant client 3 round trips once. On 12 nodes, 16 edits around four kills and four pauses of a node gave right answers and counts, in at most 3.9 s.
 
+## What a review found
+
+| Check | Outcome |
+| --- | --- |
+| The rights of a request that a node passes on | The primaries saw the node's identity, so exchanges, commits and forwarded uploads avoided the user's quota. The first node now checks it. No other forwarded method depends on the peer. |
+| Interrupts at random times in a Run All of restored cells | Once a cell got no reply. A signal injected before `do_execute` has the same effect: ipykernel drops the request and runs the rest. The signal is now deferred. |
+| A node stops after any part of a publication, and sends the rest late. 144 orders with a rival, the client's repeat and lookups | One winner each. |
+| Two users race on 17 cells on 9 store nodes, while the first one's gateway is killed, paused or slowed, with and without `gc` | Equal outputs, and no execution in a further run after `gc`. |
+| Six ways for a queued cell to change a later one's input, and another process, locally and on FUSE | Right answers and counts. |
+
 ## Measurements
 
 `unshare -rn python -m benchmarks.round_trips`, three edits at each delay, every answer checked. Both versions ran at the same time, not alternately, on a machine at a load of 45 to 65.

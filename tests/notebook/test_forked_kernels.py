@@ -259,6 +259,23 @@ def test_interrupt_during_a_trial_reaches_the_cell(notebook):
         assert has_exited(candidate)
 
 
+def test_outage_ends_a_trial_so_that_the_cell_reports_it(project, create_cluster):
+    cluster = create_cluster(stores=1, workers=0)
+    source = "from recell.notebook.controller import kernel_launcher\nkernel_launcher.TRIAL_TIMEOUT = 600"
+    path = project.write_file("site/sitecustomize.py", source)
+    project.environment |= {"RECELL_CLUSTER": str(cluster.cluster_file), "PYTHONPATH": str(path.parent)}
+    notebook = Notebook(project, "import numpy as np")
+    with notebook.open_kernel() as kernel:
+        wait_until(lambda: len(list_ready_servers(os.getpid())) == 2)
+        find_candidate()
+        cluster.pause_node("store-0")
+        request_id = kernel.send_cell(notebook.first_cell)
+        while "the cluster" not in str(kernel.client.get_iopub_msg(timeout=TIMEOUT)["content"].get("data")):
+            pass
+        cluster.resume_node("store-0")
+        assert kernel.collect_execution(request_id).status == "executed"
+
+
 def test_configuration_file_that_appears_after_the_fork_is_read(project):
     (notebook := Notebook(project, "import matplotlib as mpl")).prepare_servers()
     with notebook.open_kernel() as kernel:

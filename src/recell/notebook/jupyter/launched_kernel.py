@@ -3,8 +3,10 @@
 import contextlib
 import json
 import os
+import select
 import sys
 import threading
+import time
 from collections.abc import Sequence
 from typing import Any, NamedTuple, NoReturn, cast
 
@@ -12,12 +14,15 @@ import zmq
 from ipykernel import kernelapp
 from traitlets import Instance
 
-from recell.client.session import close_session
+from recell.client.session import close_session, find_session
+from recell.cluster.store_router import MIN_OUTAGE_DURATION
 from recell.notebook.cell_sequence import Step
 from recell.notebook.jupyter.preloaded_libraries import connect_stream, predict_modules, preloaded_streams
 from recell.notebook.jupyter.saved_notebook import SavedNotebook
 from recell.notebook.jupyter.shell import KernelShell
+from recell.notebook.jupyter.status_line import REFRESH_INTERVAL
 from recell.notebook.preloading.libraries import PreloadedLibraries
+from recell.notebook.progress import describe_outage
 
 
 class KernelIdentity(NamedTuple):
@@ -38,7 +43,8 @@ class LauncherConnection:
         for descriptor in (request_reader, event_writer):
             os.set_inheritable(descriptor, False)
         self._request_reader, self._event_writer, self._libraries = request_reader, event_writer, libraries
-        self._has_begun = False
+        self._request_time: float | None = None
+        self._trial_lock = threading.Lock()
         if not (request := os.read(request_reader, 4096)):
             os._exit(1)
         self.address, fields = json.loads(request)
@@ -71,13 +77,14 @@ class LauncherConnection:
         """Call it where an interrupt gets a reply. Exit if the preloaded libraries have changed by now."""
         if self._libraries and self._libraries.inputs.has_changed():
             _exit_process()
-        if not self._has_begun:
-            self._has_begun = True
+        if self._request_time is None:
+            self._request_time = time.monotonic()
             self._send_event("interruptible", True)
 
     def end_trial(self, restored_steps: Sequence[Step]) -> None:
         """Exit unless `restored_steps` import the preloaded libraries. Only the first call has an effect."""
-        libraries, self._libraries = self._libraries, None
+        with self._trial_lock:
+            libraries, self._libraries = self._libraries, None
         if libraries:
             if not libraries.matches_steps(restored_steps):
                 _exit_process()
@@ -89,7 +96,20 @@ class LauncherConnection:
         with open(self._event_writer, "w", closefd=False) as file:
             file.write(f"{json.dumps({name: value})}\n")
 
+    def _is_waiting_for_cluster(self) -> bool:
+        if self._request_time is None:
+            return False
+        is_slow = find_session() is None and time.monotonic() - self._request_time >= MIN_OUTAGE_DURATION
+        return is_slow or bool(describe_outage())
+
     def _await_choice(self) -> None:
+        """An outage ends a trial, because only the first process can show it to the user."""
+        poller = select.poll()
+        poller.register(self._request_reader, select.POLLIN)
+        while self._libraries and not poller.poll(REFRESH_INTERVAL * 1000):
+            with self._trial_lock:
+                if self._libraries and self._is_waiting_for_cluster():
+                    os._exit(0)  # Closing the session would wait for the cluster.
         if os.read(self._request_reader, 1) != b"1":
             _exit_process()
 

@@ -64,6 +64,22 @@ The limit is the cells' own code, about 1.2 s as a plain script without its impo
 
 At first, the fork was made at the request, and imported debugpy. Cell 1 then took 0.49 to 0.53 s. The server now imports debugpy, and the fork is made as soon as its server is ready: 0.21 to 0.22 s. I did not time those two apart.
 
+## What an independent test found
+
+It compared each behaviour with `RECELL_PRELOAD=off`. Four defects came from a fact that belongs to one process, and that nobody passed on to the other.
+
+| Defect | Cause | Fix |
+| --- | --- | --- |
+| The subprocesses of a crashed kernel survived its restart. | Jupyter kills the launcher's process group. The lifeline needs an open reader, and that died with the kernel. | The launcher kills the kernel's group, unless a shutdown was requested, after which a `nohup` program survives as before. |
+| After a takeover, clients got a second `starting` status and another session id. | Each process had its own. JupyterLab showed no symptom. | The fork inherits a `KernelIdentity`. |
+| A notebook that was renamed before the fork existed was lost to the kernel, and `%recell update` failed. | The fork looked for the name in `JPY_SESSION_NAME`. Only the first process had a descriptor. | A fork that finds another inode exits. |
+| In an outage, the first cell showed nothing for 10 s. | The trial's status line was withheld. | An outage ends the trial. A shorter timeout would also end the trials on slow file systems, which gain most. |
+| With SIGCHLD ignored, a dead kernel stayed alive for Jupyter. With SIGINT ignored, the engine's server refused every kernel. | `wait4` failed. The server started after the launcher had installed its handler. | The launcher resets both first. |
+
+Nothing differed in JupyterLab (widgets, input, interrupt, crash, reload, two directories), papermill, nbclient and jupyter console, after a package upgrade before or while the kernel was open,
+or in the commit at shutdown. Interrupts and restarts at 12 delays during a trial all ended normally. In one run each on two shared cores, 4,000 displays took 6.2 s against 4.5 s, and a 200 MB buffer 1.4 s against 0.9 s.
+Forks of one server share addresses, so Dask gave a bare `object()` the same token in two runs.
+
 ## What stands in the way
 
 - Only the first cell's imports are preloaded. A trial over several cells would have to withhold their progress and outputs, and repeat them after a miss. So a kernel still imports `dask.array`

@@ -66,7 +66,7 @@ At first, the fork was made at the request, and imported debugpy. Cell 1 then to
 
 ## What an independent test found
 
-It compared each behaviour with `RECELL_PRELOAD=off`. Four defects came from a fact that belongs to one process, and that nobody passed on to the other.
+It compared each behaviour with `RECELL_PRELOAD=off`. Most defects came from state that one process had and another lacked.
 
 | Defect | Cause | Fix |
 | --- | --- | --- |

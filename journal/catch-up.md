@@ -109,3 +109,4 @@ refutes a history did not end in 8 minutes. The test of seeded defects now skips
 | Processes added to a host took ports from 7401, whatever the cluster's `--base-port`. With 7402, one took etcd's peer port. | The default is the existing cluster's. |
 
 Only one of the 26 seeds tried detected the seeded defect "empty disks trusted", because a partner must fail during the refill.
+`store_workload --refills` adds that fault, and 2 of its first 8 seeds detect the defect. The test of that defect now uses it.

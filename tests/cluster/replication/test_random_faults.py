@@ -13,7 +13,7 @@ from recell.storage.node_storage import AsyncStorage
 from tests.support.simulated_disk import simulate_cold_index
 from tests.support.simulation import linearizability
 from tests.support.simulation.loop import run_simulation
-from tests.support.simulation.store_workload import simulate_catch_up, simulate_faults
+from tests.support.simulation.store_workload import simulate_catch_up, simulate_faults, simulate_refills
 
 
 async def skip_step(*arguments):
@@ -27,7 +27,6 @@ DEFECTS = {
     "last write wins": (entry_lists, "_supersedes", lambda entry, stored: True),
     "uncommitted reads": (Replicator, "is_committed", lambda *arguments: True),
     "no epoch check on reads": (Replicator, "verify_epochs", skip_step),
-    "empty disks trusted": (planner._EpochPlanner, "_remove_lost_disks", lambda self, nodes: nodes),
     "stale records merged": (Holdings, "_erase_record_pages", lambda *arguments: iter(())),
 }
 CATCH_UP_DEFECTS = {
@@ -38,8 +37,11 @@ CATCH_UP_DEFECTS = {
     "logs used for a lost disk": (planner._EpochPlanner, "_has_lost_base", lambda *arguments: False),
 }
 
+REFILL_DEFECTS = {
+    "empty disks trusted": (planner._EpochPlanner, "_remove_lost_disks", lambda self, nodes: nodes),
+}
 # Tried first. Each also runs without the defect below. A change in timing can move a detection elsewhere.
-DETECTING_SEEDS = {"no epoch check on reads": 23, "empty disks trusted": 23, "overflow forgotten": 3}
+DETECTING_SEEDS = {"no epoch check on reads": 23, "empty disks trusted": 6, "overflow forgotten": 3}
 
 
 @pytest.mark.parametrize("seed", range(24))
@@ -57,6 +59,11 @@ def test_catching_up_from_logs_loses_nothing(seed):
     run_simulation(simulate_catch_up(seed))
 
 
+@pytest.mark.parametrize("seed", [5, 6])
+def test_crash_during_a_refill_loses_nothing(seed):
+    run_simulation(simulate_refills(seed))
+
+
 @pytest.mark.parametrize("seed", range(3))
 def test_requests_that_wait_for_index_pages_stay_linearizable(seed, monkeypatch):
     simulate_cold_index(monkeypatch)
@@ -68,10 +75,12 @@ def test_seed_determines_the_history():
     assert first == second
 
 
-@pytest.mark.parametrize("defect", [*DEFECTS, *CATCH_UP_DEFECTS])
+@pytest.mark.parametrize("defect", [*DEFECTS, *CATCH_UP_DEFECTS, *REFILL_DEFECTS])
 def test_simulation_detects_a_seeded_defect(monkeypatch, defect):
-    monkeypatch.setattr(*(DEFECTS | CATCH_UP_DEFECTS)[defect])
-    simulate = simulate_faults if defect in DEFECTS else simulate_catch_up
+    monkeypatch.setattr(*(DEFECTS | CATCH_UP_DEFECTS | REFILL_DEFECTS)[defect])
+    simulate = simulate_faults
+    if defect not in DEFECTS:
+        simulate = simulate_catch_up if defect in CATCH_UP_DEFECTS else simulate_refills
     monkeypatch.setattr(linearizability, "MAX_STATE_COUNT", 50_000)
     violations = []
     for seed in dict.fromkeys([DETECTING_SEEDS.get(defect, 0), *range(60)]):

@@ -17,10 +17,17 @@ class FaultInjector:
         self._network = cluster.network
         self._random = cluster.random
         self._disk_copies = {}
-        self._restarts: list[asyncio.Task] = []
+        self._pending_faults: list[asyncio.Task] = []
         self._node_with_lost_disk: SimulatedNode | None = None
 
-    async def run(self, duration: float, *, has_slow_nodes: bool = False, has_restarts: bool = False) -> None:
+    async def run(
+        self,
+        duration: float,
+        *,
+        has_slow_nodes: bool = False,
+        has_restarts: bool = False,
+        has_interrupted_refills: bool = False,
+    ) -> None:
         """Inject faults for `duration` seconds. Call `cluster.recover()` afterwards."""
         weights = {
             self.crash_node: 4,
@@ -42,6 +49,8 @@ class FaultInjector:
             weights |= {self.slow_disk: 12, self.slow_cpu: 12, self.slow_links: 12, self.end_slowness: 12}
         if has_restarts:
             weights |= {self.restart_gracefully: 4, self.restart_machine: 2, self.end_all_faults: 10}
+        if has_interrupted_refills:
+            weights |= {self.replace_disk: 0, self.interrupt_refill: 12, self.end_all_faults: 15}
         deadline = get_time() + duration
         while get_time() < deadline:
             await asyncio.sleep(self._random.random() * self._random.choice([0.05, 1.0, 4.0]))
@@ -49,8 +58,8 @@ class FaultInjector:
             node = self._random.choice(list(self._cluster.nodes.values()))
             self.log.append(f"{get_time():.3f} {inject_fault.__name__} {node.id}")
             inject_fault(node)
-        for restart in self._restarts:
-            restart.cancel()
+        for fault in self._pending_faults:
+            fault.cancel()
 
     def crash_node(self, node: SimulatedNode) -> None:
         node.crash(is_silent=self._random.random() < 0.5)
@@ -64,7 +73,7 @@ class FaultInjector:
             await node.stop()
             node.start()
 
-        self._restarts.append(asyncio.create_task(stop_and_start()))
+        self._pending_faults.append(asyncio.create_task(stop_and_start()))
 
     def restart_machine(self, node: SimulatedNode) -> None:
         for sibling in self._cluster.list_siblings(node):
@@ -116,6 +125,28 @@ class FaultInjector:
 
     def replace_disk(self, node: SimulatedNode) -> None:
         self._lose_disk(node, self._cluster.create_disk())
+
+    def interrupt_refill(self, node: SimulatedNode) -> None:
+        """Replace the disk of `node`, and crash one of its partners as soon as it has joined."""
+        previous_disk = node.disk
+        self.replace_disk(node)
+        disk_id = node.storage.engine.disk_id
+
+        async def crash_partner() -> None:
+            while not any(
+                member.is_up and member.disk_id == disk_id
+                for member in self._cluster.placement.members.values()
+            ):
+                await asyncio.sleep(0.005)
+            replica_sets = [partition.replicas for partition in self._cluster.placement.partitions]
+            partner_ids = {other for nodes in replica_sets if node.id in nodes for other in nodes} - {node.id}
+            if partner_ids:
+                partner = self._cluster.nodes[self._random.choice(sorted(partner_ids))]
+                self.log.append(f"{get_time():.3f} crash_partner {partner.id}")
+                partner.crash()
+
+        if node.disk is not previous_disk:
+            self._pending_faults.append(asyncio.create_task(crash_partner()))
 
     def copy_disk(self, node: SimulatedNode) -> None:
         generation = int(node.storage.engine.get_metadata("generation") or 0)

@@ -202,10 +202,16 @@ async def simulate_catch_up(seed: int) -> StoreWorkload:
         return await simulate_faults(seed, has_restarts=True, nodes_per_machine=2 if seed % 6 == 5 else 1)
 
 
-async def simulate_faults(
-    seed: int, *, has_slow_nodes: bool = False, has_restarts: bool = False, nodes_per_machine: int = 1
-) -> StoreWorkload:
-    """Run one seed. Raises AssertionError on a violation, or TimeoutError if the cluster does not recover."""
+async def simulate_refills(seed: int) -> StoreWorkload:
+    """As `simulate_faults`, with nodes that crash while they refill a partner's empty disk."""
+    return await simulate_faults(seed, has_interrupted_refills=True)
+
+
+async def simulate_faults(seed: int, *, nodes_per_machine: int = 1, **fault_options: bool) -> StoreWorkload:
+    """Run one seed with the `fault_options` of `FaultInjector.run`.
+
+    Raises AssertionError on a violation, or TimeoutError if the cluster does not recover.
+    """
     store_count, replica_count = [(3, 2), (4, 2), (3, 2), (5, 3), (2, 2), (6, 2)][seed % 6]
     monitor = EpochMonitor()
     async with SimulatedCluster(
@@ -224,7 +230,7 @@ async def simulate_faults(
             async with asyncio.TaskGroup() as group:
                 tasks = [group.create_task(workload.run_client(client)) for client in clients]
                 tasks.append(group.create_task(workload.change_membership(admin)))
-                await injector.run(FAULT_DURATION, has_slow_nodes=has_slow_nodes, has_restarts=has_restarts)
+                await injector.run(FAULT_DURATION, **fault_options)
                 await cluster.recover()
                 for task in tasks:
                     task.cancel()
@@ -244,6 +250,8 @@ if __name__ == "__main__":
     for seed in range(first_seed, last_seed + 1):
         if "--large" in sys.argv:
             simulation = simulate_catch_up(seed)
+        elif "--refills" in sys.argv:
+            simulation = simulate_refills(seed)
         else:
             simulation = simulate_faults(seed, has_slow_nodes="--slow" in sys.argv)
         histories = run_simulation(simulation).histories.values()

@@ -237,3 +237,16 @@ for Dask to build the reduction.
 | Pausing the collector for longer | Not built. It runs for 35 ms in a small edit, and for 260 ms in one of 40,000 files. |
 
 A trap in measuring: a checkout under `PYTHONDONTWRITEBYTECODE` compiles recell in every run, for 0.5 to 0.8 s of CPU time.
+
+## After exchanges and forked kernels
+
+Three alternating runs of `edit_overhead --files 20000 --edits 5` on an idle machine with 32 cores; medians of five edits, in seconds.
+The host delayed the processors of the newer commit's third run by 47 s in all.
+
+| | 0.3.0 | 1577f392 |
+| --- | --- | --- |
+| Edit | 3.32, 2.96, 3.32 | 1.66, 1.73, 2.21 |
+| With only the engine preloaded; with nothing | | 2.36, 2.39, 3.03; 2.61, 2.61, 3.40 |
+| Unchanged (one run each) | 1.17, 0.98, 1.00 | 0.32, 0.29, 0.39 |
+
+[time-breakdown.md](time-breakdown.md) has the same edit on 400 workers.

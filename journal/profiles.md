@@ -87,3 +87,10 @@ own reads, or among the observations of the task that hashed its block. Without 
 ## Core-hours
 
 `plan` reads the durations from the index entries of the cell's task tree, not from a profile. They exist for reused tasks, for a colleague's checkpoint and for an import.
+
+## Against 0.3.0 on an idle machine
+
+Three alternating runs of `fair_shares --scenarios no-op`, six samples each, gave medians of 57,200 tasks a second for 0.3.0 and 53,800 for
+1577f392: 6% slower. The ranges were 49,200 to 61,400 and 47,200 to 61,200. Without the third pair, in which the host delayed the newer commit's
+processors, it is 5.5%. That is the sum of everything since 0.3.0: profiles (1 to 4%, above), the write log of a publish, resource accounting
+and the attempt records. The clock reading per task is 0.3 µs of 55, so removing it would not close the gap. I did not divide the rest.

@@ -93,6 +93,10 @@ On one idle machine, a burst of 129,000 tasks costs the store nodes no more with
 ([figures](overload-locality.md#on-real-machines)). The write logs and the profiles came earlier, and were measured alone at 10 to 19% more CPU
 time per publish and at up to 4% of a no-op map.
 
+The xarray first run's 55 further seconds are not in its tasks, whose CPU time fell by half. The chunk servers were at 91% CPU while the files were
+opened (13 s). Later one store machine stayed at 71 to 81% CPU for 40 s while the others nearly idled, and 6,500 commits waited for up to 76 s (35 s).
+It logged no warning, and no profile or full log of that time was kept.
+
 ## What stands in the way
 
 | Job | Obstacle | Measurement |

@@ -15,7 +15,7 @@ STEP_PATTERN = re.compile(r"^```sh\n(.*?)^```\n(?:\n```text\n(.*?)^```)?", re.MU
 
 
 def mask_times_and_digests(text: str) -> str:
-    return re.sub(r"\b(\d+ min )?[\d.]+ s\b|\b[0-9a-f]{12}\b", "*", text)
+    return re.sub(r"\b(\d+ min )?[\d.]+ s\b|\S+ core-seconds|\b[0-9a-f]{12}\b", "*", text)
 
 
 def run_steps(commands: list[str], temporary_directory: Path) -> list[str]:

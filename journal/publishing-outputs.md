@@ -141,3 +141,13 @@ The test of a paused worker found another: after killing a revoked attempt, the 
 and then deleted an intermediate file. Cells now use the staging area's probe, a hidden file of 64 KiB, once per file system
 when they end and before each series of deletions. It is written only if a file has 1 MiB or more or ends on a sector boundary.
 The test uses a FUSE file system with a quota; no kernel quota was tried.
+
+## Files with several hard links
+
+Publication renames, so a task or a restored cell that rewrote such a file left the old content under its other names. A task's truncating open
+now ends staging, and the publisher reports a conflict if a saved rewrite differs from the file, so the work executes. The cost is that a task which
+executes such a write is volatile while the link exists.
+
+Overwriting in place at publication would keep that reuse. It was not built: it is not atomic, and it would change input backups that share the inode.
+Those backups are subtracted from `st_nlink`, by a walk of the kept files that only a file with several links triggers. The worker removes a staged
+file before it reports the result, so the link of a handoff does not count either.

@@ -54,11 +54,7 @@ def test_own_change_is_noticed_within_a_run(create_mount, cluster, change):
     "template",
     [
         pytest.param("{}", id="cell"),
-        pytest.param(
-            "recell.task(lambda: {}).submit().result()",
-            id="task",
-            marks=pytest.mark.xfail(strict=True, reason="a rename publishes the file under one name only"),
-        ),
+        pytest.param("recell.task(lambda: {}).submit().result()", id="task"),
     ],
 )
 def test_cell_is_not_restored_after_an_earlier_one_writes_to_a_hard_link(create_mount, cluster, template):

@@ -232,7 +232,7 @@ class CellSequence:
             return Miss(reason=LOST_RESULTS)
         except OutputConflictError as error:
             return self._reject_cell(
-                outcome, f"its output {error.args[0]} has another type or is not writable"
+                outcome, f"its output {error.args[0]} has another type or is not writable, or has hard links"
             )
         self.files.restore_logs(outcome)
         if outcome.record.cell_version < CELL_VERSION and not self._has_legacy_cells:

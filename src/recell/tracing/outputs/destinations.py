@@ -12,6 +12,8 @@ from recell.formats.trace import EffectKind, FileEffect, Observation, Observatio
 from recell.tracing.files.states import get_status
 from recell.tracing.locations.paths import PathMapper, is_covered, strip_selector
 from recell.tracing.outputs.errors import OutputConflictError
+from recell.tracing.outputs.input_backups import InputBackups
+from recell.tracing.outputs.kept_files import has_other_names
 from recell.tracing.outputs.permissions import FILE_ONLY, REPLACES_ENTRY, WRITTEN_THROUGH
 from recell.tracing.outputs.trees import list_kept_paths, map_requests
 
@@ -45,8 +47,13 @@ def check_deletions(effects: Sequence[FileEffect], mapper: PathMapper) -> list[F
         mapper.require_path(item.path): item.path for item in deletions if not is_covered(item.path, trees)
     }
     written_paths = {mapper.require_path(item.path) for item in effects if item.mode & WRITTEN_THROUGH}
-    types = _get_file_types(subjects.keys() | written_paths)
-    if links := [path for path in written_paths if types.get(path) == stat.S_IFLNK]:
+    statuses = _get_statuses(subjects.keys() | written_paths)
+    types = {path: stat.S_IFMT(status.st_mode) for path, status in statuses.items()}
+    if links := [
+        path
+        for path in written_paths.intersection(statuses)
+        if types[path] == stat.S_IFLNK or _is_hard_linked(statuses[path])
+    ]:
         raise OutputConflictError(min(links))
     directories = {subject for path, subject in subjects.items() if types.get(path) == stat.S_IFDIR}
     if conflicts := directories - {item.path for item in effects if item.kind is EffectKind.MAKE_DIRECTORY}:
@@ -56,9 +63,10 @@ def check_deletions(effects: Sequence[FileEffect], mapper: PathMapper) -> list[F
 
 def resolve_destinations(
     entries: dict[str, FileEffect], deleted_trees: Collection[str]
-) -> tuple[dict[str, FileEffect], set[str]]:
+) -> tuple[dict[str, FileEffect], set[str], set[str]]:
     """Return `entries` with the links followed that an open would follow, and the paths of the other links.
 
+    The third item has the files with several hard links that the work would have rewritten in place.
     Raises OutputConflictError for a destination of another type. Those in `deleted_trees` are replaced.
     """
     paths = [
@@ -66,21 +74,26 @@ def resolve_destinations(
         for path, effect in entries.items()
         if effect.kind is not EffectKind.MAKE_DIRECTORY and not is_covered(path, deleted_trees)
     ]
-    resolved, links = dict(entries), set()
-    for path, file_type in _get_file_types(paths).items():
-        effect = entries[path]
+    resolved, links, hard_links = dict(entries), set(), set()
+    for path, status in _get_statuses(paths).items():
+        effect, file_type = entries[path], stat.S_IFMT(status.st_mode)
+        is_rewrite = effect.kind is EffectKind.WRITE and not effect.mode & REPLACES_ENTRY
         if file_type not in (stat.S_IFREG, stat.S_IFLNK):
             raise OutputConflictError(path)
-        if file_type == stat.S_IFLNK and effect.kind is EffectKind.WRITE and not effect.mode & REPLACES_ENTRY:
+        if file_type == stat.S_IFLNK and is_rewrite:
             target = os.path.realpath(path)
             can_create = not os.path.lexists(target) and os.path.isdir(os.path.dirname(target))
             is_other_output = target in resolved or is_covered(target, deleted_trees)
             if is_other_output or not (can_create or os.path.isfile(target)):
                 raise OutputConflictError(path)
             resolved[target] = resolved.pop(path)
+            if (target_status := get_status(target)) and _is_hard_linked(target_status):
+                hard_links.add(target)
         elif file_type == stat.S_IFLNK:
             links.add(path)
-    return resolved, links
+        elif is_rewrite and _is_hard_linked(status):
+            hard_links.add(path)
+    return resolved, links, hard_links
 
 
 def check_permissions(entries: Mapping[str, FileEffect]) -> None:
@@ -112,7 +125,12 @@ def find_type_changes(entries: Mapping[str, FileEffect], types: Mapping[str, int
     }
 
 
-def _get_file_types(paths: Collection[str]) -> dict[str, int]:
-    """Return the `stat.S_IFMT` of each of `paths` that exists, without following a final link."""
+def _is_hard_linked(status: os.stat_result) -> bool:
+    backups = InputBackups.current
+    return has_other_names(status, (backups.directory, backups.shared_directory) if backups else ())
+
+
+def _get_statuses(paths: Collection[str]) -> dict[str, os.stat_result]:
+    """Return the status of each of `paths` that exists, without following a final link."""
     statuses = map_requests(lambda path: get_status(path, follow_symlinks=False), list(paths))
-    return {path: stat.S_IFMT(item.st_mode) for path, item in zip(paths, statuses, strict=True) if item}
+    return {path: item for path, item in zip(paths, statuses, strict=True) if item}

@@ -9,5 +9,6 @@ class OutputConflictError(RecellError):
     def __str__(self) -> str:
         return (
             f"Cannot restore the saved output {self.args[0]}: an entry of another type, such as a directory, "
-            "is in its way, or you may not write there. Move that entry, or run the work that writes it again"
+            "is in its way, the file has several hard links, or you may not write there. "
+            "Move that entry, or run the work that writes it again"
         )

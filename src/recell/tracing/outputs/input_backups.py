@@ -53,7 +53,7 @@ class UnloggedBackups:
     """
 
     def __init__(self, directory: str) -> None:
-        self._directory = directory
+        self.directory = directory
 
     def add_inputs(self, observations: Iterable[Observation]) -> None:
         pass
@@ -67,9 +67,9 @@ class UnloggedBackups:
         if status and stat.S_ISREG(status.st_mode):
             with contextlib.suppress(OSError, ValueError):
                 with contextlib.suppress(FileExistsError):
-                    os.mkdir(self._directory, 0o700)
-                if os.lstat(self._directory).st_uid == os.geteuid():
-                    KeptFiles(self._directory).keep_file(path, "", status, change, is_required=is_read)
+                    os.mkdir(self.directory, 0o700)
+                if os.lstat(self.directory).st_uid == os.geteuid():
+                    KeptFiles(self.directory).keep_file(path, "", status, change, is_required=is_read)
 
     def save_tree(self, path: str) -> None:
         from recell.tracing.outputs.trees import list_removals

@@ -2,9 +2,13 @@
 
 import contextlib
 import enum
+import functools
 import glob
 import os
 import shutil
+import stat
+from collections import Counter
+from collections.abc import Iterable
 from pathlib import Path
 
 import msgspec
@@ -12,7 +16,7 @@ import msgspec
 from recell.formats.cached_property import cached_property
 from recell.formats.digest import hash_parts
 from recell.formats.file_locks import copy_file
-from recell.tracing.files.states import TEMPORARY_PREFIX, get_status
+from recell.tracing.files.states import TEMPORARY_PREFIX, get_signature, get_status
 from recell.tracing.outputs.orphaned_files import replace_unlocked_inode
 from recell.tracing.outputs.permissions import must_overwrite_in_place
 
@@ -126,6 +130,30 @@ def find_writable_ancestor(path: str, device: int) -> str:
 def list_linked_trees(directory: str) -> list[str]:
     """Return the trees of the run with `directory` that are on other file systems."""
     return [os.readlink(path) for path in glob.glob(f"{glob.escape(directory)}/{COPIES_NAME}-*")]
+
+
+def has_other_names(status: os.stat_result, run_directories: Iterable[str]) -> bool:
+    """Return whether the regular file with `status` has several hard links outside `run_directories`."""
+    if status.st_nlink < 2 or not stat.S_ISREG(status.st_mode):
+        return False
+    kept_count = sum(
+        _count_kept_links(directory, get_signature(usage))[status.st_dev, status.st_ino]
+        for directory in set(filter(None, run_directories))
+        if (usage := get_status(f"{directory}/{USAGE_NAME}"))
+    )
+    return status.st_nlink - kept_count > 1
+
+
+@functools.lru_cache(maxsize=8)
+def _count_kept_links(directory: str, usage_signature: bytes) -> Counter[tuple[int, int]]:
+    """Count the files by device and inode. `usage_signature` is a cache key that each kept file changes."""
+    return Counter(
+        (status.st_dev, status.st_ino)
+        for root in [f"{directory}/{COPIES_NAME}", *list_linked_trees(directory)]
+        for parent, _, names in os.walk(root)
+        for name in names
+        if (status := get_status(f"{parent}/{name}", follow_symlinks=False))
+    )
 
 
 def remove_run_directory(directory: str) -> None:

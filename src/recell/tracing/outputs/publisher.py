@@ -32,6 +32,7 @@ from recell.tracing.locations.paths import is_covered
 from recell.tracing.outputs.accounts import describe_user
 from recell.tracing.outputs.backups import Backups
 from recell.tracing.outputs.destinations import check_permissions, find_type_changes, resolve_destinations
+from recell.tracing.outputs.errors import OutputConflictError
 from recell.tracing.outputs.handoff import (
     MAX_ATTEMPT_COUNT,
     Handoffs,
@@ -93,8 +94,12 @@ class Publisher:
 
     def publish_entries(self, entries: dict[str, FileEffect], deleted_trees: set[str]) -> None:
         """Make each path of `entries` what its effect describes, and remove all else in `deleted_trees`."""
-        resolved_entries, replaced_links = resolve_destinations(entries, deleted_trees)
+        resolved_entries, replaced_links, hard_links = resolve_destinations(entries, deleted_trees)
         link_targets, entries = resolved_entries.keys() - entries.keys(), resolved_entries
+        if hard_links:  # A rename would leave the old content under the other names.
+            unchanged_paths = self._find_equal_files({path: entries[path] for path in hard_links})
+            if conflicts := hard_links - unchanged_paths:
+                raise OutputConflictError(min(conflicts))
         if not self._is_fresh:
             check_permissions(entries)
         removals = list_removals(deleted_trees, ())

@@ -36,7 +36,7 @@ from recell.tracing.outputs.input_backups import (
     get_runs_directory,
     open_input_backups,
 )
-from recell.tracing.outputs.kept_files import Change
+from recell.tracing.outputs.kept_files import Change, has_other_names
 from recell.tracing.outputs.output_set import OutputSet
 from recell.tracing.outputs.overlay import Overlay
 from recell.tracing.outputs.permissions import REPLACES_ENTRY, WRITTEN_THROUGH
@@ -85,6 +85,8 @@ class UpdateListener(Protocol):
     def can_stage_creation(self, path: str, flags: int) -> bool: ...
 
     def prepare_update(self, path: str, flags: int) -> None: ...
+
+    def prepare_linked_truncation(self, path: str, flags: int) -> None: ...
 
     def prepare_mode_change(self, path: str) -> None: ...
 
@@ -251,6 +253,8 @@ class Recorder:
         elif is_exclusive if status else not flags & os.O_CREAT:
             self.record_probe(path)
         elif self._check_writable(path if status else os.path.dirname(path)):
+            if flags & os.O_TRUNC and self.update_listener and self._is_linked_file(path, status):
+                self.update_listener.prepare_linked_truncation(path, flags)
             if flags & os.O_TRUNC:  # This may replace the inode, which the watch must not take for a write.
                 self._prepare_replacement(path, status, Change.TRUNCATION)
             if self._close_watch and flags & os.O_ACCMODE:
@@ -499,7 +503,7 @@ class Recorder:
         log = self.log
         log.writes = [
             replace(write, mode=write.mode | WRITTEN_THROUGH)
-            if write.kind in (EffectKind.DELETE, EffectKind.SYMLINK)
+            if (write.kind in (EffectKind.DELETE, EffectKind.SYMLINK) or write.mode & REPLACES_ENTRY)
             and write.path in self._written_through_paths
             else write
             for write in self.outputs.list_writes(self.list_consumed_paths())
@@ -556,6 +560,12 @@ class Recorder:
     def _log_input(self, observation: Observation) -> None:
         for backups in self._input_backups:
             backups.add_inputs([observation])
+
+    def _is_linked_file(self, path: str, status: os.stat_result | None) -> bool:
+        """Return whether `path`, which the work has not changed yet, has several hard links."""
+        if status is None or status.st_nlink < 2 or self.outputs.is_determined(path):
+            return False
+        return has_other_names(status, (backups.directory for backups in self._input_backups))
 
     def _prepare_replacement(self, path: str, status: os.stat_result | None, change: Change) -> None:
         if self.log.is_unstaged or not self.overlay.directory:

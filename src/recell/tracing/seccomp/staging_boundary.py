@@ -125,6 +125,12 @@ class StagingBoundary:
         elif not flags & os.O_CREAT:
             self._read_write_paths.add(self._recorder.outputs.resolve_parents(path))
 
+    def prepare_linked_truncation(self, path: str, flags: int) -> None:
+        """Publishing `path` by a rename would leave the old content under its other hard links."""
+        if self.is_staging and self._is_enabled():
+            self.stop_staging(f"rewrote {path}, which has several hard links")
+            self.prepare_open(path, flags)  # Its checks differ for a real file.
+
     def prepare_mode_change(self, path: str) -> None:
         if self._is_enabled():
             self.stop_staging(f"changed the mode of {path}", can_postpone=True)

@@ -69,3 +69,6 @@ The tick, 8% of a store node's samples, now computes a lane's limits once instea
 **That last change has not run on many machines,** and one idle machine does not saturate in that way. With 8 store nodes, 200 workers and
 50 edits of 129,000 tasks in all, three alternating runs took 12.7 to 13.0 s with it and the new index, and 12.2 to 14.1 s before both. A task cost
 the store nodes 0.68 to 0.77 ms against 0.71 to 0.82, and neither commit redirected more than two calls.
+
+Independent testing then found that the budget delayed a small edit behind long tasks whose holder was paused: 10.3 s, and 1.4 s after the
+fix. With that fix the same burst took 12.5 to 13.3 s, against 12.1 to 13.7 s without it.

@@ -29,8 +29,13 @@ import os, sys, nbclient, nbformat, traitlets.config
 socket_prefix = os.path.dirname(sys.argv[2]) + "/k"
 config = traitlets.config.Config({"KernelManager": {"transport": "ipc", "ip": socket_prefix}})
 notebook = nbformat.read(sys.argv[1], 4)
+# ipykernel sometimes logs a ZMQ error of its own, which must not enter the reference notebook's log file.
+silencing = "--IPKernelApp.exec_lines=__import__('logging').getLogger('tornado.general').disabled = True"
+arguments = [silencing] if sys.argv[3] == "python3" else []
 try:
-    nbclient.NotebookClient(notebook, kernel_name=sys.argv[3], timeout=200, config=config).execute()
+    nbclient.NotebookClient(
+        notebook, kernel_name=sys.argv[3], timeout=200, config=config, extra_arguments=arguments
+    ).execute()
 except nbclient.exceptions.CellExecutionError:
     sys.exit(1)
 finally:

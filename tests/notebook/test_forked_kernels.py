@@ -97,7 +97,8 @@ def test_first_kernel_gets_the_libraries_that_were_imported_while_it_was_idle(pr
         kernel.execute_cell(notebook.first_cell)
     with notebook.open_kernel() as kernel:
         wait_until(lambda: len(list_ready_servers(os.getpid())) == 2)
-        (first_process,) = psutil.Process(kernel.manager.provisioner.pid).children(recursive=False)[:1]
+        children = psutil.Process(kernel.manager.provisioner.pid).children()
+        first_process = min(children, key=psutil.Process.create_time)  # Process ids wrap around.
         request_ids = [
             kernel.send_cell(source) for source in (notebook.first_cell, ORIGIN, "np.ones(2).sum()")
         ]

@@ -1,7 +1,7 @@
 """Lazy variables over many small netCDF files cross ten cells, and then a threshold is edited.
 
 Prints the time of each cell under `recell run`, in the recell kernel and in ipykernel, and how long an edit
-waits for its first task, which is the first time that any process opens an input file.
+waits until any process opens an input file. That is null for an edit that reads only saved blocks.
 Every answer is checked against numpy.
 """
 
@@ -104,7 +104,7 @@ def main() -> None:
         for index in range(1 + options.edits):
             threshold = 1.5 + index / 16
             write_notebook(directory / "analysis.ipynb", list_cells(threshold))
-            first_task_s = watch_first_open(directory / "data") if index else [None]
+            first_open_s = watch_first_open(directory / "data") if index else []
             seconds, report = run_with_empty_cache(directory / "analysis.ipynb", sys.executable, environment)
             expected = (scores > threshold).sum(axis=0)
             check_equal("hot days", np.load(directory / "hot_days.npy").tolist(), expected.tolist())
@@ -112,7 +112,7 @@ def main() -> None:
             print_record(
                 "edit" if index else "first_run",
                 wall_s=round(seconds, 2),
-                first_task_s=first_task_s[0],
+                first_open_s=next(iter(first_open_s), None),
                 cell_s=cell_s,
             )
         for index in range(options.kernel_runs):

@@ -25,7 +25,6 @@ import xarray as xr
 from benchmarks.geoscience.clusters import RECELL_EXECUTABLE, Cluster, start_cluster
 from tests.support.s3_server import BUCKET, get_storage_options, run_s3_server
 
-CHUNK_LENGTH = 250_000
 OPEN = "import time, xarray as xr\ndataset = xr.open_zarr('input.zarr')"
 WRITE = """start = time.monotonic()
 (dataset + {offset}).to_zarr("s3://{bucket}/output.zarr", mode="w")
@@ -77,13 +76,14 @@ def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("--chunks", type=int, default=100, help="number of 1 MB chunks (default: 100)")
+    parser.add_argument("--chunks", type=int, default=100, help="number of chunks (default: 100)")
+    parser.add_argument("--chunk-mb", type=float, default=1, help="size of a chunk (default: 1)")
     parser.add_argument("--latency-ms", type=float, default=30, help="delay of each response (default: 30)")
     parser.add_argument("--workers", type=int, default=4, help="workers of each system (default: 4)")
     parser.add_argument("--repeats", type=int, default=3, help="alternating rounds (default: 3)")
     options = parser.parse_args()
     options.worker_memory_gb, options.worker_cache_gb = 2, None
-    values = np.random.default_rng(0).random((options.chunks, CHUNK_LENGTH), dtype="f4")
+    values = np.random.default_rng(0).random((options.chunks, int(options.chunk_mb * 250_000)), dtype="f4")
     with contextlib.ExitStack() as stack:
         root = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         for name in ("s3", "recell", "dask"):

@@ -110,3 +110,19 @@ refutes a history did not end in 8 minutes. The test of seeded defects now skips
 
 Only one of the 26 seeds tried detected the seeded defect "empty disks trusted", because a partner must fail during the refill.
 `store_workload --refills` adds that fault, and 2 of its first 8 seeds detect the defect. The test of that defect now uses it.
+
+## Release 0.4.0
+
+30439871 on an otherwise idle machine, with one blob for ten entries. The three outages ran in turn, until a time limit ended the run. Seconds until clean:
+
+| Entries | Pause | Crash (joining took 0.8 to 0.9) | Eviction | Names examined after the pause | The map's median around the pause, ms |
+| --- | --- | --- | --- | --- | --- |
+| 3 million | 0.69, 0.81, 0.81 | 1.53, 1.69, 1.71 | 0.83, 0.73, 0.95 | 1,495 to 1,576 | 47, 51, 50 |
+| 30 million | 8.06, 0.80 | 2.45, 1.45 | 1.35 | 481, 1,628 | 881, 49 |
+
+**The size does not matter, but the index's merges do.** The slow recovery began 10 s after the fill and examined the fewest names, and a small map was 18 times slower too. We profiled the busiest store node
+during such a pause at 12 million entries (7910b26c; clean after 1.9 s, maps of 130 ms). It used 100% of a core, and 56% of its 412 samples were in writing a merged run: `run_writer` 20%, `row_directory` 13%,
+`run_format` 13% and `bloom_filter` 10%. That is Python code, which shares the interpreter with the requests, and recovery waits for it at each of its sequential commits.
+Merging in another process would remove the competition. It was not built.
+
+Three pauses in a row at 12 million entries took 1.9, 1.9 and 11.6 s. The node rejoined after 10.2 s of the last, which matches the probation of a node that was declared down three times in a minute.

@@ -87,3 +87,56 @@ an idle machine, they took 25 minutes (`tests` 1,507 s, `oldest` 1,490 s), since
 
 At b3d4b39a, with more Dask tests and two more stages, `oldest` had run only 40% of its tests after 26 minutes, on its 3 processes, while other stages had ended.
 It now gets 5 processes and `conda` 7. That was not timed.
+
+## Where the time went before release 0.4.0
+
+With 13 stages, CI took 31 to 36 minutes, and the aim was 20. That aim was missed. All figures below are from a shared machine at loads of 20 to 45.
+
+**It is bound by the CPU, not by its tail.** In one run of 36 minutes, the stages' end times and process counts imply 65,000 slot-seconds, of which `tests` had 34,500,
+the four stages with `-m kernel` 13,000, `conda` 7,400 and `oldest` 4,700. Slots were empty only in the last 280 s, which cost 4%. A slot uses 0.9 to 1.0 cores on average.
+
+A subreaper and `perf` accounted for every process in a sample of one test in 20, 337 tests with 1,260 s of CPU time. No cause dominates, and 78% of the samples are in libpython.
+
+| Processes | Share |
+| --- | --- |
+| Nodes, of which roughly a third each is imports and idle heartbeats | 23% |
+| Cell processes and their controllers | 18% |
+| pytest's own processes: collection and simulations | 14% |
+| Supervisors, 610 of them | 9% |
+| Tasks and their fork servers | 8% |
+| Regression scripts | 4% |
+| Reference runs | 3% |
+
+| Change | Its own gain |
+| --- | --- |
+| Tests import nbformat without `rfc3987_syntax`, which JupyterLab installs and which compiles grammars on import | 2.23 s to 0.27 s, in each regression script and test process |
+| The simulation's loop defers paused callbacks in its queue. It had wrapped each callback in a closure with a reference cycle. | 461 s to 312 s for a quarter of the simulations |
+| The simulation's durability check first looks where it last found the data | With the last change, 153 s to 67 s for 12 histories of faults |
+| A command's modules are imported with the collector paused, and frozen | `log` 380-460 ms to 267-296; `cluster status` 389-490 to 313-322 |
+| The same in a node, which also imports only its own role's services | `cluster up` with five nodes: 4.2-4.6 CPU seconds to 3.6-3.8 |
+| Tests with the partner cluster run last | Not measured. It idled in each of 24 processes, and an idle store node takes 1.5 to 2.3% of a core. |
+
+Together, without the last, they took a sample of 173 tests from 516 to 425 CPU seconds, in one run each. That overstates the gain of other stages than `tests`. I extrapolate about 10% for the whole.
+
+The simulations' schedules did not change. The virtual times at which tasks are created were identical in 151 of 161 tests. The other ten differ between two runs of the old loop as well.
+A second comparison ran the old and the new loop and durability check on 12 fault histories and all 13 seeded defects of the store. The time, hosts, method and size
+of every message were identical, and each defect was detected by the same seed with the same error.
+
+| Tried | Result |
+| --- | --- |
+| Debian's optimized Python instead of pyenv's plain build | 456 against 516 CPU seconds, side by side. Not adopted: `tests` is the README's command on the machine's `python3`, and most tests have never run on 3.11.2. |
+| Larger thresholds of the collector in pytest | No gain: 13.1 and 14.5 s against 13.1. The cycles were the cause. |
+| `gc.freeze` in the reference runner | 50 to 100 ms less for a trivial notebook, but 200 to 400 ms more with xarray |
+| Collections in cell processes | Already rare: those over 15 ms are about 1.5% of the CPU time. |
+| Avoiding the 15 s for which a new SeaweedFS delays writes | One volume for each growth, the other Raft library and inline files changed nothing. About 75 servers wait, 2% of the slot-seconds. |
+| Missing bytecode, spinning BLAS threads, fixtures | The first two were already handled, and set-up is 4% of the tests' durations. |
+
+What stands in the way of 20 minutes:
+
+- The six stages that repeat marked tests are 39% of the work. Each repetition has another interpreter, other libraries or other system calls, so dropping one loses coverage.
+- The clusters of the 26 processes that wait for a slot take 5.6% of a core each. Their timers are those of failure detection.
+- More slots than cores could use what is still idle, at the fault tests' expense. With 34 to 36 runnable threads the machine was 15% idle. `.ci/run` now prints how busy the cores were.
+- Sending a module's tests to one process would save its fixtures elsewhere, by my estimate 2.6% with SeaweedFS's wait. It needs another scheduler of xdist.
+
+The whole of `.ci/run` then took **26 minutes** at d3e45360, with the cores 93% busy and a little other work beside it. It had taken 31 to 36. `tests` ended last, after 1,535 s,
+and the three stages that restrict system calls after 1,310 to 1,330 s. At that load, more slots cannot reach 20 minutes; only less work can.

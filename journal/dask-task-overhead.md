@@ -49,6 +49,10 @@ in the same way. The digests of blocks with recipes look alike, so a worker pref
 A window of calls starts early only if no step in it has several uses, and the graph stops at no summary. An outdated summary restarts the submission, and equal
 random calls would then take further samples. The anomaly `x - x.mean(0)` before a function is therefore still planned whole.
 
+**A transposed block never came from the worker's cache.** A digest covers the order of axes in memory and the writable flag, and `numpy.save` keeps neither. The copy
+failed its check, and the call read its input again. `save` also writes a strided array item by item: 131 ms instead of 19 ms for 21 MB. That was the largest item in a later profile of `regrid`,
+at 85 of 789 samples, and more than the interpolation. With the layout in the file, its workers took 19.9 CPU seconds instead of 22.3, in one run each. `apply_ufunc` transposes such blocks whenever a core dimension is not last.
+
 ## Not built
 
 | Option | Why |

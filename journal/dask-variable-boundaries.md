@@ -76,8 +76,58 @@ My first test of "reads files" was `fetch_count == 0`. By reading, that also hol
   planning both graphs without a summary gives equal groups. A dump of both runs' stages showed why. In the first run, the percentile and the mask slice the same
   input blocks, so the mask's 18 tasks take transient slices. In the edit, a summary replaces the percentile, those blocks have few uses, and 7 other tasks read the files themselves.
   They compute the whole mask, not a part. No summary names the mask, because the edited cell defines it. The second edit has the plan of the first, and reuses it.
-  Planning a cut-off graph like the whole one would repeat the slicing, so the fix is a summary for the unchanged steps of an edited cell. That was not built.
+  Planning a cut-off graph like the whole one would repeat the slicing, and a summary for the unchanged steps of an edited cell was not built. The fix is [below](#separate-reads).
 - **Core dimensions.** The layer of `apply_gufunc` declares its blocks without them, so `regrid`'s 1,265 MB were planned as 4 MB. Every variable below such a call then looked
   expanded, and was never saved. The call now takes the size of its output layer.
-- **`set_index`.** Dask's optimizer moves a filter such as `frame[frame.x > t]` below the shuffle and into the reader, so the edited graph has no shuffle in common with the first.
-  Preventing that would change the partitions, and with them the order of equal keys and the rounding of sums, so it was not done. `(frame.x > t).sum()` stays above the shuffle.
+
+## Separate reads
+
+The whole graph is now planned like the cut-off one: the computing cell gets its own copy of each read that the steps of an earlier cell's variable also use.
+Only blocks within two exact passes of their read are copied, because those are never saved, so nothing is stored twice.
+
+In `xclim_heat_wave --scale 0.1`, the first edit now executes none of the mask's 7 tasks. It executed 7 before. The price is a second read of the shared blocks in the first run.
+Of the plans at `--scale 0.3`, only two change: the transient slices of `day_of_year_quantile` grow from 657 to 783 MB, and xclim's mask takes 11 tasks instead of 39.
+
+## A filter after `set_index`
+
+Dask's optimizer moves a filter such as `frame[frame.x > t]` before the shuffle, so an edited graph had no shuffle in common with the first.
+I measured both ways on 12 million rows of four float64 columns in 12 Parquet files, with 4 workers on a shared machine. Seconds of `frame[frame.x > t].y.sum().compute()`, one sequence each:
+
+| The filter keeps | Plan | First run | Two edits | Workers' CPU s of an edit | Stored by the first run; by each edit |
+| --- | --- | --- | --- | --- | --- |
+| 50% | Dask's: repeat the shuffle | 4.7, with cold workers | 2.1, 1.8 | 4.5, 4.1 | 97; 95 MB |
+| 50% | Load the sorted partitions | 3.5 | 0.7, 0.6 | 0.6, 0.5 | 246; 0 MB |
+| 1% | Dask's | 1.1 | 1.2, 1.2 | 2.0, 2.1 | 2; 2 MB |
+| 1% | Load | 2.6, with a third of its tasks reused | 0.6, 0.6 | 0.5, 0.5 | 96, presumably sharing two columns with the run above; 0 MB |
+
+Loading wins every edit, and a selective filter pays for that in the first run. So I kept the filter after the sort, and saved its partitions like a variable's. That was [withdrawn](#keeping-the-filter-gave-wrong-answers).
+
+| Option | Outcome |
+| --- | --- |
+| Keep only the filters of a frame from an earlier cell | Not built. The row order would then depend on state that no cell's inputs describe. |
+| Keep every filter | Rejected by reading Dask's code. `head` looks at one partition and `rolling` refuses short ones, and a kept filter can empty them. |
+| Decide from the optimizer's table of dependents | Dropped. The table lacks the steps that the current pass has rewritten, so a filter before an `assign` still moved. |
+| Keep it if only row-wise steps lead to aggregations or the final concatenation | Built, then removed. It was decided once, on the expression before it is simplified. |
+
+- A comparison of 25 queries on 4 frames with Dask's plan found one other value: `describe` approximates its percentiles by partition. It and `reduction` now keep Dask's plan.
+  The only remaining difference was the order of rows with equal keys.
+- Dask can give a frame and its mask a sort each, with different columns. If their inputs were then partitioned differently, equal keys could be paired wrongly. Such a result is discarded for Dask's own plan.
+- A filter still moves before a `merge`, where shuffling all rows can multiply the work. An edit of the columns that a query uses changes the shuffle too.
+
+### Keeping the filter gave wrong answers
+
+An independent test compared 30 queries after each of `set_index` and `sort_values` with plain Dask and pandas. Its filter was correlated with the key, as a selection of recent rows is.
+Dask's plan then balances the remaining rows over all partitions, while the kept filter empties most of them. The wrong guess was that aggregations ignore empty partitions.
+
+| Query after the filter | Dask and pandas | With the kept filter |
+| --- | --- | --- |
+| `max` or `min` of an int64 column (3 queries) | 1152921504606848175 | 1.1529215046068483e+18, because an empty partition contributes NaN |
+| `name.map(len).sum()` | 1995 | `TypeError`, because an empty partition keeps its string dtype |
+| A sort by strings whose nulls the filter removes | 480.0 | `NotImplementedError` while computing the divisions |
+
+`reset_index` and `groupby.idxmax` differed too, but there Dask's own answer is not that of pandas. Null keys of float, datetime, `Int64` and categorical columns gave equal answers.
+A list of safe aggregations would not help with null keys, or with the dtype that a row-wise step gives an empty partition. So the optimizer is no longer patched, and all 60 queries equal Dask's.
+The design is in the commit "Keep a dataframe's filter after set_index and sort_values".
+
+Sorted partitions are still saved where Dask itself leaves a comparison after the sort, as for a filter on the index. The price of the removal is the first table's gain.
+Also, a partner without the input files could edit a filter on a column with the patch, and now gets an error that names a file. `(frame.x > t).sum()` needs no file.

@@ -26,7 +26,7 @@ that got a new shard fetched and decoded the whole record: 38 MB for 400,000 fil
 | Who asks the substitute? | The shard's own store, which therefore learns who lost. It asks that worker last for 30 minutes, or for one if workers are scarce. | The client, under another key, in every check again |
 | A paused worker | A substitute starts once a ping is 0.15 s old. The ping stays pending, and the worker is not asked until it answers. | 1.25 s, again each minute; in every check if no other worker existed |
 | What does a new worker fetch? | The chunks of its byte range. The summary has 512 boundaries. | The whole record |
-| MooseFS's idle 1.1 s | A rehearsal, whose result is ignored. Any execution of the last 10 s makes it a no-op, so a busy cluster does no extra work. | Nothing |
+| MooseFS's idle 1.1 s | A rehearsal, whose result is ignored. Any execution of the last 10 s ([now 30 minutes](file-system-requests.md#an-edits-listings)) makes it a no-op, so a busy cluster does no extra work. | Nothing |
 
 A shard of a larger record now has 2,000 files, up to 256 shards, instead of 10,000. A worker's threads each listed the directory anyway. That was not timed.
 

@@ -112,3 +112,30 @@ None fails without the stamp floors, which only the scripted races cover.
 - **The full cycle checks the routine ones only by ignoring them.** It reports no difference; `fsck` is what finds a wrongly deleted blob.
 - **A returning node loads its marks and scans its partitions,** which follows the store's size. That was not timed.
 - A partition whose primary changed is not swept while an older session is open, because stamps are in memory.
+
+## Release 0.4.0
+
+`aged_gc` at 7599bcfc, once, beside three other benchmarks. The virtual CPUs waited 349 s for their host in those 14 minutes. Seconds, and the stores' CPU seconds:
+
+| | 300,000 tasks | 3,000,000 |
+| --- | --- | --- |
+| First cycle | 25 (61) | 380 (956) |
+| Routine cycles | 1.6 (2.2), 1.6 (2.1), 1.6 (2.1) | 2.9 (5.0), 1.8 (2.6), 1.7 (2.4) |
+| Objects that they examined | 10,408, 4,848, 4,848 | 92,116, 4,968, 4,848 |
+| Full cycle | 20 (44) | 224 (507) |
+| Objects that it examined | 1.2 million | 12.2 million |
+| `usage`; again | 8.5 (17); 0.19 | The run's time limit ended it. |
+
+**A full cycle is bound by CPU time, at 42 µs for each examined object and four objects for each task.** It is linear, and each of the four nodes is busy 57% of the time. Without any pacing it would take 127 s, where the target is 20 s.
+In the first minute of the cycle, the busiest node had 3,770 samples, here by their innermost frame of recell:
+
+| Share of samples | Full cycle | The first 25 s of `usage` |
+| --- | --- | --- |
+| The mark table, mostly SQLite's inserts and selects | 18% | 19% |
+| The rest of tracing | 5% | 9% |
+| Writing the log, which holds the replicated marks | 12% | 8% |
+| The event loop's native code | 19% | 14% |
+| Pool threads in native code | 14% | 10% |
+
+No part dominates, so tuning one cannot give a factor of five, which needs fewer visits of each task. `usage` is missed for the same reason: its first call is a trace, of 57 µs for each task.
+Thirty million tasks were not run. Extrapolated, their full cycle takes 37 minutes on four nodes.

@@ -15,8 +15,10 @@ in the second run. For a partner without the inputs that run failed, if a later 
 **Rule.** If the whole `if` statement is a test of a path and the creation of that path, it has the outcome of `exist_ok=True`. The hook of the test
 makes that call and returns True. If the call fails, the guard runs as written, so a file at the path, or a missing parent, gives Python's own outcome.
 
-**Why only a cell's top level.** A function may have been loaded from the store, and a module's file may have changed since it was compiled, so
-their source is not known to match their code. Tasks and local modules therefore still run once more.
+**Functions.** The first version covered only a cell's top level, since a function's source was not known to match its code. The usual `def create_directory(path)`
+therefore still ran its cell twice. `find_definition` now gives that proof, for local modules too. A worker usually has no source, so tasks still run once more.
+Reading `f_locals` to check the parts of a path was rejected: before Python 3.13 it keeps every local alive, and so can delay the closing of a file.
+A path from locals must thus be one variable, whose value the hook has as its argument.
 
 **Cost.** `exists` and `isdir` look up their caller's frame; not measured. A cell with a plain guard creates its directory again when it is restored,
 as one with `exist_ok=True` does.

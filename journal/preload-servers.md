@@ -138,6 +138,8 @@ Start-up is 150 ms of that, and 70 ms would remain with a forked controller. So 
 **A first edit cannot reach 1.25 times the warm target in one interpreter.** The plain script took 3.31 s (3.12-3.48), so that is 2.07 s. The same script without garbage collection and finalization, and with
 IPython, took 2.44 s (2.30-2.54). In a first edit of 3.58 s, the libraries took 1.25 s, recell and the shell 0.46 s, and the cells 0.72 s, all under one GIL.
 
+[client-cpu.md](client-cpu.md) has what starting a server costs a busy machine, and [edit-rooflines.md](edit-rooflines.md) a later timeline.
+
 ## Jupyter
 
 See [forked-kernels.md](forked-kernels.md).

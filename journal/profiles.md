@@ -67,18 +67,26 @@ It therefore dropped the last lines and the traceback of exactly the long tasks.
 
 ## Debugging
 
-A call holds the user's environment and its function's globals, which never enter the store, so the client writes it to a private file. It does that at the first failures only, and imports
+A call holds the user's environment and its function's globals, which never enter the store. The client lists the first failures in a private file, and imports
 the code then. The repeat runs in the sandbox of `verify`: a failed task leaves no file, and a plain local call would have truncated the output of an earlier run.
 
-The first version wrote the whole environment to that file, against the promise that only hashes are saved. Three replacements were considered, and the last was built:
+The first version wrote the whole environment to that file, against the promise that only hashes are saved. These replacements were considered:
 
 | Option | Outcome |
 | --- | --- |
 | Encrypt the file, and keep the key in the store nodes' memory | It would cover every global. But the embedded cluster exits after 10 idle minutes, so a night's failure could not be debugged in the morning. |
 | Take all variables from the debugging shell | It loses those that cells set, and leaves the value of `KEY = os.environ[...]` in the function's pickle. |
-| Save hashes, let the shell supply the values, and encrypt the group under the values that its pickle contains | Chosen. A global from a key file or a module's literal stays readable in the file, as it is in its source on the same account. |
+| Save hashes, let the shell supply the values, and encrypt the group under the values that its pickle contains | Built, in "Keep environment variables out of a failed call's file", and removed. A key from a file, a module's literal or a transformed variable stayed readable: no search of a pickle can tell which bytes are secret. |
+| Encrypt the file under a key in the store | The embedded store is in the same `RECELL_HOME`, so this protects no more than mode 0600. |
+| Hold the call in an agent process, or its key in the kernel's keyring | Lost with the batch job or the login node that ran the cells, so it needs the next option as well. |
+| Save only how to make the call: run the program again, and take the call at its fingerprint through a socket | Chosen. One rule covers every global, and the search of each new definition's pickle is gone. |
 
-The pickle is searched when the definition is captured, because a large one is in the store by the time of a failure. The repeat also lacked the libraries' options at first:
+The price is that a script's own code, and the failed cell up to the call, execute again. The call is taken before its lookup, not at a second failure, so a task that fails after two hours,
+crashes or times out costs nothing extra. A fingerprint alone would lose calls with random arguments or edited modules, so the first new failure of the same task is the fallback.
+A loop that rewrites a file and repeats one call showed that a fingerprint is not enough: the first, successful call was taken. An equal call in an earlier batch than the failed one now
+counts only if its lookup misses. The batch's number alone would not do, because restored cells and skipped steps lower it. Standard input was an empty pipe at first, so a script with piped input truncated its output.
+The notebook's cells are saved, as a checkpoint saves them, because its file may be edited, unsaved or run with parameters. The exception's message is not: it can quote a global.
+The repeat also lacked the libraries' options at first:
 a task that failed under `xr.set_options(arithmetic_join="exact")` "succeeded here".
 
 For a Dask task's input file, keeping the graph's nodes would have kept their open datasets alive, and would have needed a rule for each reader. The tracer already knows: the file is among the task's
@@ -94,3 +102,19 @@ Three alternating runs of `fair_shares --scenarios no-op`, six samples each, gav
 1577f392: 6% slower. The ranges were 49,200 to 61,400 and 47,200 to 61,200. Without the third pair, in which the host delayed the newer commit's
 processors, it is 5.5%. That is the sum of everything since 0.3.0: profiles (1 to 4%, above), the write log of a publish, resource accounting
 and the attempt records. The clock reading per task is 0.3 µs of 55, so removing it would not close the gap. I did not divide the rest.
+
+Sampling both versions on 1 store and 2 workers (shared machine, concurrent maps of 100,000, medians of 4) divided it. The task processes limit the rate:
+
+| CPU seconds per map | 0.3.0 | Now |
+| --- | --- | --- |
+| Task processes | 4.9 | 5.5 |
+| Workers | 0.65 | 0.80 |
+| Client | 0.70 | 0.74 |
+| Store | 2.75 | 2.28 |
+
+No function of the task process grew by more than the sampling noise; the worker's growth is the attempt table. The checks for state that a task left behind are about a fifth of a task process's time.
+Reading the `decimal` contexts as flat tuples, instead of a dictionary and a `repr`, cut that check from 2.6 to 1.35 µs (three alternating runs), which is 2% of a task by calculation. The map itself was not
+timed again on an idle machine.
+
+Every function names recell's own decoding modules, so the shortcut for a task that reaches no module never applies. Enabling it would save most of that fifth, but it would also skip the check for
+`eval` and `__globals__`, and so could let one task's state reach the next. It was not tried.

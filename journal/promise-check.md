@@ -322,3 +322,5 @@ No fault damages a blob between its primary and its backup, so the runs do not t
     commands. Neither GC nor the rule has changed.
 14. **The simulated power loss once failed before it restarted the nodes.** Its search for unsynced packs also walked the workers' `TMPDIR`, and `rglob` on
     Python 3.11 raises an error if a directory disappears. That cause is inferred, because the traceback was not kept. Commit 88d760b searches only the packs.
+
+The check of release 0.4.0 is in [promise-check-0.4.md](promise-check-0.4.md).

@@ -18,6 +18,15 @@ because unrelated Zarr stores have equal metadata files, which would connect eve
 
 A task's own entry would say which of a cell's 40,000 outputs came from which input. That is not used: the cell is the unit, which errs towards listing too much for a retraction.
 
+## Work outside a checkpoint
+
+| Option | Outcome |
+| --- | --- |
+| Commit a record of each script's and failed cell's tasks | It would have names and runs, but adds a commit to every script, a new root for GC, and nothing for existing stores or killed runs. |
+| Scan the index for task entries that have effects | Chosen. Each primary filters its partition page by page, so only tasks that wrote or printed are sent. It costs a run nothing, and a question one pass over the task entries. |
+
+A task of a checkpoint is found twice, so an output is left to its cell if a dependent cell has the same path and content. `why` scans only when no checkpoint explains the file.
+
 ## Sweeps
 
 Starting all variants at once would share tasks, which merge in the queues, but every variant would execute the upstream cells and write their files at the same time. So the first runs alone.

@@ -35,6 +35,12 @@ The README's installation in a new conda-forge environment got Python 3.15.1, nu
 The demo's edit restored cells 1 to 8 and replayed none. On 3.14, tasks changed their globals or a library in 16 ways, 40 tasks each on one worker.
 The outcomes equalled those of 3.11: 15 were isolated, and a write into a library function's `__kwdefaults__` reached the next task. A task that names that field or `__defaults__` now ends its process.
 
+### Lazy imports
+
+On 3.15, replays of cells that plot or rewrite a dataset were refused. The refusals were only the symptom: those cells should not have been replayed at all.
+`sys.lazy_modules` lists the unresolved lazy imports, and Pillow, packaging and the standard library have some. Resolving one counted as a change to the interpreter,
+which is replayed before any later cell, however expensive. The set is now a known cache. `tests.audit` had not shown it, because native code changes it.
+
 ### The fork server
 
 3.14 starts a pool's workers from a fork server. A function of the notebook is then not found, under ipykernel too, so the tests that need a fork now ask for one.
@@ -45,6 +51,11 @@ With functions of a local module, there were three faults:
 | A stale answer after an environment variable changed | Variables and packages of a subprocess counted only for work that executed a program. The server is executed once, by the first cell. joblib had the same fault on every Python. | `tracing/hooks/pool_inputs.py`: work that reaches a pool inherits its program, and the variables and imports of the pools' earlier work. The last two are needed because joblib's workers import a module once. |
 | The first cell with a pool depended on all names in its directory | 3.14 appends `sys.argv` to the server's command line, and a `.py` there made the server look like a script. | Those arguments are left out. |
 | A later cell depends on all names, if the directory changed after the server had listed it | The import system lists it again with one `stat` and one `open`. | Open. User code makes the same calls, so telling them apart needs a hook inside the worker. |
+
+The joblib test later failed in 3 of 17 runs: a cell missed an upgrade of a library that the pool had imported. Its saved time of 45 ms showed that something
+else had started the pool. Staged work passed on nothing, because a task's pool ends with the task, but a replay is staged too. A notebook that forces that replay
+was stale at once. A replay now passes its pool on like a cell. Beside a busy thread a replay has no log, which was stale too; if such a replay
+reaches a pool, the later cells of that process that reach one are volatile.
 
 I first followed the server's children as new interpreters, which also removed the listing on 3.11. On 3.14 they inherit the server's listing,
 so their first search-like calls could be the user's own. I dropped that.

@@ -46,7 +46,7 @@ that change is a saved one, so the error does not recur.
   fails if a later cell may have written those files.
 - A replay in the middle of a cell ran inside that cell's `with` blocks, so it computed under `decimal.localcontext`,
   `pd.option_context` or `mock.patch`, and printed into `redirect_stdout`. It now gets the context variables and output targets with which
-  the cell began, and its own options. It is refused after a patch. The fuzzer has no such blocks, and a reviewer found this.
+  the cell began, and its own options. It is refused after a patch. The fuzzer has no such blocks, and a review of the code found this.
 - A library that a cell reached through `import_module`, `__import__` or `sys.modules` was not replayed. The first is now observed. The
   other two count as a use of every library that the notebook imported. A first rule for earlier cells' functions looked only for a global
   `sys`, and missed four of five other spellings: a default argument, `getattr`, `from sys import modules` and a local module. All five

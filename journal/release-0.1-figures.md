@@ -55,7 +55,7 @@ Install `.[benchmarks]` and restic. Each command follows `python -m benchmarks.`
 | | The same with a 5 GB store and 12 users | The same | p99 1.58 s (1,540 edits) against 1.44 s without GC (1,009); slowest 2.49 s against 1.69 s. One run of two cycles, 44 and 93 s, which reclaimed 2.5 and 5.0 GB; packs 1.00× two copies; fsck clean. | None | Met (1.10×) | As above. | As above, with `--tasks 2400` and `edit` on 1 more machine | Cluster: 4 stores, 4 worker slots |
 
 The peers of T1 to T5 are joblib 1.6.0, distributed 2027.1.0, nbclient 0.11.0, dill 0.4.1 and marimo 0.26.1.
-[Dask and xarray](../docs/dask.md#first-runs-against-daskdistributed) compares 21 other graphs, of which 7 are slower than in Dask.
+[The next section](#first-runs-against-daskdistributed) compares 21 other graphs, of which 7 are slower than in Dask.
 
 Extrapolated to 500 GB on the two sites: 6 to 8 minutes to export, 9 to 10 s until the first variable, and 16 to 19 minutes
 until the import is durable.
@@ -63,14 +63,49 @@ until the import is durable.
 T16 needs spare capacity. Killing one of three saturated store nodes turned a 14.7 s publish of 2.4 million entries
 into 26.8 s (one run each, on a machine shared with other work). Two nodes would need 21 s even without recovery.
 
-## Plots
+## First runs against dask.distributed
 
-![Saved tasks per second against store nodes and against workers](../docs/images/throughput.png)
+Measured at 0.1.0 by `python -m benchmarks.dask_graphs --years 3`, with 3 store nodes and 12 workers on an idle 32-core AMD EPYC virtual
+machine. The array is 284 MB. Seconds, as the median and range of three runs. `mean` runs first, and includes starting task
+processes. `function_chain` has three formulas, and `saved_chain` the same steps as functions whose results are saved.
+
+| Workload | recell | Dask | Speed-up |
+| --- | --- | --- | --- |
+| `rolling` | 0.74 (0.61–0.83) | 2.66 (2.59–2.73) | 3.6 |
+| `to_netcdf` | 0.21 (0.21–0.89) | 0.71 (0.68–0.85) | 3.4 |
+| `load` | 0.21 (0.19–1.55) | 0.58 (0.57–1.28) | 2.7 |
+| `day_of_year` | 2.44 (2.28–2.77) | 6.19 (6.10–7.01) | 2.5 |
+| `small_graphs` | 0.88 (0.82–1.00) | 1.95 (1.79–2.06) | 2.2 |
+| `dataframe_csv` | 0.34 (0.31–0.38) | 0.72 (0.65–0.74) | 2.1 |
+| `delayed` | 2.14 (2.05–2.28) | 4.23 (4.01–4.72) | 2.0 |
+| `point_reads` | 1.23 (0.99–1.25) | 2.13 (1.96–2.31) | 1.7 |
+| `weighted_mean` | 0.23 (0.22–0.41) | 0.39 (0.38–0.49) | 1.7 |
+| `resample` | 0.60 (0.60–0.81) | 0.95 (0.90–1.13) | 1.6 |
+| `season` | 0.41 (0.41–0.62) | 0.60 (0.59–0.75) | 1.4 |
+| `function_chain` | 0.31 (0.30–0.34) | 0.36 (0.34–0.36) | 1.2 |
+| `dataframe_groupby` | 0.52 (0.51–0.73) | 0.54 (0.53–0.65) | 1.0 |
+| `to_zarr` | 0.77 (0.69–0.86) | 0.79 (0.75–1.00) | 1.0 |
+| `bag` | 0.56 (0.55–0.58) | 0.52 (0.50–0.53) | 0.9 |
+| `delayed_chain` | 1.36 (1.32–1.36) | 1.26 (1.25–1.32) | 0.9 |
+| `matrix_product` | 0.32 (0.31–0.49) | 0.25 (0.24–0.28) | 0.8 |
+| `dataframe_set_index` | 2.39 (2.39–3.27) | 1.66 (1.49–2.17) | 0.7 |
+| `rechunk` | 1.70 (1.62–2.58) | 0.96 (0.95–1.00) | 0.6 |
+| `mean` | 0.52 (0.46–0.71) | 0.24 (0.23–0.33) | 0.5 |
+| `saved_chain` | 2.45 (2.44–3.49) | 0.35 (0.32–0.35) | 0.1 |
+
+The three workloads below saved large results in that release, which Dask keeps in memory. Since 0.4.0, the slices of the last two are
+[transient](../docs/dask.md#transient-values). At 0.1.0, on a shared machine of the same kind:
+
+| Workload | Stored per copy | Writing two copies with `dd conv=fdatasync` | CPU time of stores and workers | CPU time of tasks |
+| --- | --- | --- | --- | --- |
+| `saved_chain` | 618 MiB | 1.0 s at best | 17.1 s | 4.8 s |
+| `dataframe_set_index` | 288 MiB | 0.5 s | 13.0 s | 8.2 s |
+| `rechunk` | 163 MiB | 0.25 s | 7.6 s | 4.3 s |
+
+## Plots
 
 One map of 40,000 no-op tasks takes 0.56, 0.54 and 0.57 s on 40, 400 and 960 workers (six runs each). The 40 workers had
 8 store nodes, and the others 32.
 
-![Distribution of the overhead of an edit](../docs/images/wait-distribution.png)
-
-`python -m benchmarks.plots` draws both from the recorded samples in `benchmarks/plots/samples.json`.
+The plots of these figures, and their samples in `benchmarks/plots`, are in release 0.3.0 (5e4fb11e).
 [The comparison with the first working version](final-against-baseline.md) has the other scenarios of T6.

@@ -31,7 +31,7 @@ Subjects hold only the public options, as those of reads do, so no credential is
 
 - **Tasks.** The results of a batch are looked up before any of its tasks runs, so one that is reused could be overwritten by one
   that executes. And a paused worker's attempt can upload after its successor has finished, and after a later cell has rewritten the
-  store. Local files are fenced when they are published; S3 has no such step. So Dask's chunks still go through the kernel.
+  store. Local files are fenced when they are published; S3 has no such step. Dask's chunks are fenced by [multipart uploads](dask-kernel-writes.md#tasks-upload-the-parts).
 - **A store that several cells write.** The first cell's listing no longer matches, so it empties the store, and the others follow.
   Reusing them needs the outputs of a sequence of cells to be checked together.
 - **Properties that an ETag does not cover.** An edit of a content type, and back, would leave the edited one.

@@ -126,4 +126,22 @@ On [400 workers](time-breakdown.md), the first runs saturated MooseFS. A lease t
 hit healthy workers. "Half of the workers" never applied, because the delays were a heavy tail and each queue sees a sixteenth of them. The
 stalls were spread over many machines, which sickness is not, so a stall now counts only while at most a tenth of the machines, or two, have
 had one. Second attempts still start, so a hung rack holds up no task. The price is that its workers keep receiving tasks. A second run on
-other machines still had 21 such quarantines, so the rule is not sufficient. I have not found why.
+other machines still had 21 such quarantines, so the rule was not sufficient.
+
+**Why.** All 21 followed a single stall of 1 s, on 16 machines. Each of the 16 queues counted only the stalls of its own tasks, and so could charge five machines
+before it knew better. The workers' spans show that in the 30 s before each quarantine, 7 to 33 of the 50 machines had a lease with over 1 s of waiting per task.
+That is not quite the probe's definition of a stall, but it is above the limit of five each time.
+
+A worker now tells every queue, in its condition, whether it has had a stall in the last minute. That costs a healthy worker nothing.
+
+| Machines with a stall | An overtaken stall |
+| --- | --- |
+| Up to two, and at most half | Starts a quarantine |
+| Up to a tenth | Is an ordinary fault: it takes three, and a tenth of the worker's tasks |
+| More | Does not count |
+
+In the simulation, with 24 machines, 6 queues and one attempt in 8 slow, the quarantined workers fell from 8 to 0 for both seeds. It was not repeated on real machines.
+T44 holds, in two runs at a load of 30 to 50: 56 tasks took 8.7 to 9.0 s with a hung or slow worker and 9.0 s on 7 workers, and an edit of 14 took 3.4 to 3.6 s against 2.6 to 2.8 s.
+
+Requiring two stalls of every worker was the other candidate, and was not built. Under overload a worker soon has two, and a hung one would hold up a second task.
+The price of the chosen rule is that a worker which hangs within a minute of an overload keeps receiving tasks, each of which is rescued by a second attempt.

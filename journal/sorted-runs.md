@@ -153,3 +153,20 @@ Four stores of 90,000 to 106,000 entries that release 0.3.0 wrote, compacted and
 - The directory prototype trusted the row's CRC, which is seeded with the key's hash. Keys with equal hashes would then have received each other's values. The key is compared too, and a test forces such collisions.
 - The stores in the compatibility fixtures never flushed, so their LMDB files are empty and exercise no migration. The test flushes them first. An index of 660,000 rows that
   release 0.3.0 itself wrote and compacted was whole after three kills during its migration, which took under 2 s.
+
+## Release 0.4.0
+
+`node_index` at 7599bcfc, once, beside three other benchmarks on the same disk.
+
+| | 3 M | 30 M |
+| --- | --- | --- |
+| Index bytes written per insert | 439 | 531 |
+| CPU µs per insert; slowest 1% of batches, ms | 18; 105 | 25; 171 |
+| Start with a cold index; until verified, s | 0.02; 2 | 0.35; 14 |
+| Misses a second | 970,000 | 202,000 |
+| Uniform hits a second: cached; half cached | 348,000; 30,000 | 101,000; 16,000 |
+| CPU µs for each of them | 2.9; 33 | 9.9; 64 |
+| Zipf hits a second: cached; half cached | 365,000; 64,000 | 114,000; ended by the time limit |
+
+**Half the rate is missed for CPU time, and not for the disk.** With half of the index cached, the rate times the CPU time of a hit is 1.0 core at both sizes. Half of the hits read a cold page, so each such read
+adds 60 µs of CPU time at 3 million entries and 107 µs at 30 million. The target allows 6 and 20 µs, and the read alone [costs 17](#what-stands-in-the-way).

@@ -50,3 +50,18 @@ The store's CPU stands in the way: 60% of 3,200 MB/s at 2.6 s per GB needs five 
 A cluster of three hosts that 0.3.0 had created, with 100,000 entries and 10,000 blobs, was upgraded, extended to `store=4`, restarted in turn, and then lost all four
 disks of one host. Every entry and blob was read back after each step, and no partition had two copies on one machine. An edit without new tasks opened one or two connections
 with 12 processes, and three or four with 3, because a node forwards small requests in a larger cluster.
+
+## Release 0.4.0
+
+30439871 on an otherwise idle machine, with 12 clients and 9 GB. MB/s in three runs, each beside the rate that the disk gave just before:
+
+| Processes | Write | The disk | Read | The disk | Store CPU seconds per GB, written; read |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 468, 456, 392 | 2,217, 2,448, 1,768 | 556, 576, 545 | 2,187, 2,934, 2,001 | 2.5 to 3.0; 2.2 to 2.4 |
+| 8, the default | 1,608, 1,710, 1,691 | 1,983, 1,985, 1,908 | 1,881, 2,396, 2,401 | 2,601, 2,371, 2,080 | 3.5 to 3.7; 3.2 to 3.4 |
+| 16, with 16 clients and 12 GB | 1,259 | 2,825 | 2,273 | 3,276 | 4.3; 4.0 |
+| 8, with 30 GB and a profiler | 878 | 1,505 | 1,770 | 2,005 | 3.7; 3.3 |
+
+The default reaches 81 to 89% of this disk's write rate and 72 to 115% of its read rate, which itself varies by half between probes. That is 50 to 53% of the 3,200 MB/s that another disk gave when the target was set.
+Sixteen processes gain nothing. In the run of 30 GB, the machine was 72% idle while it wrote, and the busiest store process used 1.1 cores: 26% in the event loop's native code, 20% decrypting and 17% hashing.
+The stores averaged 3.2 of their 8 cores there, so their CPU time no longer sets the limit. We did not separate the disk's sustained rate from uneven load.

@@ -104,4 +104,4 @@ It logged no warning, and no profile or full log of that time was kept.
 | Heatwave edit | 1.1 s of waiting for MooseFS, and the client's cells, which may not overlap the check | 2.0 s follow the last task. About 1.0 s of the run is the cells' own code, 0.6 s capturing and saving them. |
 | Large edits, the day and the burst | A store process's CPU time per small task: two lookups, a reservation, a blob and an entry, each written twice | The store machines used 4.5 ms of CPU per task in the burst, tunnels and etcd included. In two nodes' profiles, the largest part is the queue's tick (8%), and no other part of the event loop has over 5%. These machines had one store process; a larger one now runs several. |
 | xarray edit | The client builds and submits the tiles' tasks on one core | Workers are 89% idle for 2.1 s. |
-| First runs | The file system's requests per file | Tasks are blocked for 83 to 90% of the time, and the reading tasks take 1.7 to 3.8 times the bare read. Counting their requests is the next step. |
+| First runs | The file system's requests per file | Tasks are blocked for 83 to 90% of the time, and the reading tasks take 1.7 to 3.8 times the bare read. [They were counted afterwards](file-system-requests.md). |

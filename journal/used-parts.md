@@ -25,7 +25,8 @@ encodes as it would without a docstring, byte for byte, so adding one costs noth
 Nothing is omitted if:
 
 - the task also reaches the dictionary whole, since `alias["scale"] = 5` changes `config["scale"]` only if both are one object;
-- its code can evaluate a computed string or a formula, reads `globals()`, or imports a module at run time, all of which run code that was not analyzed.
+- its code can evaluate a computed string or a formula, reads `globals()`, or imports a module at run time, all of which run code that was not analyzed;
+- it uses a library that [may read its caller's frame](partial-reads.md#functions-tasks-and-nested-entries).
 
 A Dask task's function counts as only called if it is the task's one opaque function. With two, one may be the other's argument.
 
@@ -67,5 +68,5 @@ A function that read its own docstring through `co_consts` was stale too; that n
 
 ## Not covered
 
-A cell that reads `config` still executes after an edit of any entry, and then reuses its tasks. The docstrings of classes, methods, inner
+Cells have [their own rule](partial-reads.md). The docstrings of classes, methods, inner
 functions, decorated functions and nested tasks still count.

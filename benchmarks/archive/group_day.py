@@ -2,7 +2,9 @@
 
 Run `python -m benchmarks.archive DIRECTORY --interfaces xarray tasks --edits 0` first. Then run `edit` on
 each login machine with its users' cluster files, and pass all the output to `summarize`.
+`benchmarks.archive.background` adds long tasks and `gc`.
 A second command for one user is refused, because the two would share that user's files.
+Each user has a session. The reported CPU time is that of the whole login machine.
 
 An edit sets a new threshold and selects consecutive members. Their number and the first one both follow
 Zipf's law with exponent 1. The affected tasks compute for about 0.1 ms each, so the wait is reported as the
@@ -13,14 +15,15 @@ import argparse
 import fcntl
 import itertools
 import json
+import multiprocessing
 import os
 import random
-import resource
 import sys
-import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Iterator
 from pathlib import Path
+
+import psutil
 
 from benchmarks.archive.data import Archive
 from benchmarks.archive.workloads import Workload
@@ -28,7 +31,8 @@ from benchmarks.harness import print_record, summarize_samples
 
 INTERFACES = ("xarray", "tasks")
 
-_output_lock = threading.Lock()
+_context = multiprocessing.get_context("fork")
+_output_lock = _context.Lock()
 
 
 def draw_zipf_rank(rank_count: int) -> int:
@@ -36,13 +40,21 @@ def draw_zipf_rank(rank_count: int) -> int:
     return random.choices(ranks, [1 / rank for rank in ranks])[0]
 
 
-def run_user(archive: Archive, cluster_file: Path, duration: float, mean_pause: float) -> None:
-    """Start edits for `duration` seconds. Every started edit finishes, so that no slow one is dropped."""
-    deadline = time.monotonic() + duration
-    for interface in itertools.cycle(random.sample(INTERFACES, len(INTERFACES))):
-        pause = random.uniform(0, 2 * mean_pause)
-        if time.monotonic() + pause > deadline:
-            return
+def generate_pauses(options: argparse.Namespace) -> Iterator[float]:
+    """Yield the seconds before each edit of one user. Exponential pauses make the rate steady at once."""
+    if options.burst:
+        yield random.uniform(0, options.duration)
+        return
+    deadline = time.monotonic() + options.duration
+    while (pause := random.expovariate(1 / options.pause)) < deadline - time.monotonic():
+        yield pause
+
+
+def run_user(archive: Archive, cluster_file: Path, pauses: Iterator[float]) -> None:
+    """Start an edit after each of `pauses`. Every started edit finishes, so that no slow one is dropped."""
+    os.setsid()  # As in a terminal, the user's preload servers belong to this session.
+    interfaces = itertools.cycle(random.sample(INTERFACES, len(INTERFACES)))
+    for interface, pause in zip(interfaces, pauses, strict=False):
         time.sleep(pause)
         member_count = draw_zipf_rank(archive.member_count)
         first_member = draw_zipf_rank(archive.member_count - member_count + 1) - 1
@@ -70,15 +82,26 @@ def run_users(options: argparse.Namespace) -> None:
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             sys.exit(f"Another command is running the edits of the user {path.stem}")
-    with ThreadPoolExecutor(len(options.cluster_files)) as pool:
-        futures = [
-            pool.submit(run_user, archive, path.absolute(), options.duration, options.pause)
-            for path in options.cluster_files
-        ]
-    for future in futures:
-        future.result()
-    usage = resource.getrusage(resource.RUSAGE_CHILDREN)
-    print_record("login_machine", cpu_s=usage.ru_utime + usage.ru_stime)
+    users = [
+        _context.Process(
+            target=run_user, args=(archive, path.absolute(), generate_pauses(options)), daemon=True
+        )
+        for path in options.cluster_files
+    ]
+    initial_cpu_seconds = read_machine_cpu_seconds()
+    for user in users:
+        user.start()
+    for user in users:
+        user.join()
+    print_record("login_machine", cpu_s=read_machine_cpu_seconds() - initial_cpu_seconds)
+    if any(user.exitcode for user in users):
+        sys.exit("The process of a user failed")
+
+
+def read_machine_cpu_seconds() -> float:
+    """The usage of child processes would omit preload servers and their forks."""
+    times = psutil.cpu_times()
+    return times.user + times.nice + times.system
 
 
 def summarize_outputs(options: argparse.Namespace) -> None:
@@ -105,6 +128,7 @@ if __name__ == "__main__":
     edit_parser.add_argument("cluster_files", type=Path, nargs="+", help="one for each user")
     edit_parser.add_argument("--duration", type=float, default=300, help="seconds during which edits start")
     edit_parser.add_argument("--pause", type=float, default=10, help="mean seconds before each edit")
+    edit_parser.add_argument("--burst", action="store_true", help="each user edits once within --duration")
     edit_parser.set_defaults(function=run_users)
     summary_parser = commands.add_parser("summarize")
     summary_parser.add_argument("outputs", type=Path, nargs="+")

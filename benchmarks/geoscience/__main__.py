@@ -102,6 +102,12 @@ def parse_options(arguments: list[str] | None = None) -> argparse.Namespace:
     )
     parser.add_argument("--edits", type=int, default=2, choices=range(3), help="edits per round (default: 2)")
     parser.add_argument(
+        "--edit-delay",
+        type=float,
+        default=0,
+        help="untimed seconds before each edit, in which a preload server can start (default: 0)",
+    )
+    parser.add_argument(
         "--max-first-ratio", type=float, default=math.inf, help="largest passing first-run ratio"
     )
     parser.add_argument("--max-edit-ratio", type=float, default=math.inf, help="largest passing edit ratio")

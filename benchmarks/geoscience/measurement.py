@@ -195,6 +195,7 @@ def measure_system(name: str, system: str, root: Path, options: argparse.Namespa
     with start_cluster(system, root, options) as cluster:
         warm_up_cluster(workload, cluster, root, options)
         for phase, threshold, variant in runs:
+            time.sleep(options.edit_delay if phase == "edit" else 0)
             record = run_cells(
                 build_cells(workload, threshold, options.chunk_divisor, variant), cluster, root, options
             )

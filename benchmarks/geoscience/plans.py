@@ -25,6 +25,7 @@ from recell.client.dask.graph.source import GraphSource
 from recell.client.dask.graph.translation import translate_source
 from recell.client.dask.planning.grouping import group_saved_nodes
 from recell.client.dask.planning.saved_nodes import plan_graph, propagate_local_nodes
+from recell.client.dask.planning.separate_reads import separate_reads
 
 
 def write_empty_dataset(name: str, directory: Path, scale: float, chunk_divisor: int) -> None:
@@ -58,6 +59,7 @@ def print_plan(workload: Workload, chunk_divisor: int) -> None:
     source.variable_names = set(variables)
     graph = translate_source(source, list(flatten(result.__dask_keys__())), lambda window: False)
     propagate_local_nodes(graph)
+    separate_reads(graph)
     tasks = group_saved_nodes(graph, plan_graph(graph))
     sizes, block_counts, task_counts = Counter(), Counter(), Counter()
     for nodes in tasks:

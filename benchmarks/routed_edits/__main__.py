@@ -40,6 +40,8 @@ from recell.cluster.config import load_config
 from recell.cluster.store_client import StoreClient
 from recell.server.status import LIST_STATUSES, NodeStatus
 
+BACKGROUND_START_DURATION = 5.0
+
 
 def fetch_statuses(cluster_file: str) -> list[NodeStatus]:
     async def query_nodes() -> list[NodeStatus]:
@@ -84,7 +86,10 @@ def measure_phase(name: str, cluster_file: str, hosts: list[psutil.Process], uni
     growth = Counter()
     for key, value in read_counters().items():
         if key[1].endswith("_total"):
-            growth[key[1].removesuffix("_total")] += (value - initial.get(key, 0)) / unit_count
+            counter, increase = key[1].removesuffix("_total"), (value - initial.get(key, 0)) / unit_count
+            growth[counter] += increase
+            if counter == "cpu_seconds":
+                growth["max_store_cpu_seconds"] = max(growth["max_store_cpu_seconds"], increase)
     rounded = {name: float(f"{value:.3g}") for name, value in sorted(growth.items()) if value}
     print_record(name, wall_s=round(time.time() - start_time, 2), **fields, **rounded)
 
@@ -95,6 +100,7 @@ def draw_edits(options: argparse.Namespace) -> list[tuple[float, range]]:
     edits = []
     for offset in itertools.accumulate(random.expovariate(options.rate) for _ in range(options.edits)):
         member_count = min(-(-draw_zipf_rank(1000) * options.members // 1000), options.members)
+        member_count = max(member_count, options.min_members)
         first_member = draw_zipf_rank(options.members - member_count + 1) - 1
         edits.append((offset, range(first_member, first_member + member_count)))
     return edits
@@ -158,9 +164,11 @@ def main(options: argparse.Namespace, stack: contextlib.ExitStack) -> None:
         ProcessPoolExecutor(options.users, context, start_user, (directory, options.members))
     )
     list(users.map(run_edit, [range(1)] * 3 * options.users))
-    background = context.Process(target=occupy_slots, args=(round(options.workers * options.load),))
+    load = (round(options.workers * options.load), options.load_seconds)
+    background = context.Process(target=occupy_slots, args=load)
     background.start()
     stack.callback(background.kill)
+    time.sleep(BACKGROUND_START_DURATION if options.load else 0)
     edits = draw_edits(options)
     task_count = sum(len(members) for _, members in edits) * tasks.YEAR_COUNT
     for round_index in range(options.rounds):
@@ -186,10 +194,12 @@ if __name__ == "__main__":
     parser.add_argument("--users", type=int, default=12, help="each runs one edit at a time")
     parser.add_argument("--holders", type=int, default=100, help="the workers that compute the inputs")
     parser.add_argument("--members", type=int, default=200, help=f"of {tasks.YEAR_COUNT} inputs each")
+    parser.add_argument("--min-members", type=int, default=1, help="that an edit selects")
     parser.add_argument("--edits", type=int, default=45, help="of each round")
     parser.add_argument("--rounds", type=int, default=2)
     parser.add_argument("--rate", type=float, default=3, help="edits per second")
-    parser.add_argument("--load", type=float, default=0.3, help="fraction of the slots that run 1 s tasks")
+    parser.add_argument("--load", type=float, default=0.3, help="another user's tasks per slot")
+    parser.add_argument("--load-seconds", type=float, default=1, help="their mean duration")
     parser.add_argument("--idle-seconds", type=float, default=3)
     parser.add_argument(
         "--fault", choices=("kill", "pause", "slow", "maintenance"), help="in the middle of the last round"

@@ -34,6 +34,6 @@ def sum_counts(counts: list[bytes]) -> bytes:
 
 
 @recell.task
-def occupy_slot(index: int, salt: float, duration: float) -> int:
+def occupy_slot(duration: float) -> float:
     """A simulated worker waits for `duration` seconds."""
-    return index
+    return duration

@@ -39,6 +39,7 @@ def run_edit(members: range) -> float:
     return wait
 
 
-def occupy_slots(slot_count: int) -> None:
-    while slot_count:
-        tasks.occupy_slot.map(range(slot_count), salt=random.random(), duration=1.0).result()
+def occupy_slots(task_count: int, mean_duration: float) -> None:
+    while task_count:
+        durations = [random.uniform(0.5, 1.5) * mean_duration for _ in range(task_count)]
+        tasks.occupy_slot.map(durations).result()

@@ -7,6 +7,7 @@ replaced: tasks run on the event loop, and their slot then stays occupied for a 
 import asyncio
 import os
 import sys
+import time
 from types import SimpleNamespace
 from unittest.mock import patch
 
@@ -37,22 +38,28 @@ _FILE_READER = SimpleNamespace(
 
 
 class InlineProcess:
-    """Replaces a TaskProcess. A task with the keyword argument `duration` occupies it for that long."""
+    """Replaces a TaskProcess. `tasks.occupy_slot` occupies it for as long as its argument says."""
 
-    has_died, spool_offset, setup_duration, parent_attempt_id = False, 0, 0.0, b""
+    has_died, spool_offset, parent_attempt_id = False, 0, b""
 
     def __init__(self):
         self.fork_client = SimpleNamespace(use_count=0, process=SimpleNamespace(pid=os.getpid()))
         self.group = self._function = self._group_id = None
         self.idle = asyncio.ensure_future(asyncio.sleep(0))
         self._records = []
+        self._start_time = self._task_time = 0.0
+
+    @property
+    def setup_duration(self):
+        """Includes the time for which the host ran other workers, which is no part of the tasks' cost."""
+        return time.monotonic() - self._start_time - self._task_time
 
     def start_batch(self, group_id, batch, listener):
-        self.setup_duration = 0.0
+        self._start_time, self._task_time, delay = time.monotonic(), 0.0, 0.0
         if group_id != self._group_id:
-            self._group_id, self._function, self.setup_duration = group_id, None, SETUP_DURATION
+            self._group_id, self._function, delay = group_id, None, SETUP_DURATION
         self._unstarted = list(batch.argument_lists)
-        self.idle = asyncio.create_task(self._run_tasks(BatchInputs(self.group, batch, _FILE_READER)))
+        self.idle = asyncio.create_task(self._run_tasks(BatchInputs(self.group, batch, _FILE_READER), delay))
 
     def get_process_id(self):
         return os.getpid()
@@ -68,17 +75,18 @@ class InlineProcess:
     def kill(self, is_blocked=False):
         self.idle.cancel()
 
-    async def _run_tasks(self, inputs):
+    async def _run_tasks(self, inputs, delay):
         self._function = self._function or load_function(
             join_function_frames(self.group.private_function_part, inputs.get_frames(self.group.function))
         )
-        delay = self.setup_duration
         while self._unstarted:
             values, keywords = inputs.load_arguments(self._unstarted.pop(0))
             tree = build_tree(serialize(self._function.prepare_call()(*values, **keywords)))
-            if "duration" in keywords:
-                await asyncio.sleep(keywords["duration"])
+            duration = values[0] if isinstance(values[0], float) else 0.0
+            if duration:
+                await asyncio.sleep(duration)
             delay += TASK_DURATION
+            self._task_time += TASK_DURATION + duration
             self._records.append(TaskRecord(tree.content, list(map(encode_blob, tree.nodes)), 0.0, 0, None))
         await asyncio.sleep(delay)
 

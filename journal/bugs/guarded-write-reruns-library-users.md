@@ -13,4 +13,6 @@ keep state in native code, so that cannot be checked.
 
 **Test.** `tests/known_bugs/scripts/reruns/guarded_write_reruns_library_users.py`, also with `--unguarded`, expected to fail. Its control, with only core libraries, keeps its reuse.
 
-**Cost.** There is no fix yet.
+**Cost.** The edit took 6.6 s with the guard and 15 s without, against a first run of 16 to 18 s that is mostly imports. With a later cell of 5 s, it took 12 s with the guard.
+That cell was then replayed for the state of polars and ujson, so this is the [open case of native libraries](edit-replays-expensive-native-library-cell.md), reached through
+their dependents. One run each, on a shared machine.

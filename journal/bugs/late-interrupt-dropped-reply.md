@@ -11,3 +11,5 @@
 **Test.** `test_interrupt_after_the_execution_does_not_drop_the_reply` in `tests/notebook/test_jupyter_kernel.py`.
 
 **Cost.** An interrupt that arrives between the end of an execution and its reply has no effect.
+
+**Recheck.** With ipykernel 7.4, all of 60 `%recell restore` requests that were interrupted after 0 to 118 ms got a reply.

@@ -1,6 +1,6 @@
 # `cluster restore` needed SSH although etcd was running
 
-**Found by** a developer, in the recovery from an old etcd disk.
+**Found by** the recovery from an old etcd disk.
 
 **Symptom.** With nodes started from their node files, as under systemd, `restore` failed with "cannot start every node".
 

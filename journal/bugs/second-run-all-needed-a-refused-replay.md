@@ -19,4 +19,5 @@ after the error. The others are postponed for this one cell, if its earlier exec
 `tests/known_bugs/scripts/bundle/second_run_all_fails_partner.py` now passes its import cell and fails in the next. That cell depends on the state of rasterio that its own first execution
 left, so it is not restored again, and its input is absent. Restoring it would assume that a library that cannot be inspected keeps no state.
 
-**Attempts.** None is recorded for what remains open, beyond the fix above.
+**Attempts.** None for what remains open. A kernel could roll its lineage back if the restored execution was never replayed, since the process then lacks its changes. But
+ipykernel would have both executions, and the cells below would still name the first. The cost is a failed cell and a restart of the kernel.

@@ -1,6 +1,6 @@
 # A cluster's only store node served from an empty disk
 
-**Found by** a developer, from a tester's lead.
+**Found by** an examination of a case that an independent test had suggested.
 
 **Symptom.** With `--stores 1` and the disk unmounted, a saved task executed again and returned another value. The first value
 returned with the disk.

@@ -2,7 +2,7 @@
 
 **Found by** the control of a test for checkpoints of 0.2.0.
 
-**Symptom.** A notebook writes a store and opens `fsspec.get_mapper('data.zarr')`. In a reviewer's directory, `verify` reports that the dataset
+**Symptom.** A notebook writes a store and opens `fsspec.get_mapper('data.zarr')`. In another directory, `verify` reports that the dataset
 differs. With a plain path it does not.
 
 **Cause.** Not examined. The mapper holds an absolute path.

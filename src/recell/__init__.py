@@ -81,6 +81,7 @@ def _is_imported_by_name() -> bool:
 
 
 if _is_imported_by_name():
+    from recell.formats import initial_directory as _initial_directory  # noqa: F401
     from recell.tracing.library_state.script_watch import start_script_watch as _start_script_watch
 
     _call_after_import("xarray.backends.file_manager", _observe_dataset_files)

@@ -4,7 +4,7 @@ import os
 import sys
 
 from recell.notebook.controller.launcher import DESCRIPTORS_VARIABLE, CellProcess, exit_with_controller
-from recell.notebook.controller.servers import SERVER_VARIABLE, find_servers
+from recell.notebook.controller.servers import SERVER_VARIABLE, find_servers, postpone_imports
 
 TYPE_CHECKING = False
 
@@ -41,6 +41,7 @@ def _run_preload_server(specification: str) -> None:
     from recell.formats.frame_stack import call_with_large_stack
     from recell.libraries.thread_spinning import limit_thread_spinning
 
+    postpone_imports(specification)
     limit_thread_spinning()
     with pause_cyclic_gc():
         from recell.notebook.preloading.server import PreloadServer

@@ -1,15 +1,11 @@
 """`recell debug`"""
 
-import contextlib
+import signal
 import stat
 
-import msgspec
+import psutil
 import pytest
-from cryptography.exceptions import InvalidTag
-from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from recell.client.failed_calls import FailedCall
-from recell.formats.digest import hash_parts
 from tests.support.notebooks import Project
 
 DEFINITIONS = """
@@ -88,16 +84,9 @@ READER = "@recell.task\ndef fetch(index):\n    region, key = os.environ.get('REG
 
 
 def read_failure_files(project):
-    """Return their content, with each group as far as the files alone can decrypt it."""
-    paths = list((project.root / "home/failures").iterdir())
-    calls = [msgspec.msgpack.decode(path.read_bytes(), type=FailedCall) for path in paths]
-    groups = [group for call in calls for group in call.groups]
-    assert groups
-    content = b"".join(path.read_bytes() for path in paths)
-    for group in groups:
-        with contextlib.suppress(InvalidTag):
-            content += AESGCM(hash_parts(group.salt, b"")).decrypt(group.salt, group.ciphertext, None)
-    return content
+    contents = [path.read_bytes() for path in (project.root / "home/failures").iterdir()]
+    assert contents
+    return b"".join(contents)
 
 
 def test_environment_variables_come_from_the_debugging_shell_and_saved_cells(project):
@@ -109,40 +98,67 @@ def test_environment_variables_come_from_the_debugging_shell_and_saved_cells(pro
     for index in ("0", "0.0"):  # The second run restores the cell that sets REGION.
         project.run([*cells, f"fetch.submit({index}).result()"], exit_code=1)
         text = run_debugger(project, "p region, key\n", project.name)
-        assert f"('alps-42', '{TOKEN}')" in text and "are unset here" not in text
+        assert f"('alps-42', '{TOKEN}')" in text and "are unset" not in text
     content = read_failure_files(project)
-    assert (
-        b"private_function_part" in content
-        and TOKEN.encode() not in content
-        and TOKEN[::-1].encode() not in content
-    )
+    assert TOKEN.encode() not in content and TOKEN[::-1].encode() not in content
 
     del project.environment["API_TOKEN"]
     text = run_debugger(project, "p region, key\n", project.name)
-    assert "('alps-42', None)" in text and "not saved: API_TOKEN\n" in text
+    assert "('alps-42', None)" in text and "failed run's: API_TOKEN\n" in text
 
 
-@pytest.mark.parametrize("padding_size", [0, 100_000], ids=["inline function", "stored function"])
-def test_global_that_contains_a_variable_is_encrypted_under_it(project, padding_size):
-    project.environment["API_TOKEN"] = TOKEN
-    source = (
-        "import os, recell\nos.environ['REGION'] = 'alps'\n"
-        f"HEADER = ['Bearer ' + os.environ['API_TOKEN'], *range({padding_size})]\n"
-    )
-    source += READER % "list(HEADER)[0]" + "fetch.submit(0).result()"
-    project.run_python(project.write_file("model.py", source), exit_code=1)
-    assert TOKEN.encode() not in read_failure_files(project)
-    assert f"('alps', 'Bearer {TOKEN}')" in run_debugger(project, "p region, key\n", "model")
-    project.environment["API_TOKEN"] = "other"
-    assert "contain the values of API_TOKEN" in run_debugger(project, "", "model", exit_code=2)
+def test_no_global_is_saved_and_the_script_supplies_them_again(project):
+    project.environment["API_TOKEN"] = TOKEN + "variable"
+    project.write_file(".key", TOKEN + "file")
+    project.write_file("settings.py", f"KEY = '{TOKEN}module'")
+    source = f"""import os, sys, recell
+sys.path.append(os.getcwd())
+import settings
+KEYS = [open('.key').read(), settings.KEY, os.environ['API_TOKEN'][::-1], sys.argv[1], *range(100_000)]
+os.chdir('/')
+@recell.task
+def fetch(index):
+    keys = [*list(KEYS)[:4], '{TOKEN}literal']
+    raise PermissionError(keys)
+fetch.submit(0).result()
+open({str(project.directory / "finished")!r}, 'w').close()"""
+    project.write_file("model.py", source)
+    project.run_python("model.py", TOKEN + "argument", exit_code=1)
+    content = read_failure_files(project)
+    assert TOKEN.encode() not in content and TOKEN[::-1].encode() not in content
+    assert len(content) < 20_000  # So it has no encoded or encrypted copy of KEYS either.
+    assert "had 1 script argument(s)" in run_debugger(project, "", "model", exit_code=2)
+    arguments = ["model", "--arguments", TOKEN + "argument"]
+    keys = [
+        TOKEN + "file",
+        TOKEN + "module",
+        (TOKEN + "variable")[::-1],
+        TOKEN + "argument",
+        TOKEN + "literal",
+    ]
+    text = run_debugger(project, "p keys\n", *arguments)
+    assert f"(Pdb) {keys}" in text and "no longer" not in text and "KeyboardInterrupt" not in text
+
+    project.write_file(".key", "other")
+    text = run_debugger(project, "p keys[0]\n", *arguments)
+    assert "(Pdb) 'other'" in text and "no longer makes that call" in text
+    assert not (project.directory / "finished").exists()
+    project.write_file("model.py", source.replace("raise PermissionError(keys)", "pass"))
+    assert "did not submit the failed call" in run_debugger(project, "", *arguments)
 
 
-@pytest.mark.xfail(strict=True, reason="A failed call's file has the globals that no variable supplied")
-def test_global_from_a_file_is_not_saved(project):
-    project.write_file(".key", TOKEN)
-    source = "import os, recell\nKEY = open('.key').read()\n" + READER % "KEY" + "fetch.submit(0).result()"
-    project.run_python(project.write_file("model.py", source), exit_code=1)
-    assert TOKEN.encode() not in read_failure_files(project)
+def test_repeated_run_has_the_failed_cells_and_parameters_and_leaves_the_history(project):
+    cells = [
+        "import recell\n@recell.task\ndef invert(value):\n    return 1 / (value - offset)",
+        "results = invert.map(range(5)).result(errors='return')",
+        "COUNT('later')",
+    ]
+    project.run(cells, "-p", "offset", "3")
+    history = [project.run_command(name, project.name).stdout for name in ("log", "profile")]
+    project.write_notebook(["edited = True"])
+    assert "(Pdb) (3, 3)\n" in run_debugger(project, "p value, offset\n", project.name)
+    assert project.take_counts() == ([3], {})
+    assert [project.run_command(name, project.name).stdout for name in ("log", "profile")] == history
 
 
 def test_task_is_repeated_with_the_options_of_its_libraries(project):
@@ -156,13 +172,57 @@ def test_task_is_repeated_with_the_options_of_its_libraries(project):
     assert "(Pdb)" in run_debugger(project, "", project.name)
 
 
-def test_variable_that_a_global_path_contains_is_not_needed(project):
-    source = (
-        "import os, recell\nDIRECTORY = '/archive/' + os.getcwd().split('/')[-2]\n"
-        + READER % "DIRECTORY"
-        + "fetch.submit(0).result()"
-    )
-    project.environment["CAMPAIGN"] = project.root.name
+READING_TASK = """import os, sys, time, recell
+@recell.task
+def invert(path):
+    value = int(open(path).read())
+    return 1 / value
+"""
+
+
+def test_script_is_repeated_from_its_initial_directory_until_the_failed_one_of_equal_calls(project):
+    source = f"""{READING_TASK}
+os.chdir('work')
+for text in ('1', '0'):
+    with open('value.txt', 'w') as file:
+        file.write(text)
+    invert.submit('value.txt').result()"""
+    (project.directory / "work").mkdir()
     project.run_python(project.write_file("model.py", source), exit_code=1)
-    del project.environment["CAMPAIGN"]
-    assert "(Pdb)" in run_debugger(project, "", "model")
+    text = run_debugger(project, "p value\n", "model")
+    assert "(Pdb) 0\n" in text and "no longer" not in text
+
+
+def test_repeated_script_cannot_take_its_missing_input_for_an_empty_one(project):
+    source = (
+        f"{READING_TASK}text = sys.stdin.read()\nopen('copy', 'w').write(text)\ninvert.submit('').result()"
+    )
+    project.run_python(project.write_file("model.py", source), exit_code=1)
+    path = project.write_file("copy", "piped input")
+    assert "Bad file descriptor" in run_debugger(project, "", "model")
+    assert path.read_text() == "piped input"
+
+
+def test_notebook_is_repeated_with_a_relative_module_path_and_a_long_temporary_directory(project):
+    (directory := project.root / ("x" * 100)).mkdir()
+    project.notebook_path = project.write_file("notebooks/value.txt", "0").with_name("analysis.ipynb")
+    project.environment["PYTHONPATH"] = project.write_file("modules/settings.py", "").parent.name
+    project.run([READING_TASK, "import settings\ninvert.submit('value.txt').result()"], exit_code=1)
+    project.environment["TMPDIR"] = str(directory)
+    assert "(Pdb) 0\n" in run_debugger(project, "p value\n", project.name)
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGHUP], ids=lambda number: number.name)
+def test_terminated_command_ends_the_repeated_run(project, number):
+    source = f"""{READING_TASK}
+if os.path.exists('waits'):
+    print(os.getpid(), flush=True)
+    time.sleep(100)
+invert.submit('').result()"""
+    project.run_python(project.write_file("model.py", source), exit_code=1)
+    project.write_file("waits", "")
+    with project.start_command("debug", "model") as process:
+        script = psutil.Process(int(next(line for line in process.stderr if line.strip().isdecimal())))
+        process.send_signal(number)
+        assert process.wait(60) == 128 + number
+    assert not script.is_running()

@@ -7,7 +7,7 @@ import os
 import pytest
 from msgspec.structs import replace
 
-from recell.client import lost_results
+from recell.client import confirmation, lost_results
 from recell.client.lost_results import discard_tasks, flag_tasks
 from recell.client.session import Session
 from recell.cluster.catalog_messages import CLOSE_SESSION
@@ -104,6 +104,35 @@ def test_invalidation_outdates_only_the_proofs_that_cover_its_task(private_clust
     assert not restore_cell(private_cluster, cell)[0]
     assert restore_cell(private_cluster, other_cell) == (True, {EntryKind.PROOF, EntryKind.CHANGE_LOG})
     assert restore_cell(private_cluster, other_cell) == (True, {EntryKind.PROOF})
+
+
+@pytest.mark.parametrize("event", ["none", "discard", "flag", "new_session", "other_result", "other_effects"])
+def test_found_task_is_looked_up_again_unless_the_logs_prove_it(private_cluster, monkeypatch, event):
+    monkeypatch.setattr(confirmation, "LARGE_TREE_SIZE", 0)
+    with open_session(private_cluster) as session:
+        cell, tasks = save_cell(session)
+        store, confirmer, kinds = session.store, session.confirmer, set()
+        ((fingerprint, variant),) = tasks
+        store.run(confirmer.find_incomplete_blobs([cell]))  # It fetches a position.
+        assert all(store.run(confirmer.look_up_tasks(list(tasks))))
+        if event == "discard":
+            store.run(discard_tasks(store.client, tasks, [""]))
+        elif event == "flag":
+            store.run(flag_tasks(store.client, tasks))
+        elif event == "new_session":
+            session.release()
+            session.resume()
+        elif event != "none":
+            table = TaskTable("task", [fingerprint], [variant], [INLINE_TAG])
+            if event == "other_effects":
+                table = replace(table, results=list(tasks.values()), effects=[b"effects"])
+            cell = replace(cell, tasks=store.put([encode_task_tree([table])])[0])
+        lookup = store.client.lookup
+        store.client.lookup = lambda keys, **options: (
+            kinds.update(key[0] for key in keys) or lookup(keys, **options)
+        )
+        assert store.run(confirmer.confirm_tasks([cell], "")) == (event in ("none", "new_session"))
+        assert (EntryKind.TASK in kinds) == (event != "none")
 
 
 def test_invalidation_that_has_left_the_log_outdates_a_proof(private_cluster):

@@ -11,6 +11,8 @@ import pytest
 from tests.support.format_fixtures import CELLS, FIXTURE_DIRECTORY, NOTEBOOK_NAME, initialize_cluster
 from tests.support.notebooks import build_notebook
 
+# They have earlier fingerprint versions, and neither profiles nor limits.
+EARLY_RELEASES = ("0.1.0", "0.2.0", "0.3.0")
 CHECK_SCRIPT = """
 import sys, recell
 state = recell.load_checkpoint(sys.argv[1])
@@ -44,6 +46,9 @@ def test_store_opens(fixture_path, tmp_path):
         cluster.run_recell("gc", "--keep-unused", "0s")
         cluster.run_recell("fsck")
         check_checkpoint(cluster, NOTEBOOK_NAME, fixture_path)
+        if fixture_path.name not in EARLY_RELEASES:
+            assert "create_field" in cluster.run_recell("profile", NOTEBOOK_NAME).stdout
+            assert json.loads(cluster.run_recell("limits", "--json").stdout)["min_retention"] == 3600
     finally:
         cluster.destroy()
 
@@ -55,7 +60,7 @@ def test_bundle_imports(fixture_path, cluster):
 
 
 def test_early_release_is_continued_with_a_notice_but_not_reused(fixture_path, create_cluster, tmp_path):
-    if fixture_path.name not in ("0.1.0", "0.2.0", "0.3.0"):
+    if fixture_path.name not in EARLY_RELEASES:
         pytest.skip("this release has the present fingerprint versions")
     cluster, notice = create_cluster(stores=1, workers=1), "predate the fixes"
     assert notice in cluster.run_recell("import", fixture_path / "bundle", "--name", "old").stderr

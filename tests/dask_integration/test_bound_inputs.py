@@ -706,3 +706,16 @@ def test_unread_partition_that_an_older_file_replaced_is_refused(project, replac
     (project.directory / "backup" / replaced_path).replace(project.directory / replaced_path)
     expression = "state['column'].sum().compute(scheduler='sync')"
     assert "parts/b.csv" in evaluate_in_checkpoint(project, expression, exit_code=1)
+
+
+def test_array_that_only_its_defining_cell_computed_gets_the_saved_results_of_its_tasks(project):
+    cell = """
+import dask, dask.array as da, time
+def stamp_block(block, offset, shift):
+    return block + offset + shift + time.time_ns() % 10**12
+stamps = da.arange(4, chunks=1).map_blocks(stamp_block, 1, dask.delayed(abs)(-2), meta=np.empty(0, int))
+recorded = stamps.compute().tolist()
+"""
+    project.run([IMPORTS, cell])
+    expression = "state['stamps'].compute(scheduler=recell.dask_get).tolist() == state['recorded']"
+    assert evaluate_in_checkpoint(project, expression) == "True"

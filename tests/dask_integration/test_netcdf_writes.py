@@ -66,3 +66,13 @@ def test_files_are_replaced_after_an_edit(project):
 def test_invalid_call_raises_xarrays_error(project, statement, error):
     source = f"try:\n    exec({statement!r})\nexcept Exception as error:\n    print(type(error).__name__)"
     assert error in project.run([IMPORTS, DEFINE_DATASETS, SAVE.format("task"), source]).texts[-1]
+
+
+def test_file_that_the_kernel_has_open_is_not_replaced(project):
+    xr.Dataset({"tas": ("time", [1.0] * 4)}).to_netcdf(project.directory / "a.nc")
+    cells = [
+        "import xarray as xr\nopened = xr.open_dataset('a.nc')\nopened.tas[0].item()",
+        "new = xr.Dataset({'tas': ('time', [2.0] * 4)}).chunk(2)",
+        "xr.save_mfdataset([new, new], ['a.nc', 'b.nc'])",
+    ]
+    assert "PermissionError" in project.run(cells, exit_code=1).process.stderr

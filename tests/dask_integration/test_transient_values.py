@@ -89,7 +89,32 @@ def test_killing_workers_during_a_shuffle_keeps_the_answer_and_the_random_blocks
         cluster.kill_nodes("worker-1", "worker-2")
         project.write_file("gate/open", "")
     assert (run.result().texts[2], run.result().counts) == ("True\n", {"draw": BLOCK_COUNT})
-    assert sum_metric(cluster, "transient_bytes_total")
+    wait_until(lambda: sum_metric(cluster, "transient_bytes_total"))
+
+
+def test_killing_workers_during_set_index_keeps_the_answer_and_the_random_partitions(project, start_cluster):
+    cluster = start_cluster()
+    source = """import dask, dask.dataframe as dd, numpy as np, os, pandas as pd, time
+def draw_rows(index):
+    COUNT("draw")
+    return pd.DataFrame(np.random.default_rng().integers(0, 1200, (50_000, 2)), columns=["key", "rain"])
+def wait_at_gate(rows):
+    open("gate/entered", "w").close()
+    while not os.path.exists("gate/open"):
+        time.sleep(0.02)
+    return rows
+table = dd.from_map(draw_rows, range(12), meta={"key": int, "rain": int})
+indexed = table.set_index("key", divisions=list(range(0, 1201, 100)))
+passed = indexed.map_partitions(wait_at_gate, meta=indexed._meta)
+actual, expected = dask.compute(passed, table)
+print(sorted(actual.itertuples(name=None)) == sorted(expected.itertuples(index=False, name=None)))"""
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        run = executor.submit(project.run, [source])
+        wait_until((project.directory / "gate/entered").exists, timeout=120, background=run)
+        cluster.kill_nodes("worker-1", "worker-2")
+        project.write_file("gate/open", "")
+    assert (run.result().texts[0], run.result().counts) == ("True\n", {"draw": 12})
+    wait_until(lambda: sum_metric(cluster, "transient_bytes_total"))
 
 
 def test_value_that_is_recomputed_differently_is_not_mixed_with_the_old_ones(project, start_cluster):

@@ -13,6 +13,7 @@ from recell.client.dask.graph.source import GraphSource
 from recell.client.dask.graph.translation import translate_source
 from recell.client.dask.planning.grouping import group_saved_nodes
 from recell.client.dask.planning.saved_nodes import plan_graph
+from recell.client.dask.planning.separate_reads import separate_reads
 from tests.dask_integration.test_bound_inputs import import_for_partner
 from tests.dask_integration.test_summaries import count_translated_reads
 from tests.support.dask_workloads import IMPORTS
@@ -93,6 +94,7 @@ def list_stored_nodes(result, *variables):
     source = GraphSource(result.dask)
     source.variable_names = {variable.name for variable in variables}
     graph = translate_source(source, list(flatten(result.__dask_keys__())), lambda window: False)
+    separate_reads(graph)
     tasks = group_saved_nodes(graph, plan_graph(graph))
     return [node for nodes in tasks for node in nodes if not node.is_transient]
 
@@ -179,7 +181,6 @@ def test_mask_is_saved_only_if_a_second_threshold_needs_nothing_else_of_the_inpu
         assert saved_count == mask.npartitions * is_saved
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="listed in docs/known-issues.md")
 def test_tasks_of_a_mask_do_not_depend_on_whether_its_limit_is_already_saved():
     source = da.from_zarr(zarr.zeros((1460, 192, 256), chunks=(365, 192, 256), dtype="f4"))
     columns = source.rechunk((-1, 8, -1))

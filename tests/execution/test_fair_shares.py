@@ -123,6 +123,14 @@ def test_first_seen_function_gets_no_further_extra_slot_once_it_turns_out_long(b
     assert busy_driver.offer_extra_slot("worker-1") == []
 
 
+def test_lease_that_waits_for_its_commit_neither_costs_nor_makes_its_lane_long(busy_driver):
+    busy_driver.submit_map("bob", [0, 1])
+    busy_driver.queue.record_report("worker-0", busy_driver.offer_extra_slot())
+    busy_driver.advance_time(MAX_SHORT_DURATION + 1)
+    assert busy_driver.get_usage("bob") < 0.1
+    assert busy_driver.offer_extra_slot() == [create_key(1)]
+
+
 def test_heavy_user_gets_no_extra_slot_for_a_small_map(busy_driver):
     busy_driver.advance_time(15)
     busy_driver.submit_map("alice", [0], task_cost=0.1, group_id=b"small")

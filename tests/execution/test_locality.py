@@ -206,6 +206,26 @@ def test_worker_with_local_work_takes_foreign_calls_only_within_a_budget():
     assert driver.pull_tasks("other", has_local_work=True) == [create_key(2)]
 
 
+def test_worker_with_local_work_leaves_the_calls_of_a_late_holder_that_still_pulls():
+    driver = create_overdue_backlog()
+    driver.submit_calls("bob", [100])
+    assert driver.pull_tasks("late") == [create_key(100)]
+    driver.queue.advance_time(1.5)
+    assert driver.pull_tasks("other", has_local_work=True) == []
+    driver.queue.advance_time(1.0)
+    assert driver.pull_tasks("other", has_local_work=True) == [create_key(0)]
+
+
+@pytest.mark.parametrize("has_other_requests", [False, True])
+def test_extra_slot_that_other_queues_request_leaves_the_calls_of_a_holder_that_pulls(has_other_requests):
+    driver = create_overdue_backlog()
+    driver.submit_calls("bob", [100])
+    assert driver.pull_tasks("late") == [create_key(100)]
+    driver.queue.advance_time(0.1)
+    offer = protocol.ExtraSlotOffer(has_other_requests=has_other_requests)
+    assert len(driver.queue.dispatcher.grant_extra_lease("other", offer)) == (not has_other_requests)
+
+
 def test_long_tasks_move_beyond_the_transfer_budget():
     driver = create_overdue_backlog(task_cost=60.0)
     assert all(driver.pull_tasks("other", has_local_work=True) for _ in range(8))

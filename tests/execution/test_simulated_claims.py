@@ -61,6 +61,9 @@ class Workload:
     def list_cached_contents(self, worker_name):
         return []
 
+    def create_worker_info(self, worker_name):
+        return WorkerInfo(worker_name, 1, {})
+
     async def report_attempts(self, lease, attempts, links):
         await links.arbiter.complete_attempts(lease.group_id, 0, attempts)
 
@@ -99,7 +102,7 @@ class Workload:
             lambda: True,
             lambda: self.list_cached_contents(name),
         )
-        links = QueueLinks(client, pool, WorkerInfo(name, 1, {}), listener, self.cluster.random)
+        links = QueueLinks(client, pool, self.create_worker_info(name), listener, self.cluster.random)
         process.spawn(links.run())
         return process
 

@@ -8,10 +8,11 @@ from collections import Counter
 import pytest
 
 from recell.execution.messages import Call, TaskGroup
-from recell.execution.protocol import TaskResult, WorkerInfo
+from recell.execution.protocol import MIN_CACHED_SIZE, TaskResult, WorkerInfo
 from recell.execution.queue_client import QueueClient
 from recell.execution.worker.queue_links import QueueLinks, QueueListener
 from recell.execution.worker.slots import Slots
+from recell.formats.content import make_stored_content
 from recell.formats.digest import hash_parts
 from recell.formats.entry import Entry, EntryKind, make_key
 from recell.formats.trace import View
@@ -28,6 +29,7 @@ class SharedWorkload(Workload):
         super().__init__(seed, store_count)
         self.slot_seconds = Counter()
         self.max_extra_count = 0
+        self.cached_contents = {}
         self._durations = {}
         self._numbers = itertools.count()
 
@@ -72,13 +74,14 @@ class SharedWorkload(Workload):
             lambda: None,
             request_leases,
             lambda: slots.free_count > 0,
+            lambda: self.cached_contents.get(name, []),
             create_extra_offer=slots.create_extra_offer,
         )
         pool = type(client.pool)(self.cluster.network, process, Identity(name, "worker"))
         links = QueueLinks(client, pool, WorkerInfo(name, slot_count, {}), listener, self.cluster.random)
         process.spawn(links.run())
 
-    async def submit_map(self, user, task_count, duration):
+    async def submit_map(self, user, task_count, duration, inputs=()):
         """Submit a function that the cluster has not seen."""
         client = await self.connect_client(user)
         numbers = list(itertools.islice(self._numbers, task_count))
@@ -86,7 +89,7 @@ class SharedWorkload(Workload):
         self._durations |= dict.fromkeys(keys, duration)
         group = TaskGroup(f"function_{numbers[0]}", b"%d" % numbers[0], View("/", "/"))
         submit = QueueClient(client, generator=self.cluster.random).submit
-        calls = [Call(key, ()) for key in keys]
+        calls = [Call(key, list(inputs[index : index + 1])) for index, key in enumerate(keys)]
         self.submissions.append(
             client.pool.process.call(submit, group, calls, lambda _: None, self.errors.append)
         )
@@ -149,3 +152,42 @@ async def test_every_edit_finishes_under_random_faults(seed):
         await workload.cluster.recover()
         await workload.wait_for_outcomes()
     assert 0 < workload.max_extra_count <= 3
+
+
+@pytest.mark.parametrize("task_count", [60, 1800])
+@simulated
+async def test_holders_behind_long_tasks_run_a_proxied_map_in_their_extra_slots(task_count):
+    workload, worker_count = SharedWorkload(0, store_count=8), 60
+    inputs = [make_stored_content(index.to_bytes(32), 4 * MIN_CACHED_SIZE) for index in range(task_count)]
+    for index in range(worker_count):
+        workload.cached_contents[f"worker-{index}"] = inputs[index::worker_count]
+    async with workload.run_workers(worker_count):
+        await workload.submit_map("alice", 200, 60.0)
+        await asyncio.sleep(3)
+        start_time, submission = get_time(), await workload.submit_map("bob", task_count, 0.005, inputs)
+        await wait_until(lambda: not submission.pending_count, timeout=600)
+        counters = sum(
+            (node.services[-1]._queue.counters for node in workload.cluster.nodes.values()), Counter()
+        )
+        assert get_time() - start_time < 1
+    assert counters["redirected_calls_total"] == 0
+    assert counters["local_claims_total"] >= 0.95 * task_count
+
+
+@simulated
+async def test_other_workers_run_a_map_whose_holders_refuse_it_their_extra_slots():
+    """The first workers run long tasks of the map's user, and hold all its inputs."""
+    workload, holder_count = SharedWorkload(0, store_count=4), 12
+    inputs = [make_stored_content(index.to_bytes(32), 4 * MIN_CACHED_SIZE) for index in range(240)]
+    for index in range(holder_count):
+        workload.cached_contents[f"worker-{index}"] = inputs[index::holder_count]
+    async with workload.run_workers(holder_count):
+        await workload.submit_map("bob", holder_count, 60.0)
+        await asyncio.sleep(1)
+        for index in range(holder_count, 2 * holder_count):
+            await workload.start_worker(f"worker-{index}", 1)
+        await workload.submit_map("alice", 100, 60.0)
+        await asyncio.sleep(3)
+        start_time, submission = get_time(), await workload.submit_map("bob", len(inputs), 0.005, inputs)
+        await wait_until(lambda: not submission.pending_count, timeout=600)
+        assert get_time() - start_time < 1

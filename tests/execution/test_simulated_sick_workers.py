@@ -6,8 +6,10 @@ from collections import Counter
 
 import pytest
 
+from recell.execution.protocol import WorkerInfo
 from recell.execution.queue.races import BUDGET_PER_SECOND, BUDGET_PER_TASK, MAX_BUDGET
 from recell.execution.worker.quarantine import FIRST_DURATION
+from recell.execution.worker.queue_links import STALL_MEMORY_DURATION
 from tests.execution.test_simulated_claims import TASK_DURATION, AppendingWorkload, Workload
 from tests.support.simulation.faults import FaultInjector
 from tests.support.simulation.loop import get_time, simulated
@@ -19,8 +21,8 @@ WORKERS = [f"worker-{index}" for index in range(8)]
 class SickWorkload(Workload):
     """`failures` are those that reached the client, and `attempt_counts` are by worker."""
 
-    def __init__(self, seed=0, **sicknesses):
-        super().__init__(seed)
+    def __init__(self, seed=0, store_count=3, **sicknesses):
+        super().__init__(seed, store_count)
         self.workers = SickWorkers(self.cluster.random)
         self.workers.sicknesses |= {name.replace("_", "-"): item for name, item in sicknesses.items()}
         self.failures = []
@@ -129,6 +131,35 @@ async def test_slowness_everywhere_quarantines_nobody_and_stays_within_the_budge
         assert (workload.failures, workload.list_quarantined()) == ([], [])
         budget = 3 * (MAX_BUDGET + duration * BUDGET_PER_SECOND) + 32 * BUDGET_PER_TASK
         assert workload.attempt_counts.total() <= 32 + budget
+
+
+class OverloadedWorkload(SickWorkload):
+    """Each worker has its own machine. One attempt in `stall_period`, on any of them, is slow."""
+
+    stall_period = 8
+
+    def create_worker_info(self, worker_name):
+        return WorkerInfo(worker_name, 1, {}, host=worker_name)
+
+    async def run_task(self, task_id, links):
+        if self.stall_period:
+            is_slow = self.attempt_counts.total() % self.stall_period == 0
+            self.workers.sicknesses[links.node_id] = "slow" if is_slow else ""
+        return await super().run_task(task_id, links)
+
+
+@pytest.mark.parametrize("seed", range(2))
+@simulated
+async def test_stalls_that_are_spread_over_machines_and_queues_quarantine_nobody(seed):
+    """Each queue sees too few of the stalls to tell. Once they have ended, a hung worker is quarantined."""
+    workload = OverloadedWorkload(seed, store_count=6)
+    async with workload.run_workers([f"worker-{index}" for index in range(24)]):
+        await workload.run_map(96)
+        assert (workload.failures, workload.list_quarantined()) == ([], [])
+        workload.stall_period, workload.workers.sicknesses = 0, {"worker-7": "hung"}
+        await asyncio.sleep(STALL_MEMORY_DURATION + 1)
+        await workload.run_map(48)
+        assert workload.list_quarantined() == ["worker-7"]
 
 
 class SickAppendingWorkload(SickWorkload, AppendingWorkload):

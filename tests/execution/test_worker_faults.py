@@ -12,7 +12,6 @@ import time
 from functools import partial
 from unittest import mock
 
-import nbformat
 import pytest
 
 from recell.cluster.placement import RoutingTable
@@ -21,6 +20,7 @@ from recell.execution.worker.claims import Claims
 from recell.execution.worker.writers import MARK_INTERVAL
 from recell.tracing.outputs.orphaned_files import ORPHAN_ATTRIBUTE
 from tests.support.cluster import RECELL_COMMAND, wait_until
+from tests.support.notebook_format import nbformat
 
 # A task records each start in `signals`, which is not tracked, and runs until `signals/gate` exists.
 GATED_TASK = """

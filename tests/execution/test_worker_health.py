@@ -1,10 +1,12 @@
 """Scripted event orders for repeated failures and second attempts in the queue's state machine."""
 
 import asyncio
+from types import SimpleNamespace
 
 import pytest
 
 from recell.execution import protocol
+from recell.execution.files.messages import PathComparison
 from recell.execution.messages import Failure
 from recell.execution.queue.health import RETRY_EXCLUSION_DURATION, STRICT_EXCLUSION_DURATION
 from recell.execution.worker_queries import WorkerQueries
@@ -184,6 +186,21 @@ def test_stalls_on_many_machines_are_no_fault_of_a_worker(other_suspects, fault_
     assert len(driver.faults) == fault_count
 
 
+@pytest.mark.parametrize(
+    ("host_count", "other_stalled_count", "expected"),
+    [(2, 0, [True]), (2, 1, []), (50, 1, [True]), (50, 2, [False]), (50, 4, [False]), (50, 5, [])],
+)
+def test_stall_counts_by_the_machines_that_have_announced_one(host_count, other_stalled_count, expected):
+    workers = [f"{chr(ord('a') + index)}1" for index in range(host_count)]
+    driver = HealthDriver(*workers)
+    for worker in workers[::-1][:other_stalled_count]:
+        driver.queue.workers.update_condition(worker, protocol.WorkerCondition(has_stalled=True))
+    driver.report_stall("a1")
+    assert driver.list_takers("b1") == ["b1"]
+    assert driver.end_race("b1")
+    assert [fault.is_conclusive for _, fault in driver.faults] == expected
+
+
 def test_runs_wait_only_once_for_an_idle_worker_that_became_silent_after_writing():
     class SilentPeer:
         call_count = 0
@@ -198,3 +215,34 @@ def test_runs_wait_only_once_for_an_idle_worker_that_became_silent_after_writing
     queries = WorkerQueries(queue, lambda: queue)
     assert [asyncio.run(queries._list_abandoned_writers("/project", None)) for _ in range(2)] == [[], []]
     assert (peer.call_count, queue.take_outbox().expired_workers) == (1, [peer])
+
+
+def test_tasks_share_a_comparison_of_absent_paths_only_if_it_began_after_their_lease():
+    class Peer:
+        def __init__(self, present_paths):
+            self.present_paths = present_paths
+
+        async def call(self, method, paths, timeout):
+            calls.append(self)
+            await asyncio.sleep(0)
+            return [path for path in paths if path in self.present_paths]
+
+    async def compare_paths(lease_age):
+        request = PathComparison("a1", "task", [["/logs/stop"]], lease_age)
+        missing_paths, _ = await queries._compare_paths(
+            request, SimpleNamespace(identity=SimpleNamespace(user="alice"))
+        )
+        return missing_paths
+
+    async def run_comparisons():
+        assert await asyncio.gather(*(compare_paths(1000) for _ in range(20))) == [[""]] * 20
+        assert len(calls) == 3
+        shared_paths.append("/logs/stop")
+        assert await compare_paths(0) == ["/logs/stop"]
+        assert await compare_paths(1000) == ["/logs/stop"]
+
+    queue, calls, shared_paths = QueueDriver().queue, [], []
+    for name, paths in (("a1", []), ("b1", shared_paths), ("c1", shared_paths)):
+        queue.add_worker(Peer(paths), protocol.WorkerInfo(name, 1, {}, host=name[0]))
+    queries = WorkerQueries(queue, lambda: queue)
+    asyncio.run(run_comparisons())

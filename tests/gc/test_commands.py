@@ -1,5 +1,6 @@
 """The maintenance commands on real clusters, with real notebooks."""
 
+import contextlib
 import json
 from concurrent.futures import ThreadPoolExecutor
 
@@ -52,8 +53,8 @@ def collect_garbage(project, *arguments):
     return run_json(project, "gc", "--keep-unused", "0s", *arguments)
 
 
-def list_store_files(cluster, node_ids=STORE_IDS):
-    return [path for node_id in node_ids for path in cluster.get_data_directory(node_id).rglob("*")]
+def list_store_files(cluster):
+    return [path for node_id in STORE_IDS for path in cluster.get_data_directory(node_id).rglob("*")]
 
 
 def test_prune_delete_and_gc_return_disk_space(private_cluster, project):
@@ -68,8 +69,10 @@ def test_prune_delete_and_gc_return_disk_space(private_cluster, project):
     assert report["reclaimed_bytes"] // RESULT_SIZE == report["live_bytes"] // RESULT_SIZE == TASK_COUNT
 
     def measure_disk_bytes(excluded_name=""):
-        paths = list_store_files(private_cluster)
-        return sum(path.stat().st_size for path in paths if path.name != excluded_name)
+        while True:
+            paths = list_store_files(private_cluster)
+            with contextlib.suppress(FileNotFoundError):  # A merge of the index replaced a listed file.
+                return sum(path.stat().st_size for path in paths if path.name != excluded_name)
 
     assert measure_disk_bytes("failover.reserve") <= 1.2 * 2 * report["live_bytes"]
     # Each node resizes its failover reserve once a second.
@@ -89,7 +92,8 @@ def test_prune_delete_and_gc_return_disk_space(private_cluster, project):
 def test_fsck_finds_and_repairs_zeroed_bytes_and_a_deleted_pack(private_cluster, project):
     project.run(make_cells(1))
     for node_id in STORE_IDS[:2]:
-        pack = max(list_store_files(private_cluster, [node_id]), key=lambda path: path.stat().st_size)
+        packs = private_cluster.get_data_directory(node_id).rglob("*.pack")
+        pack = max(packs, key=lambda path: path.stat().st_size)
         if node_id == STORE_IDS[0]:
             pack.unlink()
         else:

@@ -303,6 +303,8 @@ class Races:
 
     async def compact_during_read(self):
         """Each replica removes the pack after it has located the blob there."""
+        # A hedge would trigger the backup's compaction early, and its copy would mask the primary's miss.
+        self.monkeypatch.setattr(self.other.store, "_create_hedge", lambda *arguments: None)
         digest = get_digest(await self.user.put_result(0))
         for node in self.cluster.get_replicas(digest):
 

@@ -6,7 +6,6 @@ import os
 import subprocess
 import sys
 
-import nbformat
 import pytest
 
 from recell.client.refs import RefList
@@ -26,6 +25,7 @@ from recell.notebook.jupyter import kernel_checkpoints
 from recell.notebook.records import CellRecord
 from recell.notebook.state import Origin, State
 from tests.support.cluster import run_cluster, wait_until
+from tests.support.notebook_format import nbformat
 
 
 @pytest.fixture(scope="module")

@@ -49,7 +49,8 @@ def test_unrelated_packages_rerun_nothing_and_used_ones_rerun_their_users(
         "print(float(xr.open_dataset('a.nc', chunks={}).t.mean()))",
         "print(pd.Timestamp('2020-07-01', tz='UTC').tz_convert('Europe/Paris'))",
         "print(pd.Timestamp('2020-01-01', tz='UTC').tz_convert('Europe/Paris'))",
-        "print(np.arange(3).sum())",
+        "print(total := np.arange(3).sum())",
+        "print(repr(total))",
     ]
     project.check(cells)
     for name in UNRELATED_DISTRIBUTIONS:
@@ -58,7 +59,7 @@ def test_unrelated_packages_rerun_nothing_and_used_ones_rerun_their_users(
     cells[1] += "\nprint('edited')"
     assert not project.check(cells, executed=[2]).counts["read"]
     override_version(site_directory, "numpy", importlib.metadata.version("numpy") + ".post1")
-    assert project.check(executed=[1, 2, 3, 4, 5, 6]).counts["read"] == 2
+    assert project.check(executed=[1, 2, 3, 4, 5, 6, 7]).counts["read"] == 2
 
 
 @pytest.mark.parametrize(

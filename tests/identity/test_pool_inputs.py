@@ -12,6 +12,10 @@ import importlib, os
 def read_inputs(name): return os.environ.get('LEVEL'), importlib.import_module(name).value
 def check_level(level): return level > 0
 """
+BUSY_THREAD = """import threading, time
+def poll_forever():
+    while True: time.sleep(0.01)
+threading.Thread(target=poll_forever, daemon=True).start()"""
 CALLS = {
     "forkserver": (
         "with multiprocessing.get_context('forkserver').Pool(1) as pool_{index}:\n"
@@ -42,6 +46,24 @@ def test_later_cells_depend_on_the_variables_and_imports_of_a_pool(tmp_path, sit
     project.check([*cells, "print(2)"], executed=[5])
     project.environment["LEVEL"] = "5"
     project.check()
+    install_library(site_directory, "solver", "2.0", "value = 22")
+    project.check()
+
+
+@pytest.mark.parametrize("job_cells", [[], [BUSY_THREAD]], ids=["observed", "beside_a_thread"])
+def test_cell_depends_on_the_imports_of_a_pool_that_a_replay_started(
+    tmp_path, site_directory, cluster, job_cells
+):
+    install_library(site_directory, "solver", "1.0", "value = 1")
+    project = Project(tmp_path)
+    project.write_file("helpers.py", HELPERS)
+    cells = [
+        "import helpers, joblib",
+        "values = (item for item in joblib.Parallel(2)(joblib.delayed(abs)(1) for _ in range(4)))",
+    ]
+    project.run(cells)
+    call = CALLS["loky"].format(index="next(values)", function="helpers.read_inputs", argument="'solver'")
+    assert 2 in project.run([*cells, *job_cells, call]).replayed
     install_library(site_directory, "solver", "2.0", "value = 22")
     project.check()
 

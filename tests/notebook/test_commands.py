@@ -4,9 +4,9 @@ import gzip
 import json
 from concurrent.futures import ThreadPoolExecutor
 
-import nbformat
 import pytest
 
+from tests.support.notebook_format import nbformat
 from tests.support.notebooks import Project, build_notebook
 
 
@@ -195,3 +195,9 @@ def test_exit_flushes_the_files_and_runs_the_exit_handlers_of_modules(project):
     )
     project.run(["import log", "import pandas"])  # A large import freezes the existing objects.
     assert gzip.decompress(log_path.read_bytes()) == b"buffered"
+
+
+def test_run_inside_another_program_is_refused_by_name(project):
+    project.write_notebook(["x = 1"])
+    source = "from recell.cli.main import main; main(['run', 'analysis.ipynb'])"
+    assert "as a subprocess" in project.run_python("-c", source, exit_code=2).stderr

@@ -353,7 +353,6 @@ def test_kernel_and_its_servers_exit_with_the_jupyter_server(project):
     wait_until(lambda: all(map(has_exited, processes)))
 
 
-@pytest.mark.skipif(not hasattr(KernelManager, "transport_encryption"), reason="needs a newer jupyter_client")
 def test_launcher_encrypts_if_the_connection_file_has_keys(project):
     specifications = KernelSpecManager(kernel_dirs=[str(JUPYTER_DATA_DIRECTORY / "kernels")])
     manager = KernelManager(

@@ -9,12 +9,12 @@ import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import nbformat
 import pytest
 
 from recell.tracing.hooks.writers import MIN_PARALLEL_REMOVAL_COUNT
 from recell.tracing.outputs.kept_files import MAX_PRECAUTIONARY_SIZE
 from tests.support.cluster import wait_until
+from tests.support.notebook_format import nbformat
 from tests.support.notebooks import Project
 
 IMPORTS = "import logging, os, recell, shutil, sqlite3, tempfile\nfrom pathlib import Path"

@@ -4,11 +4,12 @@ import contextlib
 import importlib.metadata
 import json
 import sqlite3
+import time
 
 import pytest
 
 from tests.support.cluster import wait_until
-from tests.support.kernels import TIMEOUT, start_kernel
+from tests.support.kernels import RESERVED_PORT_VARIABLES, TIMEOUT, start_kernel
 from tests.support.notebooks import Project, build_notebook
 from tests.support.serialization import install_library
 
@@ -19,6 +20,12 @@ def wait_for_gate(index):
     while index and not os.path.exists({gate!r}):
         time.sleep(0.01)
     return index"""
+# Runs the kernel with a shell channel thread that is descheduled before it sends each reply.
+DELAYED_REPLIES = """import runpy, sys, time
+from ipykernel.subshell_manager import SubshellManager
+send_reply = SubshellManager._send_on_shell_channel
+SubshellManager._send_on_shell_channel = lambda *arguments: (time.sleep(0.3), send_reply(*arguments))
+runpy.run_module(sys.argv.pop(1), run_name='__main__', alter_sys=True)"""
 
 
 @pytest.fixture
@@ -93,6 +100,17 @@ def test_error_of_a_locked_history_database_is_no_output_of_the_cell(project, tm
         gate.touch()
         assert kernel.collect_execution(request_id).text == "1\n"
     project.check(cells, executed=[])
+
+
+def test_request_that_arrives_while_a_reply_is_being_sent_is_executed(project, tmp_path):
+    (script_path := tmp_path / "delayed_replies.py").write_text(DELAYED_REPLIES)
+    with start_kernel(project.directory, project.environment, launcher=script_path) as kernel:
+        kernel.execute_cell("x = 6")
+        request_id = kernel.client.kernel_info()
+        while kernel.client.get_iopub_msg(timeout=TIMEOUT)["parent_header"].get("msg_id") != request_id:
+            pass
+        time.sleep(0.1)
+        assert kernel.execute_cell("x * 7").text == "42"
 
 
 def test_repeated_and_failed_cells_behave_as_in_ipykernel(project):
@@ -331,6 +349,7 @@ def test_installed_kernel_runs_a_notebook_under_nbclient(project, cluster):
         "kernel", "install", "--name", "lab", "--prefix", "prefix", "--cluster", cluster.cluster_file
     )
     project.environment |= {"JUPYTER_PATH": "prefix/share/jupyter", "RECELL_NAME": project.name}
+    project.environment |= RESERVED_PORT_VARIABLES
     project.run_python("-m", "jupyter", "execute", "--kernel_name", "lab", project.notebook_path)
     project.check(executed=[])
 

@@ -17,6 +17,8 @@ from concurrent.futures import ProcessPoolExecutor
 import psutil
 import pytest
 
+from recell.fingerprint import edited_packages
+from recell.notebook.preloading import import_inputs
 from recell.notebook.preloading.entropy import ImportEntropy
 from recell.notebook.preloading.server import MAX_SERVER_COUNT
 from recell.tracing.library_state.entropy import install_entropy_hooks
@@ -181,6 +183,44 @@ del watches"""
     new = session.run(["import numpy", f"{source}\n2;"], RECELL_PRELOAD="off")[1]
     assert origin == "libraries" and "'numpy'" in new.texts[1]
     assert forked.texts[1] == new.texts[1]
+
+
+def test_full_collection_in_a_fork_skips_the_objects_of_its_server(session):
+    session.run(["import numpy"])
+    origin, result = session.run(["import numpy", "import gc\nprint(gc.get_freeze_count())"])
+    assert origin == "libraries" and int(result.texts[1]) > 50_000
+
+
+def test_edit_of_an_unimported_file_of_a_preloaded_package_is_noticed(tmp_path, monkeypatch):
+    (tmp_path / "sample").mkdir()
+    (path := tmp_path / "sample" / "module.py").write_text("")
+    (tmp_path / "sample-1.dist-info").mkdir()
+    digest = "47DEQpj8HBSa-_TImW-5JCeuQeRkm5NMpJWZG3hSuFU"
+    (record_path := tmp_path / "sample-1.dist-info" / "RECORD").write_text(
+        f"sample/module.py,sha256={digest},0\n"
+    )
+    monkeypatch.setattr(edited_packages, "get_providers", lambda package: [package] * (package == "sample"))
+    monkeypatch.setattr(edited_packages, "get_metadata_directory", lambda name: str(record_path.parent))
+    monkeypatch.setattr(edited_packages, "_imported_digests", {})
+    with monkeypatch.context() as context:
+        context.setitem(sys.modules, "sample", None)
+        edited_packages.preload_records()
+    assert not edited_packages.hash_edits("sample")
+    path.write_text("value = 1")
+    assert edited_packages.hash_edits("sample")
+    record_path.write_text("")
+    assert not edited_packages.hash_edits("sample")
+
+
+def test_installation_of_a_native_conda_package_outdates_a_server(tmp_path, monkeypatch):
+    (directory := tmp_path / "conda-meta").mkdir()
+    os.utime(directory, (0, 0))
+    monkeypatch.setattr(import_inputs, "get_conda_prefixes", lambda: (str(tmp_path),))
+    (inputs := import_inputs.ImportInputs()).take_snapshot()
+    inputs._versions = [item for item in inputs._versions if item[1].startswith(str(tmp_path))]
+    assert not inputs.has_changed()
+    (directory / "libblas-3.9.0-0.json").touch()
+    assert inputs.has_changed()
 
 
 def test_fork_has_the_process_state_of_a_new_interpreter(session):

@@ -282,15 +282,34 @@ def test_sweep_does_not_race_for_a_file_that_no_effect_shows(project, source):
     assert values == ([None, None, "3", None] if "assert" in source else list("1234"))
 
 
-@pytest.mark.xfail(strict=True, reason="Only the cells of a checkpoint are searched")
+def create_writing_task(project):
+    """Return the name of an input that no other test has, and the source of a task that reads it."""
+    name = project.write_file(f"{project.root.name}.txt", project.name * 2).name
+    body = f"open('out.txt', 'w').write(open({name!r}).read() + '1')"
+    return name, f"import recell\nrecell.task(lambda: {body}).submit().result()"
+
+
 @pytest.mark.parametrize("is_script", [True, False], ids=["script", "failed cell"])
-def test_uses_lists_the_output_of_a_task_outside_a_checkpoint(project, is_script):
-    source = (
-        "import recell\n"
-        "recell.task(lambda: open('out.txt', 'w').write(open('notes.txt').read() + '1')).submit().result()"
-    )
+def test_task_outside_a_checkpoint_is_found(project, is_script):
+    name, source = create_writing_task(project)
     if is_script:
         project.run_python(project.write_file("model.py", source))
     else:
         project.run(["1", source + "\n1 / 0"], exit_code=1)
-    assert [run["outputs"] for run in run_json(project, "uses", "notes.txt")["runs"]] == [["out.txt"]]
+    project.run(["open('report.txt', 'w').write(open('out.txt').read() + '2');"])
+    answer = run_json(project, "uses", name)
+    assert answer["tasks"] == {"task_count": 1, "inputs": {name: "content"}, "outputs": ["out.txt"]}
+    assert [run["outputs"] for run in answer["runs"]] == [["report.txt"]]
+    shutil.copy(project.directory / "out.txt", project.directory / "copy.txt")
+    text = project.run_command("why", "copy.txt").stdout
+    assert "1 saved task(s) of a script" in text and "wrote out.txt" in text and f"inputs: {name}" in text
+    process = project.run_command("why", "out.txt", "--name", project.name, exit_code=1)
+    assert "because of --name" in process.stderr
+
+
+def test_task_of_a_checkpoint_is_listed_only_with_its_run(project):
+    name, source = create_writing_task(project)
+    project.run([source])
+    process = project.run_command("uses", name)
+    assert "dependent outputs: out.txt" in process.stdout and "saved task" not in process.stdout
+    assert "Not searched: the code of scripts" in process.stderr and "partition" not in process.stderr

@@ -96,6 +96,16 @@ os.close = posix.close = lock_and_close.__defaults__[0]
 subprocess.run([sys.executable, '-c', sys.argv[1], path])
 """
 REFUSE_UNSHARING = "isolated_threads._CLOSE_RANGE, isolated_threads._CLONE_FILES = 9999, -1"
+SECOND_HASH = """import fcntl, io, os, subprocess, sys
+from recell.formats.content import get_digest
+from recell.formats.merkle import hash_stream
+from recell.tracing.files.hashing import FileRange, hash_ranges
+from recell.tracing.files.signatures import get_signature
+path, digest = os.path.abspath('locked'), get_digest(hash_stream(io.BytesIO(b'content')))
+fcntl.lockf(file := open(path, 'r+'), fcntl.LOCK_EX)
+assert hash_ranges([FileRange(path, get_signature(os.stat(path)))], 0, {path: digest})[0]
+subprocess.run([sys.executable, '-c', sys.argv[1], path])
+"""
 WITHOUT_LOCK_QUERY = """import fcntl, subprocess, sys
 from recell.formats.file_content import hash_file
 del fcntl.F_OFD_GETLK
@@ -120,6 +130,7 @@ subprocess.run([sys.executable, '-c', sys.argv[1], 'locked'])
         pytest.param(
             LOCK_BEFORE_CLOSE % f"{REFUSE_UNSHARING}; hash_file(path)", id="no close_range and no unshare"
         ),
+        pytest.param(SECOND_HASH, id="one thread and a second hash"),
         pytest.param(WITHOUT_LOCK_QUERY, id="one thread and no F_OFD_GETLK"),
         pytest.param(WITHOUT_LOCK_QUERY.replace("del fcntl.F_OFD_GETLK", ""), id="one thread"),
     ],
@@ -128,6 +139,31 @@ def test_hashing_keeps_a_lock_that_is_taken_before_the_close(tmp_path, script):
     (tmp_path / "locked").write_text("content")
     command = [sys.executable, "-c", script, TRY_LOCK]
     assert "BlockingIOError" in subprocess.run(command, cwd=tmp_path, capture_output=True, text=True).stderr
+
+
+SUPERVISOR_READ = """import fcntl, socket, types
+from recell.formats.file_locks import open_descriptor
+from recell.tracing.seccomp import supervisor
+
+def count_lock_queries():
+    commands = []
+    fcntl.fcntl = lambda *arguments: commands.append(arguments[1]) or send_command(*arguments)
+    with open_descriptor('input'):
+        pass
+    print(commands.count(fcntl.F_OFD_GETLK))
+
+send_command = fcntl.fcntl
+count_lock_queries()
+supervisor._EventLoop = lambda *arguments: types.SimpleNamespace(serve_tracees=count_lock_queries)
+supervisor.run_supervisor(socket.socket(socket.AF_UNIX).detach(), 'staging')
+"""
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="Only Linux has a supervisor")
+def test_supervisor_closes_an_input_without_a_lock_query(tmp_path):
+    (tmp_path / "input").write_text("content")
+    output = subprocess.check_output([sys.executable, "-u", "-c", SUPERVISOR_READ], cwd=tmp_path, text=True)
+    assert output.split() == ["1", "0"]
 
 
 def test_cell_is_restored_where_the_system_refuses_to_unshare_descriptors(cluster, tmp_path):

@@ -14,11 +14,13 @@ from tests.promises.checker import Checker
 from tests.promises.faults import ACTIONS, RECOVERY_TIMEOUT, TARGETS, FaultInjector
 from tests.promises.history import History, exchange_beacons
 from tests.promises.summary import summarize_history
+from tests.promises.tasks import FIRST_LONG_TOPIC, FIRST_SLOW_TOPIC
 from tests.promises.workload import MAIN_SITE, PARTNER_SITE, Workload, run_in_threads
 from tests.support.cluster import LocalCluster
 
 PATH = click.Path(path_type=Path, resolve_path=True)
 MAX_LISTED_VIOLATIONS = 200
+GC_MODES = ("routine", "routine", "automatic")
 
 
 @click.group()
@@ -60,13 +62,15 @@ def run_beacon(context, receivers, port, interval):
 
 
 @main.command("users")
-@click.argument("names", nargs=-1, required=True)
+@click.argument("names", nargs=-1)
 @click.option("--duration", default=600.0)
 @click.option("--reclaim-duration", default=400.0, help="Seconds during which GC keeps nothing unused.")
 @click.option("--long-pause", default=90.0, help="Seconds for which one notebook run is paused.")
 @click.option("--maintenance-interval", default=15.0, help="Mean seconds between GC cycles.")
 @click.option("--file-users", default=0, help="How many of NAMES use files, Dask and the Jupyter kernel.")
 @click.option("--nested-user", "nested_users", multiple=True, help="A further user, of nested tasks.")
+@click.option("--array-user", "array_users", multiple=True, help="A further user, of shuffles and restarts.")
+@click.option("--gc-mode", "gc_modes", multiple=True, default=GC_MODES, help="Cycles take these in turn.")
 @click.option("--seed", default=0)
 @click.pass_obj
 def run_users(
@@ -78,24 +82,30 @@ def run_users(
     maintenance_interval,
     file_users,
     nested_users,
+    array_users,
+    gc_modes,
     seed,
 ):
     """Run the workload as the users NAMES."""
     workload.reclaim_duration, workload.long_pause, workload.seed = reclaim_duration, long_pause, seed
+    workload.gc_modes = gc_modes
     threading.Timer(duration, workload.stop_event.set).start()
-    workload.run_users(names[file_users:], maintenance_interval, names[:file_users], nested_users)
+    workload.run_users(
+        names[file_users:], maintenance_interval, names[:file_users], nested_users, array_users
+    )
 
 
 @main.command("long-maps")
 @click.option("--duration", default=600.0)
 @click.option("--interval", default=60.0, help="Seconds between maps.")
 @click.option("--seed", default=0, help="Selects the topics.")
+@click.option("--slow-tasks", is_flag=True, help="Run 64 tasks of 5 s, so that other users need extra slots.")
 @click.pass_obj
-def run_long_maps(workload, duration, interval, seed):
+def run_long_maps(workload, duration, interval, seed, slow_tasks):
     """Run maps of 5,000 tasks. They get long leases only while no other user competes."""
     workload.seed = seed
     threading.Timer(duration, workload.stop_event.set).start()
-    workload.run_long_maps(interval)
+    workload.run_long_maps(interval, FIRST_SLOW_TOPIC if slow_tasks else FIRST_LONG_TOPIC)
 
 
 @main.command("fault")
@@ -103,10 +113,11 @@ def run_long_maps(workload, duration, interval, seed):
 @click.argument("target", metavar=f"{{{'|'.join(TARGETS)}|NODE_ID}}")
 @click.option("--duration", default=0.0)
 @click.option("--recovery-timeout", default=RECOVERY_TIMEOUT, help="Seconds that replace-disk may wait.")
+@click.option("--all-nodes", is_flag=True, help="Affect every matching node of this machine at once.")
 @click.pass_obj
-def inject_fault(workload, action, target, duration, recovery_timeout):
+def inject_fault(workload, action, target, duration, recovery_timeout, all_nodes):
     """Inject one fault into the main cluster, if TARGET is on this machine."""
-    create_injectors(workload)[MAIN_SITE].inject_fault(action, target, duration, recovery_timeout)
+    create_injectors(workload)[MAIN_SITE].inject_fault(action, target, duration, recovery_timeout, all_nodes)
 
 
 @main.command("random-faults")

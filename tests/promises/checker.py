@@ -308,7 +308,7 @@ class Checker:
 
 def _is_requested(key: str, operation: Operation) -> bool:
     stage, topic, *numbers = key.partition("<")[0].split("/")
-    has_variant = stage not in ("sample", "state")
+    has_variant = stage not in ("sample", "state", "block")
     return int(topic) == operation["topic"] and (not has_variant or int(numbers[0]) in operation["variants"])
 
 

@@ -177,6 +177,16 @@ def force_proxies() -> None:
         call_after_import(module_name, lambda module, items=replacements: vars(module).update(items))
 
 
+def flush_index_often() -> None:
+    """Not a defect: write a sorted run twice a second. A busy node otherwise waits for 200,000 rows."""
+    from recell.libraries.import_hooks import call_after_import
+
+    def patch_module(module):
+        module.IndexUpdater._is_flush_due = lambda self, _: self._engine.table.unflushed_row_count > 0
+
+    call_after_import("recell.storage.index_updates", patch_module)
+
+
 def skip_fence() -> None:
     """A backup applies and confirms the writes of a primary whose epoch has ended."""
     from msgspec.structs import replace
@@ -241,3 +251,28 @@ def ignore_task_trees() -> None:
     from recell.cluster.gc import tracing
 
     tracing._expand_task_tree = lambda *arguments: iter(())
+
+
+def ignore_write_logs() -> None:
+    """A node that returns with its disk receives none of the writes that it missed."""
+    from recell.cluster.replication.differences import DifferenceFinder
+
+    iterate_pages = DifferenceFinder.iterate_pages
+
+    async def iterate_unlogged_pages(self, request):
+        partition = self._tracker.placement.partitions[request.partition_index]
+        if await self._fetch_logged_names(partition, request) is None:
+            async for page in iterate_pages(self, request):
+                yield page
+
+    DifferenceFinder.iterate_pages = iterate_unlogged_pages
+
+
+def ignore_new_roots() -> None:
+    """A routine cycle does not mark from the checkpoints that are newer than the last full one."""
+    from recell.cluster.gc.driver import TraversalDriver
+
+    send_roots = TraversalDriver.send_roots
+    TraversalDriver.send_roots = lambda self, roots: send_roots(
+        self, roots if self.progress.counts.get("is_full") else {}
+    )

@@ -8,6 +8,7 @@ import shutil
 import threading
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 
 from recell.cluster.config import ClusterConfig, NodeConfig
 from recell.formats.errors import ClusterError
@@ -59,9 +60,14 @@ class FaultInjector:
         self._cluster.start_nodes(*(node.id for node in self._nodes))
 
     def inject_fault(
-        self, action: str, target: str, duration: float, recovery_timeout: float = RECOVERY_TIMEOUT
+        self,
+        action: str,
+        target: str,
+        duration: float,
+        recovery_timeout: float = RECOVERY_TIMEOUT,
+        affects_all: bool = False,
     ) -> None:
-        """Apply `action` for `duration` seconds to one local node that matches `target`, if there is one.
+        """Apply `action` for `duration` seconds to one local node that matches `target`, or to all.
 
         A store node's disk is replaced or reverted only if every partition has all replicas within
         `recovery_timeout`. `revert-disk` needs an earlier `copy-disk` of the same node.
@@ -75,11 +81,14 @@ class FaultInjector:
         ):
             self._history.append("skipped-fault", fault=f"{action} {target}")
             return
-        cluster, node_id = self._cluster, self._random.choice(nodes).id
-        if cluster.get_pid(node_id) is None:
-            return
-        with self.record_fault(f"{action} {target}", node=node_id, duration=duration):
-            self._apply_fault(action, node_id, duration)
+
+        def inject_into_node(node: NodeConfig) -> None:
+            if self._cluster.get_pid(node.id) is not None:
+                with self.record_fault(f"{action} {target}", node=node.id, duration=duration):
+                    self._apply_fault(action, node.id, duration)
+
+        with ThreadPoolExecutor(len(nodes)) as executor:
+            list(executor.map(inject_into_node, nodes if affects_all else [self._random.choice(nodes)]))
 
     @contextlib.contextmanager
     def record_fault(self, fault: str, **fields: object) -> Iterator[None]:

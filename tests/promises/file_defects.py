@@ -100,3 +100,15 @@ def invalidate_only_cells() -> None:
         "recell.notebook.saving.edited_cells",
         lambda module: vars(module).update(publish_position=lambda *arguments: None),
     )
+
+
+def trust_proofs() -> None:
+    """A cell's proof holds whatever the change logs have recorded since."""
+    from recell.libraries.import_hooks import call_after_import
+
+    async def accept_proof(*arguments):
+        return True
+
+    call_after_import(
+        "recell.client.proofs", lambda module: vars(module).update(is_proof_current=accept_proof)
+    )

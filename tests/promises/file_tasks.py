@@ -126,7 +126,7 @@ def repeat_block(block):
 
 @recell.task
 def shift_rows(rows, offset):
-    """This has no effect, so it can finish before the inputs of a run are confirmed."""
+    """A task without effects, between the inputs and the task that writes files."""
     return [[item + offset for item in row] for row in rows]
 
 

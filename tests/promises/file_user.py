@@ -10,11 +10,11 @@ from collections.abc import Callable
 from pathlib import Path
 
 from tests.promises.inspection import inspect_directory
-from tests.promises.user import Interference, Result, User, is_running_after
+from tests.promises.user import LIBRARY_CELL, Interference, Result, User, is_running_after
 
 INPUT_FILE_COUNT, ROW_LENGTH = 240, 16
 INPUT_MODES = ("tasks", "zarr")
-# These notebooks get edits that nobody has run, which `recell run` executes while it checks shared inputs.
+# These notebooks get edits that nobody has run, so their last cells always execute.
 EDIT_MODES = ("effects", "tiles")
 OUTPUT_SUBDIRECTORIES = {"zarr": "shifted.zarr/rows", "effects": "shifted"}
 # How a cell writes the shared path, and how it reads it back.
@@ -36,7 +36,7 @@ SHARED_PATH_CELLS = (
     IMPORTS,
     "path, text = {path!r}, {text!r}",
     "file_tasks.{write}\ntasks.log_event('shared-write')\ntasks.wait_at_barrier()\ntime.sleep(1)\n"
-    "report = dict(answer=file_tasks.{read}, author=tasks.get_untracked_variable('PROMISE_OPERATION'))",
+    "report = dict(answer=file_tasks.{read}, author=tasks.get_operation_id())",
     PRINT_REPORT,
 )
 INPUT_CELLS = {
@@ -84,6 +84,7 @@ INPUT_CELLS["effects"] = (
     "time.sleep(0.1)\ntasks.log_event('effect', versions=report['versions'])\nwritten.result()",
     PRINT_REPORT,
 )
+INPUT_CELLS["preloaded"] = (LIBRARY_CELL, *INPUT_CELLS["tiles"])
 
 
 class FileUser:
@@ -124,11 +125,13 @@ class FileUser:
                 self.rewrite_inputs()
             self.read_inputs(name, mode, offset=self._random.getrandbits(30))
 
-    def read_inputs_in_kernel(self, name: str, mode: str, rewrite_count: int) -> Result | None:
-        """Run the cells in one kernel, and again after each of `rewrite_count` rewrites."""
+    def read_inputs_in_kernel(
+        self, name: str, mode: str, rewrite_count: int, should_restart: bool = False
+    ) -> Result | None:
+        """Run the cells in a kernel, and again after each of `rewrite_count` rewrites."""
         steps: list[Callable[[], object]] = [self.rewrite_inputs] * rewrite_count
         return self.user.run_kernel(
-            name, self._format_input_cells(mode, 0), steps, **self._describe_kernel(mode)
+            name, self._format_input_cells(mode, 0), steps, should_restart, **self._describe_kernel(mode)
         )
 
     def rewrite_inputs(self) -> Result | None:

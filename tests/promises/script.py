@@ -32,6 +32,13 @@ def load_file_notebook(variables):
         with contextlib.suppress(InputChangedError):
             rows = variables["sampled"].compute(scheduler=recell.dask_get).tolist()
             tasks.log_event("read", **file_tasks.describe_rows(rows, variables["prefix"]))
+    elif "bands" in variables:
+        import shuffle_tasks
+
+        rows = variables["bands"].compute(scheduler=recell.dask_get).tolist()
+        tasks.log_event(
+            "read", **shuffle_tasks.describe_bands(rows, variables["topic"], variables["variant"])
+        )
     elif "blocks" in variables:
         rows = [row for block in variables["blocks"].result() for row in block]
         tasks.log_event("read", **file_tasks.describe_rows(rows, variables["prefix"]))

@@ -4,7 +4,8 @@ import itertools
 from collections import Counter
 from typing import Any
 
-from tests.promises.checker import Checker
+from tests.promises.checker import STORE_FAULT, Checker
+from tests.promises.history import happens_before
 
 
 def summarize_history(checker: Checker) -> dict[str, Any]:
@@ -50,8 +51,27 @@ def summarize_history(checker: Checker) -> dict[str, Any]:
             cycle.completion["kind"] if cycle.completion else "interrupted"
             for cycle in checker.select_cycles_under_flapping()
         ),
+        "exports_raced_by_gc": _count_raced_exports(checker),
+        "shuffles": sum("is_shuffle" in item.invocation.fields for item in checker.operations),
         "nested_runs": sum("is_nested" in item.invocation.fields for item in checker.operations),
         "probe_attempts": [len(probe["topics"]) for probe in checker.select_events("reclamation-probe")],
         "reclaimed_entries": sum(cycle["reclaimed_entries"] for cycle in cycles),
         "reclaimed_bytes": sum(cycle["reclaimed_bytes"] for cycle in cycles),
     }
+
+
+def _count_raced_exports(checker: Checker) -> Counter[str]:
+    """Count the exports within which their user's `gc` finished, by whether a store fault began meanwhile."""
+    faults = [event for event in checker.select_events("fault") if STORE_FAULT.search(event["fault"])]
+    counts: Counter[str] = Counter()
+    for export, cycle in itertools.product(*map(checker.select_operations, ("export", "gc"))):
+        start, end = cycle.invocation, cycle.success
+        if (
+            cycle["user"] == export["user"]
+            and happens_before(export.invocation, start)
+            and export.completion
+            and happens_before(end, export.completion)
+        ):
+            has_fault = any(happens_before(start, fault) and happens_before(fault, end) for fault in faults)
+            counts["with a store fault" if has_fault else "without a store fault"] += 1
+    return counts

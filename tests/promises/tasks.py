@@ -21,12 +21,19 @@ BACKGROUND_SAVE_SIZE = 4_500_000
 FIRST_LONG_TOPIC = 1_000_000
 LONG_SAMPLE_COUNT = 5000
 LONG_SAMPLE_DURATION = 0.1
+# Topics from this one on have a single map whose tasks hold their slots, so that others need extra slots.
+FIRST_SLOW_TOPIC = 2_000_000
+SLOW_SAMPLE_COUNT = 64
+SLOW_SAMPLE_DURATION = 5
 # With this many samples of this size, `transform_sample` uses a proxy queue on 4 to 8 store nodes.
 ROUTED_SAMPLE_COUNT, ROUTED_SAMPLE_SIZE = 32, 140_000
 # Every task result of this topic fits in its index entry, so publishing needs no upload.
 INLINE_TOPIC = 1
 # Executions block while the history's path with this suffix exists.
 BARRIER_SUFFIX = ".barrier"
+# Has the id of the operation. It reaches tasks, and may differ between the forks of one preload server.
+# With a variable of its own, every run would start a new interpreter.
+OPERATION_VARIABLE = "OLDPWD"
 
 
 def get_untracked_variable(name):
@@ -34,9 +41,13 @@ def get_untracked_variable(name):
     return os.environ._data[name.encode()].decode()
 
 
+def get_operation_id():
+    return get_untracked_variable(OPERATION_VARIABLE)
+
+
 def log_event(kind, **fields):
     """Append to this machine's history, on behalf of the operation that caused this code to run."""
-    event = {"kind": kind, "id": get_untracked_variable("PROMISE_OPERATION"), **fields}
+    event = {"kind": kind, "id": get_operation_id(), **fields}
     with open(get_untracked_variable("PROMISE_HISTORY"), "ab", buffering=0) as file:
         file.write(f"\n{json.dumps(event)}\n".encode())
 
@@ -74,7 +85,7 @@ def is_routed_topic(topic):
 
 def choose_sample_count(topic):
     if topic >= FIRST_LONG_TOPIC:
-        return LONG_SAMPLE_COUNT
+        return SLOW_SAMPLE_COUNT if topic >= FIRST_SLOW_TOPIC else LONG_SAMPLE_COUNT
     return ROUTED_SAMPLE_COUNT if is_routed_topic(topic) else SAMPLE_COUNT
 
 
@@ -91,7 +102,7 @@ def choose_state_size(topic):
 @recell.task
 def draw_sample(index, topic):
     if topic >= FIRST_LONG_TOPIC:
-        time.sleep(LONG_SAMPLE_DURATION)
+        time.sleep(SLOW_SAMPLE_DURATION if topic >= FIRST_SLOW_TOPIC else LONG_SAMPLE_DURATION)
     size = max(choose_size(topic, index), ROUTED_SAMPLE_SIZE if is_routed_topic(topic) else 0)
     return create_value(f"sample/{topic}/{index}", size=size)
 

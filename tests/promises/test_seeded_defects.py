@@ -1,6 +1,7 @@
 """Each scenario passes the checker on the product, and fails it once the store nodes have a defect."""
 
 import signal
+import sys
 import time
 
 import pytest
@@ -11,6 +12,7 @@ from tests.promises.defects import CLOCK_STEP_MARKER, ISOLATION_MARKER
 from tests.promises.scenarios import (
     block_first_attempt,
     check_rules,
+    count_code_path,
     count_events,
     create_barrier,
     save_results,
@@ -149,3 +151,39 @@ def test_collection_that_never_ends(start_run, monkeypatch):
     run.workload.create_user("admin").collect_garbage("0s")
     violations = Checker([run.workload.history.path]).find_violations()
     assert "finite-operation" in {violation.rule for violation in violations}
+
+
+@pytest.mark.parametrize("defect", [None, "ignore_write_logs"])
+def test_returning_node_holds_the_only_copy(start_run, defect):
+    run = start_run(defect, counts_paths=True)
+    user = run.workload.create_user("admin")
+    # This gives a grace period of 30 s. Once a substitute has been filled, the write logs are not used.
+    fill_store = "import os, recell; recell.put(os.urandom(90_000_000))"
+    assert user.run_process("put", [sys.executable, "-c", fill_store]) is not None
+    run.cluster.kill_nodes("store-0")
+    user.compute_topic(INLINE_TOPIC, [0])
+    run.injector.start_nodes()
+    for node_id in ("store-1", "store-2"):
+        run.injector.inject_fault("replace-disk", node_id, 0, recovery_timeout=120)
+    check_rules(run, defect, {"one-result", "no-rerun"})
+    assert count_code_path(run, "names from write logs") > 0
+
+
+@pytest.mark.parametrize("defect", [None, "ignore_new_roots"])
+def test_routine_cycle_after_a_commit(start_run, defect):
+    run = start_run(defect)
+    user = run.workload.create_user("admin")
+    assert user.collect_garbage("0s")
+    assert user.run_notebook("admin/analysis", 2, 0)
+    assert not user.collect_garbage("0s", "routine")["is_full"]
+    check_rules(run, defect, {"explained-failure"})
+
+
+@pytest.mark.parametrize("defect", [None, "trust_proofs"])
+def test_another_notebook_invalidates_the_tasks_of_a_cell(start_run, defect):
+    run = start_run(defect)
+    user = run.workload.create_user("admin")
+    assert user.run_notebook("admin/plain", INLINE_TOPIC, 0)
+    user.invalidate_samples("admin/nested", user.run_nested_notebook("admin/nested", INLINE_TOPIC, 0))
+    assert user.run_notebook("admin/plain", INLINE_TOPIC, 0)
+    check_rules(run, defect, {"discarded-result"})

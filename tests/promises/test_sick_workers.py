@@ -42,3 +42,14 @@ def test_promises_hold_while_workers_are_sick(start_run, tmp_path):
         for operation in group_operations(read_events(workload.history.path)).values()
         if operation.failure
     )
+
+
+@pytest.mark.skipif(not can_create_private_mounts(), reason="needs a user namespace")
+def test_nested_tasks_are_shared_if_workers_lack_the_working_directory(start_run, tmp_path):
+    run = start_run()
+    user = run.workload.create_user("admin")
+    (tmp_path / "empty").mkdir()
+    restart_with_mount(run.cluster, "worker-0", tmp_path / "empty", run.workload.work_directory)
+    assert user.run_nested_notebook("admin/nested", 1, 0)
+    assert user.compute_topic(1, [0]) is not None
+    assert run.verify_history().find_violations() == []

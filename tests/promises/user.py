@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from tests.promises.history import History
+from tests.promises.tasks import OPERATION_VARIABLE
 from tests.support.cluster import RECELL_COMMAND
 
 OPERATION_TIMEOUT = 300
@@ -38,6 +39,21 @@ NESTED_CELLS = (
     "combined = tasks.combine_topic.submit(topic, variant)",
     *CELLS[6:],
 )
+# A preload server imports only the libraries that precede every local module.
+LIBRARY_CELL = "import dask.array, numpy"
+# The slices of the rechunk are transient values. A new `edit` makes the cell look up its tasks.
+SHUFFLE_CELLS = (
+    LIBRARY_CELL,
+    "import json\nimport shuffle_tasks",
+    "topic, meta = {topic}, numpy.empty((0, 0, 0), '<i8')",
+    "noise = dask.array.arange(shuffle_tasks.BLOCK_COUNT, chunks=1).map_blocks(\n"
+    "    shuffle_tasks.draw_block, topic, new_axis=[1, 2], chunks=shuffle_tasks.BLOCK_SHAPE, meta=meta)",
+    "variant, edit = {variant}, {edit}\n"
+    "bands = noise.rechunk(shuffle_tasks.BAND_SHAPE, threshold=10**6).map_blocks(\n"
+    "    shuffle_tasks.reduce_band, topic, variant, chunks=(shuffle_tasks.BLOCK_COUNT, 1, 2), meta=meta)\n"
+    "report = shuffle_tasks.describe_bands(bands.compute().tolist(), topic, variant)",
+    "print(json.dumps(report))",
+)
 
 Result = dict[str, Any]
 Interference = Callable[[subprocess.Popen], object]
@@ -56,7 +72,7 @@ class User:
 
     def __post_init__(self) -> None:
         self.directory.mkdir(parents=True, exist_ok=True)
-        for file_name in ("tasks.py", "file_tasks.py", "script.py"):
+        for file_name in ("tasks.py", "file_tasks.py", "shuffle_tasks.py", "script.py"):
             shutil.copy(Path(__file__).with_name(file_name), self.directory)
 
     def compute_topic(
@@ -80,6 +96,13 @@ class User:
         cells = format_cells(topic, variant, NESTED_CELLS)
         return self.run_cells(name, cells, interfere, topic=topic, variants=[variant], is_nested=True)
 
+    def run_shuffle(
+        self, name: str, topic: int, variant: int, interfere: Interference | None = None
+    ) -> Result | None:
+        edit = int.from_bytes(os.urandom(4))
+        cells = [source.format(topic=topic, variant=variant, edit=edit) for source in SHUFFLE_CELLS]
+        return self.run_cells(name, cells, interfere, topic=topic, variants=[variant], is_shuffle=True)
+
     def invalidate_samples(self, name: str, run: Result) -> Result | None:
         """Discard the samples of `run`, which is the last run of `name`."""
         samples = {key: nonce for key, nonce in run["values"].items() if key.startswith("sample/")}
@@ -102,9 +125,14 @@ class User:
         return self.run_notebook_file(name, path, interfere, **arguments)
 
     def run_kernel(
-        self, name: str, cells: Sequence[str], steps: Sequence[Callable[[], object]], **arguments: object
+        self,
+        name: str,
+        cells: Sequence[str],
+        steps: Sequence[Callable[[], object]],
+        should_restart: bool = False,
+        **arguments: object,
     ) -> Result | None:
-        """Run `cells` in one Jupyter kernel, and again after each of `steps`."""
+        """Run `cells` in a Jupyter kernel, and again after each of `steps`, perhaps in a new one."""
 
         def run_steps(process: subprocess.Popen) -> None:
             for step in steps:
@@ -113,7 +141,11 @@ class User:
                     print(file=process.stdin, flush=True)
 
         command = [sys.executable, Path(__file__).with_name("kernel_script.py"), json.dumps(cells)]
-        return self.run_process("kernel", command, run_steps, variables={"RECELL_NAME": name}, **arguments)
+        variables = {"RECELL_NAME": name}
+        if should_restart:  # A preload server takes its libraries from the saved notebook.
+            write_notebook(path := self.directory / "kernel.ipynb", cells)
+            command, variables = [*command, "--restart"], variables | {"JPY_SESSION_NAME": str(path)}
+        return self.run_process("kernel", command, run_steps, variables=variables, **arguments)
 
     def run_notebook_file(
         self, name: str, path: Path, interfere: Interference | None = None, **arguments: object
@@ -147,8 +179,8 @@ class User:
     def prune_notebook(self, name: str) -> Result | None:
         return self.run_process("prune", [*RECELL_COMMAND, "prune", name, "--keep", 1], name=name)
 
-    def collect_garbage(self, keep_unused: str) -> Result | None:
-        command = [*RECELL_COMMAND, "gc", "--keep-unused", keep_unused, "--json"]
+    def collect_garbage(self, keep_unused: str, mode: str = "automatic") -> Result | None:
+        command = [*RECELL_COMMAND, "gc", "--keep-unused", keep_unused, "--mode", mode, "--json"]
         return self.run_process("gc", command, None, json.loads, keep_unused=keep_unused)
 
     def check_store(self) -> Result | None:
@@ -203,7 +235,7 @@ class User:
             "RECELL_HOME": str(self.home_directory),
             "RECELL_IGNORE_PATHS": str(self.history.path.parent),
             "PROMISE_HISTORY": str(self.history.path),
-            "PROMISE_OPERATION": operation_id,
+            OPERATION_VARIABLE: operation_id,
             **(variables or {}),
         }
         self.history.append(

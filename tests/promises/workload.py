@@ -16,7 +16,7 @@ import signal
 import subprocess
 import threading
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -44,6 +44,7 @@ class Workload:
     Midway through that period, one notebook run is paused for `long_pause` seconds.
     `attach_probability` is the share of imports that use `--attach`. Above 0, it requires that the partner's
     store nodes can read `work_directory`. Users of files need `work_directory/shared` on every machine.
+    Successive cycles take their `--mode` from `gc_modes` in turn.
     """
 
     cluster_directories: dict[str, Path]
@@ -54,10 +55,12 @@ class Workload:
     long_pause: float = 0
     attach_probability: float = 0
     seed: int = 0
+    gc_modes: Sequence[str] = ("automatic",)
     stop_event: threading.Event = dataclasses.field(default_factory=threading.Event)
     revisions: list[tuple[str, str]] = dataclasses.field(default_factory=list)
     gc_lock: threading.Lock = dataclasses.field(default_factory=threading.Lock)
     start_time: float = dataclasses.field(default_factory=time.monotonic)
+    cycle_numbers: Iterator[int] = dataclasses.field(default_factory=itertools.count)
 
     @property
     def elapsed_time(self) -> float:
@@ -86,20 +89,22 @@ class Workload:
         maintenance_interval: float,
         file_user_names: Sequence[str] = (),
         nested_user_names: Sequence[str] = (),
+        array_user_names: Sequence[str] = (),
     ) -> None:
         """Run until `stop_event` is set. Each site gets a GC or fsck about every `maintenance_interval`."""
         functions = [RandomUser(self, name).run_operations for name in names]
         functions += [RandomFileUser(self, name).run_operations for name in file_user_names]
         functions += [RandomNestedUser(self, name).run_operations for name in nested_user_names]
+        functions += [RandomArrayUser(self, name).run_operations for name in array_user_names]
         functions += [
             functools.partial(self._run_maintenance, site, maintenance_interval)
             for site in self.cluster_directories
         ]
         run_in_threads(functions, len(functions))
 
-    def run_long_maps(self, interval: float) -> None:
+    def run_long_maps(self, interval: float, first_topic: int = FIRST_LONG_TOPIC) -> None:
         """Until `stop_event` is set, compute a long topic, read it again and wait `interval` seconds."""
-        for topic in itertools.count(FIRST_LONG_TOPIC + 1000 * self.seed):
+        for topic in itertools.count(first_topic + 1000 * self.seed):
             for _ in range(2):
                 self.create_user("admin").compute_topic(topic, [])
             if self.stop_event.wait(interval):
@@ -110,9 +115,11 @@ class Workload:
         operations = group_operations(read_events(self.history.path)).values()
         self.history.append("verification")
         readers = {site: self.create_user("admin", site) for site in self.cluster_directories}
-        variants_by_topic = collections.defaultdict(set)
+        variants_by_topic, shuffles = collections.defaultdict(set), set()
         for operation in operations:
-            if operation.reads and "topic" in operation.invocation.fields:
+            if operation.reads and "is_shuffle" in operation.invocation.fields:
+                shuffles.add((operation["topic"], *operation["variants"]))
+            elif operation.reads and "topic" in operation.invocation.fields:
                 variants_by_topic[operation["topic"]].update(operation["variants"])
         functions = [reader.check_store for reader in readers.values()]
         functions += [reader.list_notebooks for reader in readers.values()]
@@ -125,6 +132,10 @@ class Workload:
         functions += [
             functools.partial(readers[MAIN_SITE].compute_topic, topic, sorted(variants))
             for topic, variants in variants_by_topic.items()
+        ]
+        functions += [
+            functools.partial(self.create_user("admin").run_shuffle, f"admin/{os.urandom(4).hex()}", *item)
+            for item in sorted(shuffles)
         ]
         run_in_threads(functions, thread_count)
         for directory in {operation.invocation.fields.get("output_directory") for operation in operations} - {
@@ -177,9 +188,12 @@ class Workload:
         if self.keep_unused != "0s" or not self.gc_lock.acquire(blocking=False):
             return None
         try:
-            return user.collect_garbage("0s")
+            return user.collect_garbage("0s", self._choose_gc_mode())
         finally:
             self.gc_lock.release()
+
+    def _choose_gc_mode(self) -> str:
+        return self.gc_modes[next(self.cycle_numbers) % len(self.gc_modes)]
 
     def _run_maintenance(self, site: str, interval: float) -> None:
         admin, rng = self.create_user("admin", site), random.Random(self.seed)
@@ -188,7 +202,7 @@ class Workload:
                 admin.check_store()
                 admin.list_notebooks()
             else:
-                admin.collect_garbage(self.keep_unused)
+                admin.collect_garbage(self.keep_unused, self._choose_gc_mode())
 
 
 class RandomUser:
@@ -363,6 +377,26 @@ class RandomFileUser(RandomUser):
 
     def _change_kernel_inputs(self, mode: str) -> None:
         self._files.read_inputs_in_kernel(self._create_temporary_name(), mode, rewrite_count=2)
+
+
+class RandomArrayUser(RandomFileUser):
+    """Races on shuffles of transient values, and has libraries preloaded for runs and restarted kernels."""
+
+    def list_steps(self) -> list[Callable[[], None]]:
+        edit = functools.partial(self._edit_after_inputs, "preloaded")
+        return [*[self._run_shuffles] * 4, self._read_checkpoint, edit, self._restart_kernel]
+
+    def _run_shuffles(self) -> None:
+        # Fewer topics bound the stored bytes, and make users race on the same transient values.
+        name, topic = self._create_name(), self._choose_topic() // 8
+        for variant in self._random.sample(VARIANTS, 2):
+            if run := self._files.user.run_shuffle(name, topic, variant, self._disturb_run):
+                self._workload.revisions.append((name, run["checkpoint"]))
+        if topic % 2:
+            self._temporary_names.append(name)
+
+    def _restart_kernel(self) -> None:
+        self._files.read_inputs_in_kernel(self._create_temporary_name(), "preloaded", 2, should_restart=True)
 
 
 class RandomNestedUser(RandomUser):

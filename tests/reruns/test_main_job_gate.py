@@ -6,6 +6,7 @@ empty client cache, a day after the author. A change that fails a test here make
 """
 
 import shutil
+import sys
 from collections import Counter
 from collections.abc import Callable
 from typing import NamedTuple
@@ -169,3 +170,15 @@ def test_partner_without_inputs_runs_and_edits(notebook, author, create_cluster,
     (author.directory / "data").rename(tmp_path / "moved-data")
     assert_run(partner, None, 30, [], [])
     assert_run(partner, notebook.build_cells(25), 25, [9, 10], notebook.edit_tasks)
+
+
+@pytest.mark.skipif(sys.version_info < (3, 15), reason="lazy imports are new in Python 3.15")
+def test_resolving_a_lazy_import_replays_no_cell(cluster, tmp_path):
+    project = Project(tmp_path)
+    library = project.write_file(
+        "site-packages/sensors.py", "lazy import wave\ndef read(): return wave.Error"
+    )
+    project.environment["PYTHONPATH"] = str(library.parent)
+    cells = ["import sensors", "import sys\nprint(sensors.read())"]
+    project.run([*cells, "print(1)"])
+    project.check([*cells, "print(2)"], executed=[3])

@@ -126,6 +126,7 @@ for options, expected in [
     ({"worker_command": "dask_cuda.cli"}, "worker_command"),
     ({"worker_extra_args": ["--preload", "setup.py"]}, "--preload in worker_extra_args"),
     ({"job_directives_skip": ["-J"]}, "job_directives_skip"),
+    ({"job_extra_directives": ["--job-name=fit"]}, "Set job_name"),
     ({"shebang": "#!/bin/tcsh"}, "shebang="),
 ]:
     try:
@@ -134,7 +135,7 @@ for options, expected in [
         print(expected in str(error))
 SLURMCluster(cores=1, memory="1GiB", interface="ib0");"""
     result = Project(tmp_path).run([IMPORTS, source])
-    assert result.texts[1] == "True\n" * 5 and "interface: no effect" in result.process.stderr
+    assert result.texts[1] == "True\n" * 6 and "interface: no effect" in result.process.stderr
 
 
 def test_cancellation_is_a_reason_only_for_a_job_that_has_started(slurm):

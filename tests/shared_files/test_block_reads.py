@@ -71,3 +71,15 @@ def test_files_are_bounded_and_expire(tmp_path, monkeypatch):
         assert not os.listdir(tmp_path)
 
     asyncio.run(use_files())
+
+
+@pytest.mark.parametrize("is_writable", [True, False])
+@pytest.mark.parametrize("axes", [(0, 1, 2), (0, 2, 1), (1, 2, 0), (2, 1, 0)])
+def test_cached_block_keeps_the_layout_that_its_digest_covers(tmp_path, monkeypatch, axes, is_writable):
+    path = str(tmp_path / "block")
+    store = types.SimpleNamespace(create_block_file=lambda *_: path, take_block_file=lambda _: path)
+    monkeypatch.setattr(block_cache, "_find_store", lambda: store)
+    block = np.arange(120.0).reshape(4, 5, 6)[:, 1:].transpose(axes)
+    block.flags.writeable = is_writable
+    block_cache.cache_block(block, hash_value(block), read_duration=1)
+    np.testing.assert_equal(block_cache.take_block(hash_value(block)), block)

@@ -1,5 +1,6 @@
 """A change on another machine is noticed, whatever the kernel has cached and whatever the clocks say."""
 
+import fcntl
 import os
 import shutil
 import subprocess
@@ -12,7 +13,9 @@ from recell.formats.merkle import CHUNK_SIZE, hash_stream
 from recell.tracing.files import hashing
 from recell.tracing.files.diagnosis import describe_file_system
 from recell.tracing.files.digests import FileDigests
+from recell.tracing.files.signatures import get_signature
 from recell.tracing.files.snapshot import MAX_EARLY_FILE_COUNT, FileSnapshot
+from recell.tracing.files.status import fetch_status
 from tests.support.kernels import start_kernel
 from tests.support.notebooks import Project
 
@@ -131,6 +134,27 @@ def read(index):
     for text in "ba":
         path.write_text(text + "a" * (size - 1))
         assert project.run(cells).texts[-1] == f"{text}\n"
+
+
+@pytest.mark.parametrize("change", ["none", "content", "times"])
+def test_digest_from_the_open_is_confirmed_with_a_status_before_the_read(create_mount, monkeypatch, change):
+    mount, statuses = create_mount(cache_timeout=600), []
+    source, path = mount.source / "input", str(mount.path / "input")
+    source.write_text("old")
+    signature, opened_digest = get_signature(os.stat(path)), hash_directly(source)
+    if change == "content":  # As for a write whose times are late.
+        opened_digest = bytes(len(opened_digest))
+    elif change == "times":
+        os.utime(source, (1, 1))
+
+    def record_status(descriptor):
+        statuses.append(bool(fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_PATH))
+        return fetch_status(descriptor)
+
+    monkeypatch.setattr(hashing, "fetch_status", record_status)
+    version = FileDigests().hash_files({path: signature}, {path: opened_digest})[path]
+    assert (version and version.digest) == (None if change == "times" else hash_directly(source))
+    assert statuses == ([True] if change == "none" else [True, False])
 
 
 def test_files_with_equal_times_and_reused_inode_numbers_differ(create_mount, tmp_path):

@@ -22,8 +22,9 @@ from recell.formats.merkle import CHUNK_SIZE
 from recell.formats.records import encode_record
 from recell.formats.trace import Observation, ObservationKind
 from recell.tracing.files import checks, digests, record_checks, record_serving, snapshot
+from recell.tracing.files.delegation import MAX_LISTINGS_PER_CHECK, MAX_SHARD_LENGTH, plan_record_shards
 from recell.tracing.files.digests import FileDigests
-from recell.tracing.files.mounts import Mount
+from recell.tracing.files.mounts import Mount, get_mount_table
 from recell.tracing.files.observation_tables import ObservationTable
 from recell.tracing.files.record_shards import (
     MIN_SHARDED_LISTING_COUNT,
@@ -261,9 +262,9 @@ def count_shard_checks(files):
     workers, shard_checks = files.digests.workers, []
     send_checks = workers.send_checks
 
-    def send_counted(requests, start_time, host=""):
+    def send_counted(requests, start_time, *options):
         shard_checks.extend([requests] * (start_time > -math.inf))
-        return send_checks(requests, start_time, host)
+        return send_checks(requests, start_time, *options)
 
     workers.send_checks = send_counted
     return shard_checks
@@ -295,11 +296,11 @@ def test_few_paths_do_not_wait_for_the_check_of_a_record(cluster, site):
         has_begun, may_continue, workers = threading.Event(), threading.Event(), files.digests.workers
         send_checks = workers.send_checks
 
-        def send_held(requests, start_time, host=""):
+        def send_held(requests, start_time, *options):
             if start_time > -math.inf:
                 has_begun.set()
                 may_continue.wait()
-            return send_checks(requests, start_time, host)
+            return send_checks(requests, start_time, *options)
 
         workers.send_checks = send_held
         check = pool.submit(check_record, site, files)
@@ -319,10 +320,10 @@ def test_rehearsal_does_not_answer_the_check_that_waits_for_file_times(cluster, 
         workers, has_rehearsed = files.digests.workers, threading.Event()
         send_checks = workers.send_checks
 
-        def send_in_order(requests, start_time, host=""):
+        def send_in_order(requests, start_time, *options):
             if start_time > period_time:
                 assert has_rehearsed.wait(60)
-            responses = send_checks(requests, start_time, host)
+            responses = send_checks(requests, start_time, *options)
             if -math.inf < start_time < period_time:
                 change_files(site.source)
                 has_rehearsed.set()
@@ -332,7 +333,40 @@ def test_rehearsal_does_not_answer_the_check_that_waits_for_file_times(cluster, 
         assert check_record(site, files)[0] == CHANGED_SUBJECTS
 
 
-@pytest.mark.parametrize("subject_count", [0, 3, 400])
+@pytest.mark.parametrize(
+    ("source", "path_count", "max_directory_length", "expected"),
+    [
+        ("mfs#master", 40_000, 40_000, (32, checks.MAX_LISTINGS_PER_DIRECTORY)),
+        ("mfs#master", 400_000, 400_000, (MAX_LISTINGS_PER_CHECK, 1)),
+        ("mfs#master", 10**6, 10**6, (10**6 // MAX_SHARD_LENGTH, 1)),
+        ("mfs#master", 400_000, 1000, (200, checks.MAX_LISTINGS_PER_DIRECTORY)),
+        ("other", 400_000, 400_000, (200, checks.MAX_LISTINGS_PER_DIRECTORY)),
+    ],
+)
+def test_listings_of_a_large_directory_are_bounded(source, path_count, max_directory_length, expected):
+    assert plan_record_shards(Mount("/mount", "fuse", source), path_count, max_directory_length) == expected
+
+
+@pytest.mark.parametrize(("max_listing_count", "expected_count"), [(1, 1), (8, 3)])
+def test_shard_lists_a_directory_as_often_as_its_request_allows(
+    create_mount, monkeypatch, max_listing_count, expected_count
+):
+    monkeypatch.setattr(checks, "NAMES_PER_LISTING", 10)
+    mount, subjects = create_mount(is_moosefs=True), [f"./data/{index}" for index in range(30)]
+    frame = b"".join(
+        encode_record([Observation(ObservationKind.PROBE, item, b"") for item in subjects]).frames
+    )
+    summary = summarize_record(frame)
+    assert summary.max_directory_length == len(subjects)
+    (shard,) = summary.split_record(b"record", 1)
+    locations, table_entry = {"./data": str(mount.path)}, get_mount_table().by_path[str(mount.path)]
+    request = ShardRequest(shard, locations, table_entry, [], b"", max_listing_count)
+    server = record_serving.FileServer(lambda _, start, end: frame[start:end], 1)
+    assert server.serve_request(msgspec.msgpack.encode(request))
+    assert mount.take_request_counts()["readdir"] == {"/": expected_count}
+
+
+@pytest.mark.parametrize("subject_count", [0, 3, 400, 4000])
 def test_table_selects_what_a_scan_would(subject_count):
     generator, kinds = random.Random(0), [ObservationKind.FILE, ObservationKind.PROBE]
     observations = sorted(

@@ -64,7 +64,8 @@ def test_power_loss_or_a_full_disk_at_each_file_operation_loses_no_flushed_row(t
     monkeypatch.setattr(run_index, "MIN_SAVED_SIZE", 1)
     monkeypatch.setattr(run_merging, "MIN_RUN_SIZE", 0)
     generator, index = random.Random(seed), open_index(tmp_path / "index")
-    directory = VolatileDirectory(tmp_path / "index", generator)
+    # Its draws depend on the order of random file names, which must not change the workload or the failures.
+    directory = VolatileDirectory(tmp_path / "index", random.Random(seed))
     keys = [b"\1" + generator.randbytes(32) for _ in range(200)]
     # The acknowledged rows, and the results of the flushes that have failed or begun since.
     expected, attempted_states, failure_count = {}, [], 0

@@ -5,10 +5,9 @@ import json
 import os
 from pathlib import Path
 
-import nbformat
-
 from tests.support.cluster import LocalCluster
 from tests.support.kernels import start_kernel
+from tests.support.notebook_format import nbformat
 from tests.support.notebooks import Project
 
 FILE_COUNT = 6

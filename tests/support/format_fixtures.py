@@ -36,6 +36,15 @@ def initialize_cluster(path: Path) -> LocalCluster:
     return cluster
 
 
+def _fill_store(cluster: LocalCluster, notebook_path: Path, environment: dict[str, str]) -> None:
+    """Leave a run, and the records that only `invalidate`, `limits` and `gc` write."""
+    cluster.run_recell("run", notebook_path, "--name", NOTEBOOK_NAME, env=environment)
+    cluster.run_recell("invalidate", NOTEBOOK_NAME, "--cell", 3)
+    cluster.run_recell("limits", "--min-retention", "1h")
+    cluster.run_recell("gc")
+    cluster.run_recell("run", notebook_path, "--name", NOTEBOOK_NAME, env=environment)
+
+
 def create_fixture(output_directory: Path) -> None:
     output_directory.mkdir(parents=True)
     with tempfile.TemporaryDirectory() as scratch:
@@ -47,9 +56,7 @@ def create_fixture(output_directory: Path) -> None:
         notebook_path.write_text(json.dumps(build_notebook(CELLS)))
         cluster.start()
         try:
-            cluster.run_recell(
-                "run", notebook_path, "--name", NOTEBOOK_NAME, env={"RECELL_HOME": f"{scratch}/home"}
-            )
+            _fill_store(cluster, notebook_path, {"RECELL_HOME": f"{scratch}/home"})
             cluster.run_recell("export", NOTEBOOK_NAME, Path(scratch, "bundle"))
             (output_directory / "show.json").write_text(
                 cluster.run_recell("show", NOTEBOOK_NAME, "--json").stdout

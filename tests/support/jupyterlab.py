@@ -13,7 +13,7 @@ from pathlib import Path
 import psutil
 
 from tests.support.cluster import reserve_port, wait_until
-from tests.support.kernels import JUPYTER_DATA_DIRECTORY
+from tests.support.kernels import JUPYTER_DATA_DIRECTORY, RESERVED_PORT_VARIABLES
 
 PROXY_COMMAND = "configurable-http-proxy"
 CHROMIUM_ARGUMENTS = [
@@ -67,6 +67,7 @@ def run_jupyterlab(directory: Path, environment: dict[str, str], is_proxied: boo
         f"JUPYTER_{kind}_DIR": str(directory.parent / kind) for kind in ("CONFIG", "DATA", "RUNTIME")
     }
     environment = {**os.environ, **environment, **directories, "JUPYTER_PATH": str(JUPYTER_DATA_DIRECTORY)}
+    environment |= RESERVED_PORT_VARIABLES
     settings_directory = directory.parent / "CONFIG/lab/user-settings/@jupyterlab/apputils-extension"
     settings_directory.mkdir(parents=True)
     (settings_directory / "notification.jupyterlab-settings").write_text('{"fetchNews": "false"}')

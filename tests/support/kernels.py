@@ -11,6 +11,10 @@ from typing import IO
 from jupyter_client.kernelspec import KernelSpecManager
 from jupyter_client.manager import KernelManager
 
+from tests.support.jupyter_config import jupyter_config
+
+# The import applies that configuration to this process, and these variables to a Jupyter application.
+RESERVED_PORT_VARIABLES = {"JUPYTER_CONFIG_PATH": str(Path(jupyter_config.__file__).parent)}
 JUPYTER_DATA_DIRECTORY = Path(__file__).parents[2] / "share" / "jupyter"
 TIMEOUT = 120
 

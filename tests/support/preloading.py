@@ -8,13 +8,15 @@ import os
 import psutil
 
 from recell.notebook.controller import servers
+from recell.notebook.controller.server_delay import end_delay
 from tests.support.cluster import wait_until
 
 
 def list_ready_servers(jupyter_id: int = 0) -> dict[bytes, int]:
-    """Return the process id of each server that listens, by address."""
+    """Return the process id of each server that listens, by address. The others start their imports."""
     process_ids = {}
     for address in servers.list_addresses(jupyter_id):
+        end_delay(address)
         if connection := servers.connect_to_server(address):
             with contextlib.closing(connection):
                 process_ids[address] = servers.get_peer(connection)[0]

@@ -60,7 +60,8 @@ def pytest_collection_modifyitems(config, items):
                 item.add_marker(marker)
     # By default xdist sends long runs of consecutive tests to a process, which would get all slow tests.
     if config.getoption("maxschedchunk", None) == 1:
-        items.sort(key=get_slowness_rank)
+        # The partner cluster uses CPU time from its first test to the end of the session, so it starts last.
+        items.sort(key=lambda item: (get_slowness_rank(item), "partner_cluster" in item.fixturenames))
 
 
 def get_slowness_rank(item):

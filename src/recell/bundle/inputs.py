@@ -24,7 +24,7 @@ from recell.formats.task_tree import TaskTable
 from recell.formats.trace import EffectKind, Effects, FileEffect, Observation, ObservationKind
 from recell.libraries.configuration_files import MATPLOTLIB_FILE_NAME
 from recell.notebook.checkpoint_records import CheckpointRecords, load_checkpoint_records, load_records
-from recell.notebook.records import CellRecord, ReadKind, Variable, split_part_name
+from recell.notebook.records import CellRecord, Variable
 from recell.notebook.replay.decision import Progress, plan_replay
 from recell.notebook.replay.lineage import is_state_setting
 from recell.notebook.state import State
@@ -211,8 +211,7 @@ def find_file_openers(cells: Sequence[CellRecord], positions: Iterable[int]) -> 
     openers, pending = set[int](), list(positions)
     while pending:
         cell = cells[position := pending.pop()]
-        parts = (split_part_name(name)[0] for name in cell.list_reads(ReadKind.PART))
-        names = {*cell.list_reads(ReadKind.VALUE), *parts}
+        names = set(cell.list_read_variables())
         for earlier in reversed(range(position)):
             for group in cells[earlier].groups:
                 if names.isdisjoint(group.variables):

@@ -15,7 +15,7 @@ from recell.formats.trace import Effects, Observation, ObservationKind, compute_
 from recell.formats.volatility import VolatileReason
 from recell.notebook.cell_index import build_candidate
 from recell.notebook.checkpoint_records import load_records
-from recell.notebook.records import CellRecord, Group, ReadKind, split_part_name
+from recell.notebook.records import CellRecord, Group
 from recell.tracing.locations.paths import NOTEBOOK_ROOT, is_inside_root
 
 _AUTHOR_PATH = VolatileReason("holds a path in the author's directory")
@@ -66,8 +66,7 @@ def _iterate_dependents(cells: Sequence[CellRecord], index: int) -> Iterator[int
     """Yield the indexes of the cells that use the paths of `cells[index]`, directly or through variables."""
     names = set(cells[index].module_path_names)
     for position, cell in enumerate(cells[index + 1 :], index + 1):
-        parts = (split_part_name(name)[0] for name in cell.list_reads(ReadKind.PART))
-        if not names.isdisjoint([*cell.list_reads(ReadKind.VALUE), *parts]):
+        if not names.isdisjoint(cell.list_read_variables()):
             names.update(cell.list_written_names())
             yield position
 

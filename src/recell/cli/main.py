@@ -8,6 +8,7 @@ import click
 
 from recell.cli import commands
 from recell.cli.options import cluster_option
+from recell.formats.cyclic_gc import pause_cyclic_gc
 from recell.formats.errors import InvalidInputError, RecellError
 
 
@@ -21,7 +22,8 @@ class LazyGroup(click.Group):
         module_name = _find_command_modules().get(cmd_name)
         if module_name is None:
             return None
-        command: click.Command = importlib.import_module(f"{commands.__name__}.{module_name}").command
+        with pause_cyclic_gc(freezes_objects=True):  # The interpreter's exit would also scan them.
+            command: click.Command = importlib.import_module(f"{commands.__name__}.{module_name}").command
         return command
 
     def invoke(self, ctx: click.Context) -> Any:

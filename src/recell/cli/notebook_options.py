@@ -79,3 +79,12 @@ def report_lost_runs(revisions: Collection[str]) -> None:
     if revisions:
         names = join_phrases(sorted(revisions))
         click.echo(f"recell: The store lacks records of {names}, which were not searched", err=True)
+
+
+def list_search_gaps(name: str | None, task_gaps: list[str]) -> list[str]:
+    """Return what `why` or `uses` could not search. `name` is their --name."""
+    return [
+        "the code of scripts, failed cells and pruned runs, their volatile or failed tasks, and the values "
+        "that their tasks passed to each other",
+        *(["tasks outside the notebook's checkpoints, because of --name"] if name else task_gaps),
+    ]

@@ -10,6 +10,7 @@ import msgspec
 from blake3 import blake3
 
 from recell.client.capture import CapturedArgument, resolve_argument, resolve_identity
+from recell.client.programs import Program
 from recell.client.refs import RefList
 from recell.client.results import ResultColumn
 from recell.client.samples import SampleRanks
@@ -31,7 +32,6 @@ class TaskDefinition(msgspec.Struct, frozen=True):
 
     `worker_versions` select the workers, besides the group's `environment`. They are no part of `identity`.
     `legacy_identity` is the one that release 0.3.0 computed. It is set only under an import.
-    `quoted_variables` are the environment variables whose values its globals, settings or options contain.
     """
 
     identity: Digest
@@ -39,7 +39,6 @@ class TaskDefinition(msgspec.Struct, frozen=True):
     components: dict[str, Digest]
     worker_versions: dict[str, str] = {}
     legacy_identity: Digest = b""
-    quoted_variables: tuple[str, ...] = ()
 
 
 class Batch(ResultColumn):
@@ -78,6 +77,7 @@ class Batch(ResultColumn):
         self.samples: SampleRanks | None = None
         self.affinities: Sequence[tuple[int, int] | None] = ()
         self.source: CallSource | None = None
+        self.describe_program: Callable[[CallSource], Program | None] | None = None
         self.block_keys: Sequence[tuple[object, int]] = ()  # A key, and the number of blocks of the call.
         self.transient_indices: Container[int] = ()
         self.uses_transient_values = False

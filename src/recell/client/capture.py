@@ -9,9 +9,11 @@ import msgspec
 from recell.client.refs import Ref, RefList
 from recell.client.results import Segment
 from recell.cluster.blocking_store import BlockingStore
+from recell.fingerprint.context import Findings
 from recell.fingerprint.locators import PATH_TYPES, Locator, create_path_converter, encode_locator
 from recell.fingerprint.path_flow import is_locator_parameter
 from recell.fingerprint.quoted_functions import attach_functions
+from recell.fingerprint.used_parts import can_read_frames
 from recell.fingerprint.values import serialize, serialize_many
 from recell.formats.arguments import Argument, Composite, InputSlot, replace_leaves
 from recell.formats.batches import split_by_length
@@ -59,9 +61,14 @@ class Capture:
     """Serializes the values of one submit. `trees` holds the blobs that are not uploaded yet.
 
     `errors` says, by parameter, why an argument is Unserializable. `scopes` are the task's globals.
+    If the task `has_partial_globals`, `reads_frames` says whether an argument may read their other entries.
     """
 
-    def __init__(self, store: BlockingStore, scopes: Sequence[dict[str, Any]] = ()) -> None:
+    def __init__(
+        self, store: BlockingStore, scopes: Sequence[dict[str, Any]] = (), has_partial_globals: bool = False
+    ) -> None:
+        self.reads_frames = False
+        self._has_partial_globals = has_partial_globals
         self.trees: list[ContentTree] = []
         self.errors: dict[int | str, SerializationError] = {}
         self._store = store
@@ -116,11 +123,16 @@ class Capture:
             self._held_size += get_size(tree.content) if len(tree.nodes) == 1 else MAX_HELD_SIZE + 1
         return tree.content
 
+    def _check_findings(self, findings: Findings) -> None:
+        self.reads_frames = self.reads_frames or can_read_frames(findings)
+
     def _capture_block(self, values: Sequence[Any]) -> list[CapturedArgument]:
         inner_values = [value.value if type(value) is Unhashed else value for value in values]
         templates = [_extract_refs(value) for value in inner_values if type(value) is not Ref]
         identities: dict[int, Content | Payload] = {}
-        contents = self.capture_payloads(serialize_many((item for item, _ in templates), identities))
+        on_findings = self._check_findings if self._has_partial_globals else None
+        payloads = serialize_many((item for item, _ in templates), identities, on_findings)
+        contents = self.capture_payloads(payloads)
         captured: list[CapturedArgument] = [
             _attach_inputs(content, segments)
             for content, (_, segments) in zip(contents, templates, strict=True)

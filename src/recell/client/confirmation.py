@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import operator
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 
@@ -9,6 +10,7 @@ from msgspec.structs import replace
 
 from recell.client.lost_results import confirm_task_tree, find_outdated_trees
 from recell.client.proofs import decode_proofs, is_proof_current, lookup_proofs, publish_proofs
+from recell.client.task_entries import look_up_tasks
 from recell.cluster.blocking_store import BlockingStore
 from recell.cluster.catalog_client import CatalogClient
 from recell.cluster.catalog_messages import ImportRecord, SessionToken
@@ -40,7 +42,8 @@ class _Confirmations:
     logs, and `blobs` were confirmed after its losses. `trees` has the namespace of each confirmation, and a
     position from before it. `proofs` are those that the index has had during `session`.
     A session that `has_met_loss` uses no proof, because the logs may not have that loss.
-    `prepared_cells` were proven ahead of `confirm_cell`.
+    `prepared_cells` were proven ahead of `confirm_cell`. `found_entries` are the shared entries, by
+    fingerprint, that `look_up_tasks` has returned since the settled `found_position`.
     """
 
     session: SessionToken | None
@@ -51,6 +54,8 @@ class _Confirmations:
     )
     proofs: dict[Key, LogPosition] = field(default_factory=dict)
     prepared_cells: set[Entry] = field(default_factory=set)
+    found_entries: dict[Digest, Entry | None] = field(default_factory=dict)
+    found_position: LogPosition | None = None
     position: LogPosition | None = None
     has_fetched_position: bool = False
     has_met_loss: bool = False
@@ -117,14 +122,33 @@ class ReferenceConfirmer:
         cache.trees[cell.tasks] = (namespace, position)
         return not is_incomplete
 
+    async def look_up_tasks(
+        self, tasks: Sequence[tuple[Digest, bytes]], *namespaces: str
+    ) -> list[Entry | None]:
+        """As the function of this name. The next `confirm_tasks` may then skip the lookups of `tasks`."""
+        cache = self._get_cache()
+        position = cache.position
+        entries = await look_up_tasks(self._store.client, tasks, *namespaces)
+        if position and position.is_settled and not any(namespaces):
+            if position != cache.found_position:
+                cache.found_entries, cache.found_position = {}, position
+            cache.found_entries.update(zip(map(operator.itemgetter(0), tasks), entries, strict=True))
+        return entries
+
     async def confirm_tasks(self, cells: Sequence[Entry], namespace: str) -> bool:
         """Return whether the index has had the tasks of `cells` during this session."""
         cache, attached = self._get_cache(), await self._load_attached_cells()
         trees = {cell.tasks for cell in cells if attached.get(cell, True)}.difference(cache.trees)
+        current_entries = None
         if sum(map(get_size, trees)) > LARGE_TREE_SIZE:
-            await self._fetch_position(cache)
+            # As for a proof, equal positions mean that no entry has changed or been lost between them.
+            is_unchanged = await self._fetch_position(cache) == cache.found_position
+            if is_unchanged and not (namespace or cache.has_met_loss):
+                current_entries = cache.found_entries
+        if trees:
+            cache.found_entries = {}
         position = cache.position
-        outdated = await find_outdated_trees(self._store, list(trees), namespace)
+        outdated = await find_outdated_trees(self._store, list(trees), namespace, current_entries)
         cache.trees |= dict.fromkeys(trees - outdated, (namespace, position))
         return not outdated
 

@@ -1,20 +1,24 @@
 """Repeats a failed call in this process under pdb, in a sandbox that discards its changes to files."""
 
 import bdb
+import contextlib
 import functools
 import os
 import pdb
 import sys
 import traceback
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from types import TracebackType
 from typing import Any, cast
 
+import msgspec
 from msgspec.structs import replace
 
-from recell.client.failed_calls import DEBUG_RUN_SUFFIX, FailedCall
-from recell.client.redacted_groups import restore_group
-from recell.client.session import start_session
+from recell.client.call_handover import CapturedCall
+from recell.client.failed_calls import FailedCall
+from recell.client.failure_context import FailureContext
+from recell.client.programs import create_debug_source
+from recell.client.session import Session, start_session
 from recell.cluster.blocking_store import BlockingStore
 from recell.cluster.process_store import set_process_store_factory
 from recell.execution.child.batch_inputs import BatchInputs
@@ -89,41 +93,17 @@ class _LocalWorkerStore:
         ]
 
 
-def debug_call(call: FailedCall, stops_at_start: bool, notify: Callable[[str], None]) -> bool:
+def debug_call(call: CapturedCall, failure: FailedCall, stops_at_start: bool) -> bool:
     """Return whether the call succeeded. Otherwise pdb has inspected its exception, or the user has quit."""
-    restored = list(map(restore_group, call.groups))
-    groups = [group for group, _ in restored]
-    view = groups[call.calls[-1][0]].view
-    if changed_names := sorted({name for _, names in restored for name in names}):
-        notify(
-            "These environment variables are unset here, or differ from the failed run's, whose values are "
-            f"not saved: {', '.join(changed_names)}"
-        )
-    view = replace(view, sandbox=view.sandbox or Sandbox(), abandoned_files=())
-    tracer = start_tracer()
-    try:
-        os.chdir(view.working_directory)
-    except OSError as error:
-        raise InvalidInputError(
-            f"Cannot enter the task's directory {view.working_directory}: {error.strerror}"
-        ) from None
-    session = start_session(view.directory)
-    run_id = call.source.run_id.removesuffix(DEBUG_RUN_SUFFIX) + DEBUG_RUN_SUFFIX
-    session.submitter.source = replace(call.source, run_id=run_id)
-    apply_environment(view)
-    TaskOptions().adopt_options(view)
-    sys.path.insert(0, view.directory)
-    store = _LocalWorkerStore(session.store)
-    set_process_store_factory(lambda: cast(ContentStore, store))
-    with tracer.observe(view, stage_writes=True):
-        prepare_task(view, session.store, session.store)
+    with _enter_sandbox(call) as (session, store):
+        FailureContext.repeated_call = failure
+        session.submitter.source = create_debug_source(failure.source)
+        session.submitter.describe_program = lambda source: failure.program
         try:
-            for group_index, arguments in call.calls[:-1]:
-                _load_call(groups[group_index], arguments, store)()
-            run_call = _load_call(groups[call.calls[-1][0]], call.calls[-1][1], store)
+            run_call = _prepare_call(call, store)
         except ContentMissingError as error:
             raise ContentMissingError(
-                f"An input of {call.description} is no longer stored. Run {call.source.name} again: {error}"
+                f"An input of {failure.description} is no longer stored: {error}"
             ) from None
         except Exception as error:
             _inspect_exception(error)
@@ -136,6 +116,41 @@ def debug_call(call: FailedCall, stops_at_start: bool, notify: Callable[[str], N
             _inspect_exception(error)
             return False
     return True
+
+
+def run_piped_call() -> None:
+    """Execute the call on standard input, so that it submits the nested call that is to be debugged."""
+    call = msgspec.msgpack.decode(sys.stdin.buffer.read(), type=CapturedCall)
+    with _enter_sandbox(call) as (_, store):
+        _prepare_call(call, store)()
+
+
+@contextlib.contextmanager
+def _enter_sandbox(call: CapturedCall) -> Iterator[tuple[Session, _LocalWorkerStore]]:
+    view = replace(call.view, sandbox=call.view.sandbox or Sandbox(), abandoned_files=())
+    tracer = start_tracer()
+    try:
+        os.chdir(view.working_directory)
+    except OSError as error:
+        raise InvalidInputError(
+            f"Cannot enter the task's directory {view.working_directory}: {error.strerror}"
+        ) from None
+    session = start_session(view.directory)
+    apply_environment(view)
+    TaskOptions().adopt_options(view)
+    sys.path.insert(0, view.directory)
+    store = _LocalWorkerStore(session.store)
+    set_process_store_factory(lambda: cast(ContentStore, store))
+    with tracer.observe(view, stage_writes=True):
+        prepare_task(view, session.store, session.store)
+        yield session, store
+
+
+def _prepare_call(call: CapturedCall, store: _LocalWorkerStore) -> Callable[[], object]:
+    """Compute the transient inputs of `call`, and load its function and arguments."""
+    for group_index, arguments in call.calls[:-1]:
+        _load_call(call.groups[group_index], arguments, store)()
+    return _load_call(call.groups[call.calls[-1][0]], call.calls[-1][1], store)
 
 
 class _StartDebugger(pdb.Pdb):

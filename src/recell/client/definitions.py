@@ -18,7 +18,7 @@ from recell.formats.digest import hash_parts
 from recell.formats.errors import SerializationError
 from recell.formats.merkle import ContentTree
 from recell.formats.resources import Resources
-from recell.tracing.environment.variables import find_quoted_variables, is_session_variable
+from recell.tracing.environment.variables import is_session_variable
 from recell.tracing.locations.path_literals import source_paths
 from recell.tracing.scope import suspend_tracing
 from recell.tracing.view import hash_settings
@@ -46,6 +46,12 @@ class CapturedDefinition(msgspec.Struct, frozen=True):
     trees: list[ContentTree]
     snapshot: FunctionSnapshot
     settings: tuple[object, ...]
+
+    def include_whole_globals(self) -> TaskDefinition:
+        """Return `definition` with an identity that also covers the entries that the function omits."""
+        identity = hash_parts(self.definition.identity, self.snapshot.digest)
+        group = msgspec.structs.replace(self.definition.group, globals_digest=b"")
+        return msgspec.structs.replace(self.definition, identity=identity, group=group)
 
 
 class DefinitionCache:
@@ -107,6 +113,7 @@ class DefinitionCache:
             private_function_part=private_part,
             library_settings=snapshot.settings,
             needs_fresh_imports=not all(map(is_session_variable, snapshot.assigned_variables)),
+            globals_digest=snapshot.digest if snapshot.partial_globals else b"",
         )
         options = (task.version.encode(), hash_settings(view))
         identity, legacy_identity = hash_parts(snapshot.identity, *options), b""
@@ -114,12 +121,7 @@ class DefinitionCache:
             worker_versions = get_worker_environment(snapshot.modules)
             if self._file_view.assumptions and group.cache:
                 legacy_identity = hash_parts(snapshot.compute_legacy_identity(), *options)
-        buffers = [bytes(snapshot.payload.frames[0]), snapshot.settings]
-        buffers += [item.data for item in view.options.values()]
-        quoted_variables = find_quoted_variables(view.environ, buffers)
-        definition = TaskDefinition(
-            identity, group, snapshot.components, worker_versions, legacy_identity, quoted_variables
-        )
+        definition = TaskDefinition(identity, group, snapshot.components, worker_versions, legacy_identity)
         captured = CapturedDefinition(definition, capture.trees, snapshot, settings)
         self._definitions[task.name] = captured
         return captured

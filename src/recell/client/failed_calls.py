@@ -1,63 +1,70 @@
-"""Keeps failed calls in files that only the user can read, for `recell debug` (journal/profiles.md).
+"""Lists failed calls in files that only the user can read, for `recell debug` (journal/profiles.md).
 
-A call has its function's globals, so it must not enter the store.
+A file says how to make the call again. It has none of the call's functions, globals or environment.
 """
 
 import contextlib
 import os
+import re
 import time
-from collections import deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Mapping
 from pathlib import Path
 
 import msgspec
 
 from recell.client.batch import Batch
-from recell.client.capture import CapturedArgument, PendingComposite, Unhashed
-from recell.client.redacted_groups import RedactedGroup, redact_group
-from recell.client.refs import Ref
-from recell.client.results import Segment
+from recell.client.call_handover import CallTarget
+from recell.client.programs import Program
 from recell.cluster.embedded import get_home_directory
 from recell.execution.messages import CallSource, Failure
-from recell.formats.arguments import Argument
-from recell.formats.digest import Digest, compute_short_id
+from recell.formats.digest import Digest, compute_short_id, hash_parts
+from recell.tracing.environment.variables import is_session_variable
 
-# The nested tasks of a repeated call are another run in profiles. Their failures join those of its run.
-DEBUG_RUN_SUFFIX = "-debug"
 MAX_CALL_COUNT = 100
 RETENTION = 7 * 86_400
-MAX_PRODUCER_COUNT = 100_000
-MAX_SEARCHED_ANCESTOR_COUNT = 64
 
 
 class FailedCall(msgspec.Struct):
-    """The last of `calls` failed. The others, which precede their users, produce its transient inputs.
+    """The last of `targets` failed. `program` submits the first, and each submits the next as a nested call.
 
-    Each is an index into `groups` and its `Call.arguments`.
+    `error` is the exception's type, since its message may quote a global, or else recell's own message.
+    `variable_digests` are those of the environment variables, hashed with `salt`.
     """
 
     source: CallSource
     description: str
-    message: str
+    error: str
     worker: str
-    groups: list[RedactedGroup]
-    calls: list[tuple[int, Sequence[Argument]]]
+    program: Program
+    targets: list[CallTarget]
+    salt: bytes
+    variable_digests: dict[str, Digest]
+
+    def list_changed_variables(self, environ: Mapping[str, str]) -> list[str]:
+        digests = _hash_variables(self.salt, environ)
+        return sorted(name for name, digest in self.variable_digests.items() if digests.get(name) != digest)
 
 
-def save_failed_call(batch: Batch, index: int, failure: Failure) -> bool:
-    """Return False if the home directory is not writable. Also remove the expired calls of every name."""
+def save_failed_call(
+    batch: Batch, index: int, failure: Failure, program: Program, parent: FailedCall | None
+) -> bool:
+    """Return False if the home directory is not writable. Also remove the expired calls of every name.
+
+    The failure joins those of the run of `parent`, the repeated call that has submitted it.
+    """
     assert batch.source
-    calls = _list_transient_producers(batch, index)
-    positions = {item: position for position, item in enumerate(dict.fromkeys(item for item, _ in calls))}
+    salt, target = os.urandom(16), CallTarget(batch.name, batch.fingerprints[index], batch.sequence_number)
     call = FailedCall(
-        batch.source,
+        parent.source if parent else batch.source,
         f"{batch.name}({', '.join(failure.argument_reprs)})",
-        failure.message,
+        _get_exception_type(failure.message) if failure.traceback else failure.message,
         failure.origin.worker,
-        [redact_group(item.get_group(), item.definition.quoted_variables) for item in positions],
-        [(positions[item], next(item.get_arguments([call_index]))) for item, call_index in calls],
+        program,
+        [*(parent.targets if parent else ()), target],
+        salt,
+        _hash_variables(salt, batch.get_group().view.environ),
     )
-    directory, prefix = get_home_directory() / "failures", compute_short_id(batch.source.name)
+    directory, prefix = get_home_directory() / "failures", compute_short_id(call.source.name)
     with contextlib.suppress(OSError):
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         path = directory / f"{prefix}-{time.time_ns()}.call"
@@ -75,7 +82,7 @@ def save_failed_call(batch: Batch, index: int, failure: Failure) -> bool:
 def load_failed_calls(name: str) -> list[tuple[float, FailedCall]]:
     """Return the time and the call of each failure in the last run of `name` that had any.
 
-    Those of the cell that failed last come first.
+    Those of the cell that failed last come first, and among them the most deeply nested.
     """
     calls = []
     for path in sorted((get_home_directory() / "failures").glob(f"{compute_short_id(name)}-*.call")):
@@ -84,52 +91,22 @@ def load_failed_calls(name: str) -> list[tuple[float, FailedCall]]:
                 (_get_failure_time(path), msgspec.msgpack.decode(path.read_bytes(), type=FailedCall))
             )
     last_times = {call.source: failure_time for failure_time, call in calls}
-    run_ids = [call.source.run_id.removesuffix(DEBUG_RUN_SUFFIX) for _, call in calls]
-    calls = [item for item, run_id in zip(calls, run_ids, strict=True) if run_id == run_ids[-1]]
-    return sorted(calls, key=lambda item: -last_times[item[1].source])
+    calls = [item for item in calls if item[1].source.run_id == calls[-1][1].source.run_id]
+    return sorted(calls, key=lambda item: (-last_times[item[1].source], -len(item[1].targets)))
 
 
-def list_ancestors(batch: Batch, index: int) -> list[tuple[int, Digest, bytes]]:
-    """Return the distance, fingerprint and variant of the nearest calls that a call's inputs come from."""
-    distances, pending = {(batch, index): 0}, deque([(batch, index)])
-    while pending and len(distances) <= MAX_SEARCHED_ANCESTOR_COUNT:
-        for producer in _iterate_producers(*(call := pending.popleft())):
-            if producer not in distances and len(distances) <= MAX_SEARCHED_ANCESTOR_COUNT:
-                distances[producer] = distances[call] + 1
-                pending.append(producer)
-    return [
-        (distance, item.fingerprints[position], item.variants[position])
-        for (item, position), distance in distances.items()
-        if item.variants[position]
-    ]
+def _get_exception_type(message: str) -> str:
+    """The message of a SyntaxError has lines of source."""
+    match = re.search(r"^[\w.<>]+(?=:|$)", message, re.MULTILINE)
+    return match[0] if match else "Exception"
 
 
-def _list_transient_producers(batch: Batch, index: int) -> list[tuple[Batch, int]]:
-    """Return the call, after the calls that have kept one of its inputs, or theirs, only on a worker."""
-    calls, pending = {(batch, index)}, [(batch, index)]
-    while pending and len(calls) < MAX_PRODUCER_COUNT:
-        for producer in _iterate_producers(*pending.pop()):
-            if producer[1] in producer[0].transient_indices and producer not in calls:
-                calls.add(producer)
-                pending.append(producer)
-    return sorted(calls, key=lambda call: (call[0].sequence_number, call[1]))
-
-
-def _iterate_producers(batch: Batch, index: int) -> Iterator[tuple[Batch, int]]:
-    for argument in (*(column[index] for column in batch.arguments), *batch.keywords.values()):
-        for column, indices in _list_segments(argument):
-            for position in indices:
-                producer, producer_index = column.parent or (column, position)
-                if isinstance(producer, Batch):
-                    yield producer, producer_index
-
-
-def _list_segments(argument: CapturedArgument) -> Sequence[Segment]:
-    if isinstance(argument, Unhashed):
-        return _list_segments(argument.value)
-    if isinstance(argument, Ref):
-        return [(argument.column, range(argument.index, argument.index + 1))]
-    return argument.inputs.segments if isinstance(argument, PendingComposite) else ()
+def _hash_variables(salt: bytes, environ: Mapping[str, str]) -> dict[str, Digest]:
+    return {
+        name: hash_parts(salt, f"{name}={value}".encode(errors="surrogatepass"))
+        for name, value in environ.items()
+        if not is_session_variable(name)
+    }
 
 
 def _get_failure_time(path: Path) -> float:

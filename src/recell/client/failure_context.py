@@ -4,11 +4,13 @@ import contextlib
 import functools
 import shlex
 from collections import Counter
+from typing import ClassVar
 
 from msgspec.structs import replace
 
+from recell.client.ancestry import list_ancestors
 from recell.client.batch import Batch
-from recell.client.failed_calls import list_ancestors, save_failed_call
+from recell.client.failed_calls import FailedCall, save_failed_call
 from recell.client.failures import DeferredFailure, add_argument_reprs
 from recell.cluster.blocking_store import BlockingStore
 from recell.execution.messages import CallSource, Failure
@@ -26,6 +28,10 @@ MAX_NAMED_FILE_COUNT = 3
 
 
 class FailureContext:
+    """`repeated_call` is the call that `recell debug` is executing in this process."""
+
+    repeated_call: ClassVar[FailedCall | None] = None
+
     def __init__(self, store: BlockingStore) -> None:
         self._store = store
         self._counts: Counter[tuple[CallSource | None, str]] = Counter()
@@ -41,10 +47,13 @@ class FailureContext:
         if (
             self._counts[batch.source, batch.name] <= MAX_SAVED_CALLS_PER_FUNCTION
             and batch.source
+            and batch.describe_program
             and not get_task_context()
-            and save_failed_call(batch, index, failure)
+            and (program := batch.describe_program(batch.source))
+            and save_failed_call(batch, index, failure, program, self.repeated_call)
         ):
-            deferred.debug_command = shlex.join(["recell", "debug", batch.source.name])
+            name = (self.repeated_call.source if self.repeated_call else batch.source).name
+            deferred.debug_command = shlex.join(["recell", "debug", name])
         if label:
             ancestors = [] if failure.read_paths else list_ancestors(batch, index)
             deferred.describe_inputs = functools.partial(

@@ -1,10 +1,12 @@
 """Checks that the index still has the results that work used, and flags or discards unusable entries."""
 
 import contextlib
+import itertools
 from collections.abc import Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
+from recell.client.task_entries import make_task_names
 from recell.cluster.blocking_store import BlockingStore
 from recell.cluster.concurrency import run_concurrently
 from recell.cluster.content_client import ContentClient
@@ -18,6 +20,7 @@ from recell.formats.content import Content
 from recell.formats.digest import Digest, hash_parts
 from recell.formats.entry import DIGEST_ONLY, SHARED_NAMESPACE, Entry, EntryKind, Key, make_key
 from recell.formats.errors import ContentMissingError
+from recell.formats.task_tree import TaskTable
 
 _CONCURRENT_TREE_COUNT = 256
 
@@ -47,7 +50,7 @@ async def find_entries(client: StoreClient, tasks: TaskResults, namespace: str) 
     """Return the entries in `namespace` that still have the results of `tasks`."""
     if tasks:
         await wait_for_task_entries(client, namespace)
-    names = [(make_key(EntryKind.TASK, fingerprint, namespace), variant) for fingerprint, variant in tasks]
+    names = make_task_names(tasks, namespace)
     entries = await lookup_variants(client, names)
     return [
         (key, entry)
@@ -74,7 +77,7 @@ async def find_unsaved_tasks(
         if not remaining:
             break
         await wait_for_task_entries(client, name)
-        names = [(make_key(EntryKind.TASK, fingerprint, name), variant) for fingerprint, variant in remaining]
+        names = make_task_names(remaining, name)
         pairs, remaining = zip(remaining, await lookup_variants(client, names), strict=True), []
         for task, entry in pairs:
             # A thin bundle's entry answers by digest.
@@ -88,10 +91,20 @@ async def find_unsaved_tasks(
     return unsaved | {task: tasks[task] for task in remaining}
 
 
-async def find_outdated_trees(store: BlockingStore, trees: list[Content], namespace: str) -> set[Content]:
-    """Return the task `trees` that are lost, or that list a task which `find_unsaved_tasks` returns."""
+async def find_outdated_trees(
+    store: BlockingStore,
+    trees: list[Content],
+    namespace: str,
+    current_entries: Mapping[Digest, Entry | None] | None = None,
+) -> set[Content]:
+    """Return the task `trees` that are lost, or that list a task which `find_unsaved_tasks` returns.
+
+    `current_entries` has, by fingerprint, what a lookup would return. A task that agrees needs none.
+    """
     with contextlib.suppress(ContentMissingError):
         tables = await load_task_tables(store.contents, trees)
+        if current_entries:
+            tables = [_omit_current_tasks(table, current_entries) for table in tables]
         rows = {row for table in tables for row in table.iterate_rows()}
         tasks = {(fingerprint, variant): result for fingerprint, variant, result in rows}
         effect_rows = {
@@ -113,6 +126,20 @@ async def find_outdated_trees(store: BlockingStore, trees: list[Content], namesp
             *await run_concurrently(find_outdated_trees(store, [item], namespace) for item in batch)
         )
     return outdated
+
+
+def _omit_current_tasks(table: TaskTable, entries: Mapping[Digest, Entry | None]) -> TaskTable:
+    if table.effects:
+        return table
+    rows = zip(map(entries.get, table.fingerprints), table.variants, table.results, strict=True)
+    are_kept = [
+        entry is None or entry.variant != variant or entry.result != result for entry, variant, result in rows
+    ]
+    fingerprints, variants, results = (
+        list(itertools.compress(column, are_kept))
+        for column in (table.fingerprints, table.variants, table.results)
+    )
+    return TaskTable(table.name, fingerprints, variants, results)
 
 
 async def flag_incomplete_tasks(client: StoreClient, tasks: TaskResults) -> None:

@@ -92,8 +92,13 @@ def find_matches(
 
 
 def _select_entries(candidates: list[Candidate], view: View, file_view: FileView) -> None:
-    keys = [_TASK_PREFIX + item.batch.fingerprints[item.index] for item in candidates]
-    records = _fill_selections(candidates, keys, [item.entries for item in candidates], view, file_view)
+    by_globals: dict[bytes, list[Candidate]] = {}
+    for candidate in candidates:
+        by_globals.setdefault(candidate.batch.definition.group.globals_digest, []).append(candidate)
+    records: dict[Content, list[Observation]] = {}
+    for digest, group in by_globals.items():
+        keys = [_TASK_PREFIX + item.batch.fingerprints[item.index] for item in group]
+        records |= _fill_selections(group, keys, [item.entries for item in group], view, file_view, digest)
     rejected = [item for item in candidates if item.is_executed and not (item.match or item.lost_entry)]
     contents = filter(None, (item.entries[-1].effects for item in rejected))
     effects = load_available_records(file_view.store, contents, Effects) if rejected else {}
@@ -116,9 +121,11 @@ def _fill_selections(
     entry_lists: list[list[Entry]],
     view: View,
     file_view: FileView,
+    globals_digest: bytes = b"",
 ) -> dict[Content, list[Observation]]:
     """Return the records of observations that were checked."""
     store, validator = file_view.store, file_view.create_validator(view)
+    validator.globals_digest = globals_digest
     records: dict[Content, list[Observation]] = {NO_CONTENT: []}
     changed: set[Observation] = set()
     omitted_outputs = file_view.assumptions.omitted_outputs

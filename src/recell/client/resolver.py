@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import os
 import time
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
@@ -21,6 +22,7 @@ from recell.client.lineage import Lineage
 from recell.client.lost_results import flag_entries
 from recell.client.matching import Candidate, match_candidates
 from recell.client.private_worker import PrivateWorker
+from recell.client.programs import HANDOVER_VARIABLE
 from recell.client.random_notices import RandomNotices
 from recell.client.sick_workers import SickWorkers, take_doubtful_outcomes
 from recell.client.task_output import TaskOutput
@@ -42,6 +44,7 @@ from recell.tracing.outputs.accounts import ACCOUNT_REMEDY, find_account_mismatc
 from recell.tracing.scope import suspend_thread
 
 if TYPE_CHECKING:
+    from recell.client.call_handover import CallHandover
     from recell.client.failure_context import FailureContext
 
 # Times that one task is enqueued again because its inputs were missing, or differed from this client's.
@@ -99,6 +102,14 @@ class Resolver:
 
         return FailureContext(self._store)
 
+    @cached_property
+    def _handover(self) -> "CallHandover | None":
+        if HANDOVER_VARIABLE not in os.environ:
+            return None
+        from recell.client.call_handover import CallHandover
+
+        return CallHandover()
+
     def count_running_tasks(self, batches: list[Batch]) -> int:
         """Return how many tasks of `batches` are claimed, but at most one per slot: a lease runs serially."""
         submissions = (item for batch in batches for item in tuple(self._submissions.get(batch, ())))
@@ -124,6 +135,8 @@ class Resolver:
         checked_entries: dict[Key, list[Entry]] = {}
         for batch, indices in parts:
             fingerprints = batch.compute_fingerprints(indices)
+            if self._handover:
+                await self._handover.intercept_calls(batch, indices, self._wait_for_upload, are_misses=False)
             if batch.definition.group.cache:
                 batch_keys = [_TASK_PREFIX + fingerprint for fingerprint in fingerprints]
                 if batch.discard_results:
@@ -197,6 +210,10 @@ class Resolver:
         await asyncio.gather(*{batch.upload for batch in misses if batch.upload})
         for batch, rejected_variants in misses.items():
             if indices := [index for index in rejected_variants if batch.results[index] is None]:
+                if self._handover:
+                    await self._handover.intercept_calls(
+                        batch, indices, self._wait_for_upload, are_misses=True
+                    )
                 calls = [
                     Call(_TASK_PREFIX + batch.fingerprints[index], arguments, rejected_variants[index])
                     for index, arguments in zip(indices, batch.get_arguments(indices), strict=True)
@@ -221,6 +238,11 @@ class Resolver:
             upload.add_done_callback(lambda _: upload.cancelled() or upload.exception())  # All may be hits.
             for batch in new_batches:
                 batch.upload = upload
+
+    async def _wait_for_upload(self, batch: Batch) -> None:
+        self._start_upload([batch])
+        assert batch.upload
+        await batch.upload
 
     async def _upload_arguments(self, batches: list[Batch]) -> None:
         uploaded = self._uploaded_functions
@@ -339,6 +361,8 @@ class Resolver:
         for index, failure in failures.items():
             if batch.results[index] is not None:
                 continue
+            if self._handover:
+                self._handover.report_failure(batch, index)
             deferred = self._failure_context.defer_failure(batch, index, failure)
             if not batch.is_logged:
                 self.unlogged_failures.setdefault(batch.sequence_number, []).append(deferred)

@@ -169,12 +169,22 @@ def get_session() -> Session:
 
 
 def start_session(
-    directory: str | None = None, config: ClusterConfig | None = None, *, is_deferred: bool = False
+    directory: str | None = None,
+    config: ClusterConfig | None = None,
+    *,
+    is_deferred: bool = False,
+    start_requests: Callable[[Session], object] = lambda session: None,
 ) -> Session:
-    """Replace this process's session. `directory` defaults to the working directory."""
+    """Replace this process's session. `directory` defaults to the working directory.
+
+    The requests that `start_requests` starts share the round trip of the registration.
+    """
     with _session_lock, suspend_tracing():
         close_session()
-        session = Session(config or resolve_cluster(), directory or os.getcwd(), is_deferred=is_deferred)
+        session = Session(config or resolve_cluster(), directory or os.getcwd(), is_deferred=True)
+        start_requests(session)
+        if not is_deferred:
+            session.wait_until_open()
         _set_session(session)
         return session
 

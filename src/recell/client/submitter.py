@@ -13,6 +13,7 @@ from recell.client.failures import describe_unread_failures
 from recell.client.file_view import FileView
 from recell.client.library_notices import LibraryNotices
 from recell.client.nested_summary import merge_nested_tasks
+from recell.client.programs import HANDOVER_VARIABLE, Program, create_debug_source, describe_script
 from recell.client.random_notices import RandomNotices
 from recell.client.task_log import TaskLog
 from recell.client.task_output import TaskOutput
@@ -51,6 +52,10 @@ class Submitter:
             f"{self.store.client.config.credential.user}/{os.path.splitext(os.path.basename(script_path))[0]}"
         )
         self.source = CallSource(name.encode(errors="replace").decode(), os.urandom(8).hex())
+        script = describe_script()
+        # Returns what submitted the calls of a source. It is called on the I/O thread, at a failure.
+        self.describe_program: Callable[[CallSource], Program | None] = lambda source: script
+        self._is_repeated_run = HANDOVER_VARIABLE in os.environ
         self.cell_count = 0  # The number of calls of `record_tasks`.
         self._abandoned_writers = AbandonedWriters(self.store, file_view.directory, file_view.notify)
 
@@ -90,7 +95,9 @@ class Submitter:
     def add_batch(self, batch: "Batch", *, may_execute: bool = True) -> None:
         """`may_execute` is false if `batch` has all its results, so that no task needs the staged files."""
         self._resume()
-        batch.source = get_task_source() or self.source
+        batch.source, batch.describe_program = get_task_source() or self.source, self.describe_program
+        if self._is_repeated_run and not get_task_source():  # It must not replace the run's own records.
+            batch.source, batch.describe_program = create_debug_source(self.source), None
         if context := get_task_context():
             from recell.client.nested_reports import report_batch
 

@@ -95,7 +95,7 @@ class Task(Generic[P, R]):
     def _start_batch(self, iterables: Sequence[Iterable[Any]], kwargs: dict[str, Any]) -> RefList:
         session = get_session()
         captured = session.submitter.definitions.capture_definition(self)
-        capture = Capture(session.store, captured.snapshot.scopes)
+        capture = Capture(session.store, captured.snapshot.scopes, bool(captured.snapshot.partial_globals))
         session.submitter.library_notices.check_modules(self.name, captured.snapshot.modules)
         roots = source_paths.get_portable_roots(captured.definition.group.view)
 
@@ -124,7 +124,8 @@ class Task(Generic[P, R]):
                 capture, list(zip(*columns, strict=True)) if columns else [()] * length, keywords
             )
         trees = captured.trees + capture.trees
-        batch = Batch(captured.definition, length, columns, keywords, trees, session.namespace)
+        definition = captured.include_whole_globals() if capture.reads_frames else captured.definition
+        batch = Batch(definition, length, columns, keywords, trees, session.namespace)
         session.submitter.add_batch(batch)
         return RefList.from_column(batch)
 

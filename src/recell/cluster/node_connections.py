@@ -38,9 +38,9 @@ class NodeConnections:
         return await connection.call(method, request, timeout)
 
     def disconnect(self, address: str) -> None:
-        """Close the connection to `address`, which fails its pending calls."""
+        """Fail the pending calls to `address`. If that node returns, it need not repeat every handshake."""
         if connection := self._connections.pop(address, None):
-            connection.close()
+            connection.reset()
 
     def close(self) -> None:
         self._pool.close()

@@ -68,7 +68,7 @@ class MemberRequest(msgspec.Struct, array_like=True):
 
 # Answers a non-empty prefix of the keys, of about LOOKUP_BATCH_BYTES.
 LOOKUP = Method("store.lookup", NamesRequest, list[list[Entry]])
-# As LOOKUP, but damage on the primary may cause a miss.
+# As LOOKUP, but damage on the primary may cause a miss, and so may an ended epoch if all keys are of tasks.
 PROVISIONAL_LOOKUP = Method("store.provisional_lookup", NamesRequest, list[list[Entry]])
 PUBLISH = Method("store.publish", PublishRequest, list[list[Entry]])
 SWAP = Method("store.swap", SwapRequest, list[list[Entry]])

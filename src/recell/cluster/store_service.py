@@ -37,6 +37,7 @@ from recell.cluster.replication.records import decode_joined_records
 from recell.cluster.replication.replicator import Replicator
 from recell.cluster.replication.stop_marks import StopMarks
 from recell.cluster.replication.tracker import PlacementTracker
+from recell.cluster.reserved_keys import protect_reserved_keys
 from recell.cluster.store_client import MAX_BATCH_SIZE, StoreClient
 from recell.formats.blob import Blob
 from recell.formats.digest import Digest
@@ -118,6 +119,7 @@ class StoreService:
 
     def register(self, server: HandlerTable) -> None:
         primary = self._primary
+        protect_reserved_keys(server)
         server.register(messages.LOOKUP, self._serve_lookup)
         server.register(
             messages.PROVISIONAL_LOOKUP, functools.partial(self._serve_lookup, checks_misses=False)

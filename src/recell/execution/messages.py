@@ -30,6 +30,7 @@ class TaskGroup(msgspec.Struct, frozen=True, omit_defaults=True):
     `installed_distributions` are the client's, separated by spaces. A worker hides its others from the tasks.
     `private_function_part` completes or decrypts `function` (fingerprint/private_frames.py).
     `force_id` identifies the execution of a `%%recell force` cell, whose nested tasks must not be reused.
+    `globals_digest` covers the function's whole globals. It is set if the identity omits an entry.
     """
 
     name: str
@@ -51,6 +52,7 @@ class TaskGroup(msgspec.Struct, frozen=True, omit_defaults=True):
     installed_distributions: str = ""
     force_id: bytes = b""
     resources: Resources | None = None
+    globals_digest: bytes = b""
 
 
 class CallSource(msgspec.Struct, array_like=True, frozen=True, gc=False):

@@ -182,11 +182,13 @@ class JobReport(msgspec.Struct):
 class WorkerCondition(msgspec.Struct, frozen=True):
     """`written_directories` has the `View.directory` of the worker's attempts that change real files.
 
-    A worker that `is_quarantined` gets only the tasks that no other can run.
+    A worker that `is_quarantined` gets only the tasks that no other can run. One that `has_stalled` has
+    recently had a stalled task, of any queue.
     """
 
     written_directories: frozenset[str] = frozenset()
     is_quarantined: bool = False
+    has_stalled: bool = False
 
 
 class Stall(msgspec.Struct, array_like=True):
@@ -224,6 +226,8 @@ class ExtraSlotOffer(msgspec.Struct, array_like=True):
 
     excluded_users: frozenset[str] = frozenset()
     min_depths: dict[str, int] = {}
+    has_other_requests: bool = False
+    """Whether other queues have asked for the slot too, probably for tasks whose inputs the worker caches."""
 
     def accepts_lease(self, user: str, depth: int) -> bool:
         return user not in self.excluded_users and depth >= self.min_depths.get(user, 0)

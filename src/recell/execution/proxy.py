@@ -15,17 +15,26 @@ reservation can only cause duplicate work.
 import asyncio
 import itertools
 from collections.abc import Callable, Sequence
-from typing import NamedTuple, Protocol
+from typing import Protocol
+
+import msgspec
 
 from recell.cluster.store_client import StoreClient
+from recell.cluster.store_messages import measure_blob
 from recell.execution import protocol
 from recell.execution.protocol import Completion, TaskId, TaskResult, get_task_key
 from recell.formats.blob import Blob
 from recell.formats.entry import Entry, Key
 from recell.rpc.connection import Connection
 
-# Seconds for which a report waits for others. Each commit costs every store node two writes.
-COMMIT_DELAY = 0.25
+# A commit costs each store node two requests, eight replica writes and as many fsyncs, whatever its size.
+# A report therefore waits for others, until none has arrived for MIN_COMMIT_DELAY. A commit's age is at most
+# MAX_COMMIT_DELAY, or MIN_COMMIT_DELAY once it has enough results or bytes for each node to outweigh that
+# cost (journal/commit-rounds.md).
+MIN_COMMIT_DELAY = 0.25
+MAX_COMMIT_DELAY = 1.5
+FULL_RESULT_COUNT_PER_NODE = 128
+FULL_SIZE_PER_NODE = 2**20
 
 
 class LocalIndex(Protocol):
@@ -45,11 +54,16 @@ async def publish_results(index: LocalIndex, results: list[TaskResult], gc_epoch
     return await index.publish(items, gc_epoch) if items else []
 
 
-class _Commit(NamedTuple):
+class _Commit(msgspec.Struct):
+    """`timer` sets `is_due`, and is replaced with each report."""
+
     task: asyncio.Task[list[list[Entry]]]
+    start_time: float
     is_due: asyncio.Event
-    blobs: list[Blob]
-    results: list[TaskResult]
+    timer: asyncio.Handle
+    blob_size: int = 0
+    blobs: list[Blob] = []
+    results: list[TaskResult] = []
 
 
 class Proxy:
@@ -84,17 +98,29 @@ class Proxy:
 
     async def commit_completion(self, completion: Completion, is_urgent: bool) -> list[list[Entry]]:
         """Store the blobs of `completion`, then publish its results, and return their committed entries."""
+        loop = asyncio.get_running_loop()
         if (gc_epoch := completion.gc_epoch) not in self._open_commits:
-            self._open_commits[gc_epoch] = _Commit(
-                asyncio.create_task(self._run_commit(gc_epoch)), asyncio.Event(), [], []
-            )
+            task, is_due = asyncio.create_task(self._run_commit(gc_epoch)), asyncio.Event()
+            timer = loop.call_later(MIN_COMMIT_DELAY, is_due.set)
+            self._open_commits[gc_epoch] = _Commit(task, loop.time(), is_due, timer)
         commit = self._open_commits[gc_epoch]
         if is_urgent:
             commit.is_due.set()
         start = len(commit.results)
         commit.blobs.extend(completion.blobs)
         commit.results.extend(completion.results)
+        commit.blob_size += sum(map(measure_blob, completion.blobs))
+        deadline = commit.start_time + (MIN_COMMIT_DELAY if self._is_full(commit) else MAX_COMMIT_DELAY)
+        commit.timer.cancel()
+        commit.timer = loop.call_at(min(loop.time() + MIN_COMMIT_DELAY, deadline), commit.is_due.set)
         return (await commit.task)[start : start + len(completion.results)]
+
+    def _is_full(self, commit: _Commit) -> bool:
+        node_count = len(self._client.routes.addresses)
+        return (
+            len(commit.results) >= FULL_RESULT_COUNT_PER_NODE * node_count
+            or commit.blob_size >= FULL_SIZE_PER_NODE * node_count
+        )
 
     async def _run_commit(self, gc_epoch: int) -> list[list[Entry]]:
         async def send_batch(address: str, batch: list[TaskResult]) -> list[list[Entry]]:
@@ -103,12 +129,10 @@ class Proxy:
             completion = Completion(b"", gc_epoch, results=batch)
             return await self._client.connections.call(address, protocol.FORWARD_COMPLETION, completion)
 
-        _, is_due, blobs, results = self._open_commits[gc_epoch]
-        timer = asyncio.get_running_loop().call_later(COMMIT_DELAY, is_due.set)
-        await is_due.wait()
-        timer.cancel()
+        commit = self._open_commits[gc_epoch]
+        await commit.is_due.wait()
+        commit.timer.cancel()
         del self._open_commits[gc_epoch]
-        await self._client.put_blobs(blobs, gc_epoch)
-        return await self._client.route_items(
-            [get_task_key(item.task_id) for item in results], results, send_batch
-        )
+        await self._client.put_blobs(commit.blobs, gc_epoch)
+        keys = [get_task_key(item.task_id) for item in commit.results]
+        return await self._client.route_items(keys, commit.results, send_batch)

@@ -10,6 +10,7 @@ from recell.cluster.embedded import is_embedded_cluster
 from recell.cluster.key_access import create_key_proof
 from recell.cluster.store_client import StoreClient
 from recell.execution import protocol
+from recell.execution.holders import FIND_HOLDERS, NO_HOLDER, list_main_inputs, split_by_holder
 from recell.execution.messages import Call, CallSource, Outcomes, TaskGroup
 from recell.execution.submission import (
     CALLS_PER_MESSAGE,
@@ -22,7 +23,7 @@ from recell.execution.submission import (
     needs_proxy,
 )
 from recell.execution.task_context import get_call_depth, record_nested_outcomes
-from recell.formats.batches import split_by_length, split_by_size
+from recell.formats.batches import split_by_size
 from recell.formats.errors import (
     ClusterError,
     ClusterUnavailableError,
@@ -46,6 +47,8 @@ ENVIRONMENT_TIMEOUT = 30.0
 CANCELLATION_TIMEOUT = 15.0
 # That wait ends if no store node answers within this many seconds, because no failover is possible.
 PROBE_TIMEOUT = 1.0
+# Without an answer, a map is divided among its proxies by index, which costs more leases.
+FIND_HOLDERS_TIMEOUT = 2.0
 
 
 class EnvironmentMismatchError(ClusterError):
@@ -167,11 +170,30 @@ class QueueClient:
 
     def _route_to_proxies(self, window: Window, submission: Submission, indexes: range) -> None:
         addresses = list(self._store.routes.addresses.values())
-        weight = estimate_call_weight(submission.calls[indexes.start : indexes.stop])
-        for part in split_by_length(indexes, -(-CALLS_PER_MESSAGE // weight)):
-            address_index = self._first_proxy_index + window.proxied_weight // CALLS_PER_PROXY
-            self._add_batch(submission, addresses[address_index % len(addresses)], set(part), is_proxied=True)
-            window.proxied_weight += len(part) * weight
+        calls = submission.calls[indexes.start : indexes.stop]
+        weight = estimate_call_weight(calls)
+        part_count = min(-(-len(calls) * weight // CALLS_PER_PROXY), len(calls))
+        first_index = self._first_proxy_index + window.proxied_weight // CALLS_PER_PROXY
+        proxies = [addresses[(first_index + offset) % len(addresses)] for offset in range(part_count)]
+        window.proxied_weight += len(calls) * weight
+
+        def add_batches(holders: Sequence[int]) -> None:
+            for address, part in zip(proxies, split_by_holder(indexes, holders, part_count), strict=False):
+                self._add_batch(submission, address, set(part), is_proxied=True)
+
+        async def add_batches_by_holder() -> None:
+            holders = [NO_HOLDER] * len(calls)
+            with contextlib.suppress(RecellError):
+                holders = await self._store.connections.call(
+                    proxies[0], FIND_HOLDERS, list_main_inputs(calls), FIND_HOLDERS_TIMEOUT
+                )
+            if submission.pending_count:
+                add_batches(holders)
+
+        if part_count > 1 and weight == 1:
+            self._background.start_task(add_batches_by_holder())
+        else:
+            add_batches([NO_HOLDER] * len(calls))
 
     def _route_calls(self, submission: Submission, indexes: Sequence[int]) -> None:
         addresses = self._store.get_primaries([submission.calls[index].key for index in indexes])

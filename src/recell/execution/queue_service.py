@@ -15,8 +15,10 @@ from recell.cluster.replication.messages import PEER_ROLES
 from recell.execution import protocol
 from recell.execution.attachments import AttachmentCache
 from recell.execution.blob_tracker import BlobTracker
+from recell.execution.cache_updates import CacheUpdateQueue
 from recell.execution.files.router import FileRequestRouter
 from recell.execution.held_results import HeldResult, HeldResults
+from recell.execution.holders import FIND_HOLDERS
 from recell.execution.messages import Call
 from recell.execution.profiling.service import ProfileService
 from recell.execution.proxy import LocalIndex, Proxy, publish_results
@@ -83,7 +85,7 @@ class QueueService:
         )
         server.register(protocol.REPORT_JOBS, lambda item, peer: self._edit_queue().record_jobs(peer, item))
         server.register(protocol.HEARTBEAT, lambda _, peer: self._queue.record_heartbeat(peer))
-        server.register(protocol.UPDATE_CACHE, lambda update, peer: self._queue.update_cache(peer, update))
+        server.register(protocol.UPDATE_CACHE, CacheUpdateQueue(self._queue.update_cache).add_update)
         server.register(protocol.REPORT_MODULES, lambda names, _: self._modules.add_modules(names))
         server.register(protocol.PULL, self._grant_leases)
         server.register(protocol.OFFER_EXTRA_SLOT, self._grant_extra_lease)
@@ -103,6 +105,7 @@ class QueueService:
         server.register(protocol.END_RACE, lambda item, peer: self._edit_queue().end_race(peer, item))
         server.register(protocol.HAS_CALL, lambda unique_id, _: self._queue.has_call(unique_id))
         server.register(protocol.SELECT_RUNNING_CALLS, lambda ids, _: self._queue.select_running_calls(ids))
+        server.register(FIND_HOLDERS, lambda contents, _: self._queue.caches.find_holders(contents))
         server.register(protocol.RESERVE, self._reserve_tasks, PEER_ROLES)
         server.register(protocol.FORWARD_COMPLETION, self._commit_completion, PEER_ROLES)
         server.register(
@@ -117,7 +120,8 @@ class QueueService:
             for tick in itertools.count(1):
                 await asyncio.sleep(TICK_INTERVAL)
                 for record in self._queue.workers:
-                    if cast(Connection, record.peer).is_awaiting_budget:  # Its heartbeats are not being read.
+                    # The heartbeats of a connection that awaits its budget are not being read.
+                    if record.silent_time and cast(Connection, record.peer).is_awaiting_budget:
                         self._queue.record_heartbeat(record.peer)
                 # Counting ticks instead of reading the clock keeps a pause of this node from expiring claims.
                 self._edit_queue().advance_time(TICK_INTERVAL)
@@ -241,8 +245,18 @@ class QueueService:
         self._queue.dispatcher.costs.record_cost(completion.group_id, completion.task_cost, task_count)
         if self._profiles and completion.usages:
             self._profiles.record_completion(completion, peer, self._queue)
-        await self._drop_invalidated_results(completion, peer)
-        saved_count = len(await self._commit_completion(completion, peer))
+        worker, result_count = self._queue.workers.get(peer), len(completion.results) * completion.is_proxied
+        if worker:
+            worker.silent_time = 0.0
+            worker.reported_count += result_count
+        if result_count:
+            self._queue.record_report(peer, [result.task_id for result in completion.results])
+        try:
+            await self._drop_invalidated_results(completion, peer)
+            saved_count = len(await self._commit_completion(completion, peer))
+        finally:
+            if worker:
+                worker.reported_count -= result_count
         self._queue.counters["saved_tasks_total"] += saved_count
 
     async def _drop_invalidated_results(self, completion: protocol.Completion, peer: Connection) -> None:

@@ -29,7 +29,10 @@ MAX_WINDOW_SIZE = 28_672
 MIN_PROXIED_NODE_COUNT = 4
 # With fewer calls per store node, a proxy saves no messages.
 MIN_PROXIED_CALLS_PER_NODE = 4
-CALLS_PER_PROXY = 8192
+# A larger map is divided among several proxies, by holder so that the number of leases stays the same.
+CALLS_PER_PROXY = 2048
+# Proxied tasks are short, so a second wave would add the latency of a commit.
+PROXIED_WINDOW_SIZE_PER_NODE = 4096
 # With larger inputs, even a proxy's leases would hold few tasks.
 MAX_PROXIED_INPUT_SIZE = MAX_LEASE_INPUT_SIZE // 4
 _SAMPLE_COUNT = 8
@@ -130,9 +133,10 @@ class Window:
         self.call_count = 0
         self._refill_size = compute_round_size(node_count)
         self._size = self._refill_size // 2
+        self._proxied_size = node_count * PROXIED_WINDOW_SIZE_PER_NODE
 
     def admit_calls(self) -> Iterator[tuple[Submission, range]]:
-        while self.backlog and self.call_count < self._size:
+        while self.backlog and self.call_count < self._get_size():
             submission = self.backlog[0]
             start, total_count = submission.next_index, len(submission.calls)
             if not submission.pending_count or start == total_count:
@@ -145,6 +149,9 @@ class Window:
     def record_progress(self, started_count: int, finished_count: int) -> None:
         self._size = min(self._size + WINDOW_GROWTH * max(started_count, 0), MAX_WINDOW_SIZE)
         self.call_count -= finished_count
+
+    def _get_size(self) -> int:
+        return max(self._size, self._proxied_size if self.may_use_proxy and self.proxied_weight else 0)
 
 
 def encode_group(group: TaskGroup) -> EncodedGroup:

@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import itertools
+import math
 import random
 from collections import Counter
 from collections.abc import Callable
@@ -26,6 +28,7 @@ from recell.rpc.method import Method, Request, Response
 MAX_WITNESS_COUNT = 5
 # A worker whose own mount hangs is left out of a comparison after this many seconds.
 WITNESS_TIMEOUT = 2.0
+MAX_SHARED_COMPARISON_COUNT = 64
 # All workers together send at most three times this many bytes of output for one request.
 MAX_OUTPUT_SIZE = 16 << 20
 # A worker's answer is lost after this many seconds, and the other workers' output is delayed by as much.
@@ -38,6 +41,8 @@ class WorkerQueries:
     def __init__(self, queue: TaskQueue, edit_queue: Callable[[], TaskQueue]) -> None:
         self._queue = queue
         self._edit_queue = edit_queue
+        # By user and paths: when the latest comparison began, and whether no witness had any of the paths.
+        self._comparisons: dict[tuple[str, frozenset[str]], tuple[float, asyncio.Future[bool]]] = {}
 
     def register(self, server: HandlerTable) -> None:
         server.register(LIST_ABANDONED_WRITERS, self._list_abandoned_writers, is_forwarded=True)
@@ -68,14 +73,33 @@ class WorkerQueries:
         return response or []
 
     async def _compare_paths(self, request: PathComparison, peer: Connection) -> tuple[list[str], list[str]]:
+        """All tasks of a map may lack one path. If no witness had it, they share that comparison."""
+        loop, paths = asyncio.get_running_loop(), frozenset(itertools.chain(*request.path_lists))
+        key = peer.identity.user, paths
+        start_time, is_absent = self._comparisons.get(key, (-math.inf, None))
+        if is_absent and loop.time() - start_time < request.max_age and await asyncio.shield(is_absent):
+            return [""] * len(request.path_lists), list(paths)
+        self._comparisons.pop(key, None)
+        self._comparisons[key] = loop.time(), (is_absent := loop.create_future())
+        if len(self._comparisons) > MAX_SHARED_COMPARISON_COUNT:
+            del self._comparisons[next(iter(self._comparisons))]
+        absent_paths: list[str] = []
+        try:
+            missing_paths, absent_paths = await self._ask_witnesses(request, list(paths), peer.identity.user)
+        finally:
+            is_absent.set_result(len(absent_paths) == len(paths))
+        return missing_paths, absent_paths
+
+    async def _ask_witnesses(
+        self, request: PathComparison, paths: list[str], user: str
+    ) -> tuple[list[str], list[str]]:
         """A path that the worker has by now was created meanwhile, and is not held against it."""
-        workers = [item for item in self._queue.workers if item.info.owner in (None, peer.identity.user)]
+        workers = [item for item in self._queue.workers if item.info.owner in (None, user)]
         suspects = [item for item in workers if item.info.node_id == request.node_id][:1]
         others = [item for item in workers if item not in suspects and not item.condition.is_quarantined]
         hosts = {item.info.host for item in suspects}
         others = [item for item in others if item.info.host not in hosts] or others
         witnesses = random.sample(others, min(len(others), MAX_WITNESS_COUNT))
-        paths = list({path for items in request.path_lists for path in items})
         responses = await asyncio.gather(
             *(
                 _call_worker(item, SELECT_PRESENT_PATHS, paths, WITNESS_TIMEOUT)

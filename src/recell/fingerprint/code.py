@@ -21,6 +21,7 @@ from recell.fingerprint.code_analysis import iterate_code
 from recell.fingerprint.context import EncodingContext, Findings, get_decoding_context
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.environment import PYTHON_VERSION, is_library_path
+from recell.fingerprint.loaded_code import code_listeners
 from recell.fingerprint.registry import (
     Reducer,
     Reduction,
@@ -106,6 +107,8 @@ def restore_code(python_version: str, encoding: bytes) -> types.CodeType:
         raise SerializationError(f"Cannot load Python {python_version} bytecode in Python {PYTHON_VERSION}")
     canonical = _decode_fields(encoding)
     original = get_decoding_context().code_objects.get(hash_parts(encoding))
+    for listener in code_listeners:
+        listener.add_code(original or canonical)
     if original is None:
         return canonical
     if original not in _encodings:

@@ -10,6 +10,7 @@ from typing import Any
 
 import msgspec
 
+from recell.fingerprint.loaded_code import load_pickle
 from recell.formats.context_variables import use_value
 from recell.formats.digest import Buffer, Digest
 from recell.formats.errors import RecellError, SerializationError
@@ -118,6 +119,8 @@ class Findings(msgspec.Struct):
     has_random_order: bool = False
     has_mutable_code_state: bool = False
     has_late_imports: bool = False
+    # The payload holds `eval`, `exec` or `globals` as a value, which code can call by any name.
+    has_globals_reader: bool = False
     has_scheduling_attributes: bool = False
 
     def copy(self) -> "Findings":
@@ -179,7 +182,7 @@ def decode_frames(
     token = _decoding_context.set(context)
     try:
         if memo is None:
-            value = pickle.loads(frames[0], buffers=frames[1:])
+            value = load_pickle(frames)
         else:
             unpickler: Any = pickle.Unpickler(io.BytesIO(frames[0]), buffers=frames[1:])
             value = unpickler.load()

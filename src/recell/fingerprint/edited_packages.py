@@ -17,12 +17,16 @@ from recell.fingerprint.environment import (
     get_version,
 )
 from recell.formats.digest import hash_parts
+from recell.formats.module_names import get_package
 from recell.formats.untraced_files import read_untraced, stat_untraced
 from recell.libraries.packages import ENGINE_PACKAGES, is_audited
 
 # The path, the digest and the size of a source file, as a line of RECORD has them.
 _RECORD_LINE = re.compile(r"((\w+)(?:/[^,]*)?\.py),(?:sha256=([\w-]+))?[^,]*,(\d*)\r?")
 _UNEXAMINED_PACKAGES = sys.stdlib_module_names | ENGINE_PACKAGES
+
+# By package, the path, the digest and the size of each source file. An unknown size is -1.
+_RecordedSources = dict[str, list[tuple[str, str, int]]]
 
 # By package and versions, the edits in the code that this process has imported.
 _imported_digests: dict[tuple[str | None, ...], bytes] = {}
@@ -66,30 +70,51 @@ def list_outdated_packages(packages: Iterable[str], client_edits: dict[str, byte
     return {package for package in imported_packages if hash_edits(package) != _hash_present_edits(package)}
 
 
+def preload_records() -> None:
+    """Parse the RECORD files of the imported packages, for the forks of this process."""
+    for package in filter(can_have_edits, set(map(get_package, sys.modules))):
+        for metadata_directory in map(get_metadata_directory, get_providers(package)):
+            with contextlib.suppress(OSError):
+                _read_record(metadata_directory)
+
+
 def _hash_present_edits(package: str) -> bytes:
     parts = []
     for metadata_directory in map(get_metadata_directory, get_providers(package)):
         try:
-            record_time = stat_untraced(f"{metadata_directory}/RECORD").st_mtime_ns
-            record = read_untraced(f"{metadata_directory}/RECORD").decode(errors="replace")
+            record_time, sources = _read_record(metadata_directory)
         except OSError:
             continue
         directory = os.path.join(os.path.dirname(metadata_directory), "")
-        lines = [
-            line for line in record.split("\n") if ".py," in line and "/tests/" not in line.partition(",")[0]
-        ]
-        for match in filter(None, map(_RECORD_LINE.fullmatch, lines)):
-            name, top_level_name, digest, size = match.groups("")
-            if top_level_name != package:
+        for name, digest, size in sources.get(package, ()):
+            try:
+                status = stat_untraced(path := directory + name)
+                if status.st_mtime_ns <= record_time and status.st_size == size:
+                    continue
+                source = read_untraced(path)
+            except OSError:
                 continue
-            path = directory + name
-            with contextlib.suppress(OSError):
-                status = stat_untraced(path)
-                if status.st_mtime_ns > record_time or str(status.st_size) != size:
-                    source = read_untraced(path)
-                    present_digest = base64.urlsafe_b64encode(hashlib.sha256(source).digest())
-                    # conda writes its prefix into such files as numpy's __config__.py.
-                    is_relocated = any(os.fsencode(prefix) in source for prefix in get_conda_prefixes())
-                    if present_digest.rstrip(b"=") != digest.encode() and not is_relocated:
-                        parts += [name.encode(), present_digest]
+            present_digest = base64.urlsafe_b64encode(hashlib.sha256(source).digest())
+            # conda writes its prefix into such files as numpy's __config__.py.
+            is_relocated = any(os.fsencode(prefix) in source for prefix in get_conda_prefixes())
+            if present_digest.rstrip(b"=") != digest.encode() and not is_relocated:
+                parts += [name.encode(), present_digest]
     return hash_parts(*parts) if parts else b""
+
+
+def _read_record(metadata_directory: str) -> tuple[int, _RecordedSources]:
+    """Return the modification time of a distribution's RECORD in nanoseconds, and its source files."""
+    status = stat_untraced(path := f"{metadata_directory}/RECORD")
+    version = status.st_mtime_ns, status.st_ctime_ns, status.st_ino, status.st_size
+    return status.st_mtime_ns, _parse_record(path, version)
+
+
+@functools.cache
+def _parse_record(path: str, version: tuple[int, ...]) -> _RecordedSources:
+    sources: _RecordedSources = {}
+    lines = read_untraced(path).decode(errors="replace").split("\n")
+    lines = [line for line in lines if ".py," in line and "/tests/" not in line.partition(",")[0]]
+    for match in filter(None, map(_RECORD_LINE.fullmatch, lines)):
+        name, package, digest, size = match.groups("")
+        sources.setdefault(package, []).append((name, digest, int(size or -1)))
+    return sources

@@ -139,6 +139,7 @@ def _reuse_member(loaded: object, allocate: Any, cls: type, *arguments: object) 
 
 def _replace_references(old: object, new: object) -> None:
     """A custom `__new__` may have stored the member `old` in a list or as the value of a dictionary."""
+    gc.unfreeze()  # The search skips frozen objects, such as a library's registry.
     for holder in gc.get_referrers(old):
         if type(holder) in (dict, list):
             for key, item in list(holder.items() if type(holder) is dict else enumerate(holder)):

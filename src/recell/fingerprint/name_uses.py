@@ -1,4 +1,4 @@
-"""What the source of a function does with the value of each name."""
+"""What the source of a function, or of a cell's statement, does with the value of each name."""
 
 import ast
 import enum
@@ -8,7 +8,8 @@ import types
 from typing import NamedTuple
 
 from recell.fingerprint.code_analysis import QUERY_FUNCTIONS, analyze_code, iterate_code
-from recell.fingerprint.source_code import find_definition
+from recell.fingerprint.source_code import Definition, find_cell_statement, find_definition
+from recell.formats.module_names import get_package
 
 # With these, code gets at its variables without naming them.
 _FRAME_NAMES = frozenset({"locals", "vars", "f_locals", "currentframe", "_getframe"})
@@ -32,7 +33,7 @@ ANY_USE: frozenset[Use] = frozenset({()})
 
 
 def list_uses(code: types.CodeType, name: str) -> frozenset[Use]:
-    """Return what the function `code` does with its global or parameter `name`."""
+    """Return what `code` does with its global or parameter `name`."""
     return _analyze_uses(code).get(name, ANY_USE)
 
 
@@ -41,7 +42,7 @@ def list_query_words(code: types.CodeType) -> frozenset[str] | None:
     """Return the words of the expressions that `code` passes to `query` or `eval`, if all are literals."""
     if not analyze_code(code).has_query():
         return frozenset()
-    if (definition := find_definition(code)) is None:
+    if (definition := find_definition(code) or find_cell_statement(code)) is None:
         return None
     calls = {node.func: node for node in ast.walk(definition) if isinstance(node, ast.Call)}
     words: set[str] = set()
@@ -60,18 +61,23 @@ def list_query_words(code: types.CodeType) -> frozenset[str] | None:
 @functools.lru_cache(maxsize=1024)
 def _analyze_uses(code: types.CodeType) -> dict[str, frozenset[Use]]:
     """The uses of a variable that shadows a name count for that name too, which only adds uses."""
-    references, definition = analyze_code(code), find_definition(code)
+    references, definition = analyze_code(code), find_definition(code) or find_cell_statement(code)
     names = references.global_names | references.attribute_names
     query_words = list_query_words(code)
     if definition is None or references.reads_all_globals or query_words is None or names & _FRAME_NAMES:
         return {}
-    body = [definition.body] if isinstance(definition, ast.Lambda) else definition.body
+    if code.co_name != "<module>" and "get_ipython" in names:  # `!echo {name}` and magics read its locals.
+        return {}
+    body: list[ast.AST] = [definition]
+    if code.co_name != "<module>" and isinstance(definition, Definition):
+        body = [definition.body] if isinstance(definition, ast.Lambda) else [*definition.body]
     nodes = [node for statement in body for node in ast.walk(statement)]
     parents = {child: node for node in nodes for child in ast.iter_child_nodes(node)}
     bound_names = references.written_globals.union(
         *(item.co_varnames + item.co_cellvars + item.co_freevars for item in iterate_code(code)),
         (node.id for node in nodes if isinstance(node, ast.Name) and not isinstance(node.ctx, ast.Load)),
         (node.name for node in nodes if isinstance(node, ast.FunctionDef | ast.ClassDef)),
+        (node.asname or get_package(node.name) for node in nodes if isinstance(node, ast.alias)),
     )
     # A library may evaluate a string, such as a formula, in this function's frame.
     strings = " ".join(item for item in references.constants if type(item) is str)

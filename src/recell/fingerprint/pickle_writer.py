@@ -28,6 +28,7 @@ from recell.formats.digest import Digest, hash_parts
 # Buffers of at least this many bytes become frames of their own, without a copy.
 MIN_FRAME_SIZE = 4096
 _MIN_FLAT_LENGTH = 12
+_GLOBALS_READERS = frozenset(Reference("builtins", name) for name in ("eval", "exec", "globals"))
 _MAX_CACHED_STRING_LENGTH = 64
 
 _UNSIZED_ENCODERS = {atom_type: ATOM_ENCODERS[atom_type] for atom_type in UNSIZED_TYPES}
@@ -148,6 +149,7 @@ class PickleWriter:
             self._output += encode_memo_lookup(entry[0])
             return
         self.findings.modules.add(reference.module_name)
+        self.findings.has_globals_reader |= reference in _GLOBALS_READERS
         self._output += encode_string(reference[0]) + encode_string(reference[1]) + pickle.STACK_GLOBAL
         self._memoize(reference)
 

@@ -76,6 +76,7 @@ _ADAPTED_PACKAGES = {
     "geopandas",
     "h5py",
     "holoviews",
+    "icechunk",
     "matplotlib",
     "netCDF4",
     "numba",

@@ -16,6 +16,7 @@ from recell.fingerprint.code_analysis import analyze_code
 from recell.fingerprint.container_snapshot import MUTABLE_CONTAINER_TYPES, ContainerSnapshot
 from recell.fingerprint.context import DecodingContext, EncodingContext, Findings, decode_frames
 from recell.fingerprint.custom_serializers import get_custom_serializers, install_serializers
+from recell.fingerprint.deferred_reads import defer_reads, discard_reads
 from recell.fingerprint.definitions import clear_definitions
 from recell.fingerprint.edited_packages import hash_environment_edits
 from recell.fingerprint.encoder import Encoder
@@ -75,6 +76,7 @@ class FunctionSnapshot(msgspec.Struct, frozen=True):
     `assigned_variables` are those of CodeReferences, if the code also has an import statement.
     `settings` is the group's part from `split_settings`. It is not in `payload`, as it may be a secret.
     `digest_parts` are what `digest` covers besides the versions.
+    `partial_globals` are the globals of which `identity` omits an entry.
     """
 
     identity: Digest
@@ -88,6 +90,7 @@ class FunctionSnapshot(msgspec.Struct, frozen=True):
     assigned_variables: set[str]
     settings: bytes
     digest_parts: list[bytes]
+    partial_globals: frozenset[str]
 
     def compute_legacy_identity(self) -> Digest:
         """Return the identity under release 0.3.0, which covered whole values and all requirements."""
@@ -119,7 +122,27 @@ def snapshot_function(
 
     Globals that are locators are identified relative to `roots`.
     """
-    encoder = _encode_function(function, roots or {})
+    with defer_reads() as reads:
+        snapshot = _create_snapshot(function, previous, roots or {})
+        discard_reads(reads, snapshot.partial_globals)
+    return snapshot
+
+
+def encode_task_value(
+    value: Any, context: EncodingContext, encode: Callable[[Any, EncodingContext], Encoder]
+) -> Encoder:
+    """Return `encode(value, context)`. The running cell depends on what its functions can observe."""
+    with defer_reads() as reads:
+        encoder = encode(value, context)
+        if reads and not _list_shadowing_names(encoder.findings):
+            discard_reads(reads, _list_partial_globals(encoder.findings, _encode_used_parts(value, encoder)))
+    return encoder
+
+
+def _create_snapshot(
+    function: Callable[..., Any], previous: FunctionSnapshot | None, roots: dict[str, str]
+) -> FunctionSnapshot:
+    encoder = _encode_function(function, roots)
     findings = encoder.findings
     modules = sorted(name for name in findings.modules if not is_user_module(name))
     environment, requirements = get_direct_environment(modules), get_environment(modules)
@@ -169,6 +192,7 @@ def snapshot_function(
         assigned_variables,
         settings,
         digest_parts,
+        _list_partial_globals(findings, parts_encoder),
     )
 
 
@@ -183,8 +207,7 @@ def _encode_function(function: Callable[..., Any], roots: dict[str, str]) -> Enc
         encoder = encode_verified(
             function, EncodingContext(portable_roots=roots, assigned_variables=variables, task_codes=codes)
         )
-    modules = [name for name in encoder.findings.modules if not is_user_module(name)]
-    if names := list_fallback_names(set(get_environment(sorted(modules)))):
+    if names := _list_shadowing_names(encoder.findings):
         return encode_verified(
             function,
             EncodingContext(
@@ -192,6 +215,17 @@ def _encode_function(function: Callable[..., Any], roots: dict[str, str]) -> Enc
             ),
         )
     return encoder
+
+
+def _list_shadowing_names(findings: Findings) -> frozenset[str]:
+    modules = [name for name in findings.modules if not is_user_module(name)]
+    return list_fallback_names(set(get_environment(sorted(modules))))
+
+
+def _list_partial_globals(findings: Findings, parts_encoder: Encoder | None) -> frozenset[str]:
+    selector = parts_encoder.context.selector if parts_encoder else None
+    partial_ids = selector.containers if selector else ()
+    return frozenset(name for name, value in findings.global_values.items() if id(value) in partial_ids)
 
 
 def _encode_used_parts(function: Callable[..., Any], encoder: Encoder) -> Encoder | None:
@@ -202,6 +236,7 @@ def _encode_used_parts(function: Callable[..., Any], encoder: Encoder) -> Encode
     context = EncodingContext(
         portable_roots=encoder.context.portable_roots,
         assigned_variables=encoder.context.assigned_variables,
+        omits_file_states=encoder.context.omits_file_states,
         repairs=encoder.context.repairs,
         selector=selector,
         omits_scheduling=True,

@@ -36,6 +36,23 @@ def find_definition(code: types.CodeType) -> Definition | None:
     return _find_node(_find_statements(code), code)
 
 
+def find_cell_statement(code: types.CodeType) -> ast.stmt | None:
+    """Return the top-level statement of a cell that compiles to `code`, if its source is available."""
+    if code.co_name != "<module>":
+        return None
+    line = max((number or 0 for _, _, number in code.co_lines()), default=0)
+    try:
+        for item in _parse_source("".join(linecache.getlines(code.co_filename))):
+            trees = (ast.Module([item], []), ast.Interactive([item]))  # IPython displays the last one.
+            if _get_first_line(item) <= line <= (item.end_lineno or 0) and any(
+                _compile_tree(tree, _get_flags(code))[0] == code for tree in trees
+            ):
+                return item
+    except (SyntaxError, ValueError):
+        pass
+    return None
+
+
 def remove_docstring(code: types.CodeType) -> types.CodeType | None:
     """As `normalize_layout`, for a top-level function without its docstring. Return None for other code."""
     statements = _find_statements(code)
@@ -90,9 +107,10 @@ def _parse_source(source: str) -> _Statements:
         return tuple(ast.parse(source).body)
 
 
-def _compile_tree(tree: ast.Module | str, flags: int) -> list[types.CodeType]:
+def _compile_tree(tree: ast.Module | ast.Interactive | str, flags: int) -> list[types.CodeType]:
+    mode = "single" if isinstance(tree, ast.Interactive) else "exec"
     with warnings.catch_warnings(action="ignore"):
-        return list(iterate_code(compile(tree, "", "exec", flags, dont_inherit=True)))
+        return list(iterate_code(compile(tree, "", mode, flags, dont_inherit=True)))
 
 
 @functools.lru_cache(maxsize=256)

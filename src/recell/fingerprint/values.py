@@ -5,7 +5,7 @@ and values that code can tell apart give different payloads.
 """
 
 import pickle
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
 from recell.fingerprint.atoms import (
@@ -17,7 +17,7 @@ from recell.fingerprint.atoms import (
     find_plain_containers,
 )
 from recell.fingerprint.classes import is_user_class
-from recell.fingerprint.context import DecodingContext, EncodingContext, decode_frames
+from recell.fingerprint.context import DecodingContext, EncodingContext, Findings, decode_frames
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.late_classes import adopt_module_classes
 from recell.fingerprint.objects import create_encoder, encode_value
@@ -62,11 +62,14 @@ def serialize(value: object) -> Payload:
 
 
 def serialize_many(
-    values: Iterable[object], identities: dict[int, Content | Payload] | None = None
+    values: Iterable[object],
+    identities: dict[int, Content | Payload] | None = None,
+    on_findings: Callable[[Findings], None] | None = None,
 ) -> list[Content | Payload]:
     """Serialize each of `values`, giving the content of a payload that is inline.
 
     `identities` receives, by index, the serialization without task resources of each value that has any.
+    `on_findings` is called for each value that is more than plain data.
     """
     values = list(values)
     if CONTAINER_TYPES.issuperset(map(type, values)) and find_plain_containers(values) is not None:
@@ -88,6 +91,8 @@ def serialize_many(
             continue
         batch = batch or _Batch()
         encoder = batch.encode(value)
+        if on_findings:
+            on_findings(encoder.findings)
         if identities is not None and encoder.findings.has_scheduling_attributes:
             identity_batch = identity_batch or _Batch(omits_scheduling=True)
             identities[len(results)] = _build_content(identity_batch.encode(value))

@@ -32,6 +32,13 @@ _COPY_BLOCK_SIZE, _SMALL_FILE_SIZE = 1 << 20, 1 << 16
 # The status of each retained descriptor. A thread owns a descriptor once it has popped it.
 _retained_statuses: dict[int, os.stat_result] = {}
 os.register_at_fork(after_in_child=_retained_statuses.clear)  # A child would share their offsets.
+_may_take_locks = True
+
+
+def declare_no_record_locks() -> None:
+    """Call this in a process that holds none. On a shared file system, testing for one is a request."""
+    global _may_take_locks
+    _may_take_locks = False
 
 
 class _IsolatedFile(io.RawIOBase):
@@ -138,7 +145,7 @@ def _take_retained_descriptor(path: str, dir_fd: int | None) -> int | None:
 
 
 def _release_descriptor(descriptor: int) -> None:
-    if _may_hold_lock(descriptor):
+    if _may_take_locks and _may_hold_lock(descriptor):
         _retained_statuses[descriptor] = os.fstat(descriptor)
     else:
         os.close(descriptor)

@@ -254,8 +254,8 @@ KNOWN_CACHES = dict.fromkeys(_EXEMPT_PACKAGES, ".") | {
         """,
     "symtable": "SymbolTableFactory.*",
     "sys": """
-        argv displayhook excepthook last_exc last_traceback last_type last_value meta_path path stderr stdin
-        stdout
+        argv displayhook excepthook last_exc last_traceback last_type last_value lazy_modules meta_path path
+        stderr stdin stdout
         """,
     "tempfile": "_O_TMPFILE_WORKS _name_sequence tempdir",
     "threadpoolctl": """

@@ -3,6 +3,7 @@
 Work depends on groups of options, such as "pandas display options". Their names start with the package.
 """
 
+import operator
 import re
 import sys
 import types
@@ -18,6 +19,7 @@ Options = dict[str, Any]
 
 _COLOR_CODES = tuple("bgrcmyk")
 _DECIMAL_ATTRIBUTES = ("prec", "rounding", "Emin", "Emax", "capitals", "clamp")
+_get_decimal_values = operator.attrgetter(*_DECIMAL_ATTRIBUTES)
 
 
 @dataclass(frozen=True, eq=False)
@@ -127,6 +129,17 @@ def _create_plain_store(module_name: str, **fields: Any) -> OptionStore:
 
     return OptionStore(
         module_name, lambda module: resolve_variables(module.OPTIONS), write_option, read_defaults, **fields
+    )
+
+
+def read_decimal_settings(decimal: Any) -> tuple[object, ...]:
+    """Return the options of the present and the default context. It runs after each task, so it is flat."""
+    context, default = decimal.getcontext(), decimal.DefaultContext
+    return (
+        _get_decimal_values(context),
+        context.traps.copy(),
+        _get_decimal_values(default),
+        default.traps.copy(),
     )
 
 

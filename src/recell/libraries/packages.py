@@ -47,6 +47,8 @@ AUDITED_PACKAGES = SELF_CONTAINED_PACKAGES | frozenset(
     xskillscore yarl
     """.split()
 )
+# These audited packages can read the variables of a caller, or replace a function until a block ends.
+REFLECTIVE_PACKAGES = frozenset("bdb cgitb inspect pdb rich traceback unittest".split())
 
 
 def is_audited(package: str) -> bool:

@@ -31,7 +31,7 @@ SETTERS = {
     "scipy.fft": "register_backend set_global_backend",
     "signal": "alarm setitimer signal",
     "sqlite3": "register_adapter register_converter",
-    "sys": "addaudithook",
+    "sys": "addaudithook set_lazy_imports set_lazy_imports_filter",
     "threading": "stack_size",
     "time": "tzset",
     "urllib.request": "install_opener",

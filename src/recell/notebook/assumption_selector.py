@@ -10,7 +10,6 @@ from recell.formats.assumptions import LOCK_FILE_NAME, FileLayout, ListingNames
 from recell.formats.digest import hash_parts
 from recell.formats.trace import EffectKind, FileEffect, Observation, ObservationKind
 from recell.notebook.checkpoint_records import CheckpointRecords
-from recell.notebook.records import ReadKind, split_part_name
 from recell.tracing.environment.library_inputs import LIBRARY_KINDS
 from recell.tracing.files.states import (
     ABSENT,
@@ -242,8 +241,7 @@ def _find_cell_locations(records: CheckpointRecords, cell_directories: Sequence[
     """Return `cell_directories`, extended to the cells that use the variables of such a cell."""
     locations, by_variable = [], dict[str, str]()
     for cell, directory in zip(records.cells, cell_directories, strict=True):
-        parts = (split_part_name(name)[0] for name in cell.list_reads(ReadKind.PART))
-        inherited = (by_variable.get(name, "") for name in (*cell.list_reads(ReadKind.VALUE), *parts))
+        inherited = (by_variable.get(name, "") for name in cell.list_read_variables())
         locations.append(directory or max(inherited, default=""))
         by_variable |= dict.fromkeys(cell.list_written_names(), locations[-1])
     return locations

@@ -216,7 +216,7 @@ class CellExecution:
             interpreter, tracker, self._changes, self._imports, reads, self._observed_imports
         )
         variables = CellVariables(
-            interpreter, tracker, reads, libraries.unsaved_changes.append
+            interpreter, tracker, reads, libraries.unsaved_changes.append, libraries.modules
         ).capture_changes(
             record, libraries.local_modules | background_work.local_modules, libraries.detect_plots(messages)
         )

@@ -1,6 +1,7 @@
 """Executing cells under observation and saving them."""
 
 import contextlib
+import operator
 import os
 import sys
 import time
@@ -36,7 +37,7 @@ from recell.notebook.cell_index import Miss, SavedCell, build_reads_tree, create
 from recell.notebook.cell_sequence import CellSequence, Step
 from recell.notebook.cell_source import CellSource
 from recell.notebook.dataset_versions import find_version_error, mark_replaced_inputs, record_closed_datasets
-from recell.notebook.dependencies import join_phrases
+from recell.notebook.dependencies import join_phrases, widen_part_reads
 from recell.notebook.interpreter_state import InterpreterState
 from recell.notebook.invalid_files import CellFileChanges
 from recell.notebook.ipython.directory_history import DirectoryHistory
@@ -441,6 +442,7 @@ class CellRecorder:
             record.volatile_reasons += summary.volatile_reasons
             record.volatile_inputs = cell.tasks.list_volatile_inputs()
             add_task_options(record, capture.initial_state, observations)
+            widen_part_reads(record, capture.initial_state, observations)
             record.task_count = cell.tasks.get_counts().submitted
             for batch in cell.tasks.batches:
                 if (resources := batch.definition.group.resources) and resources.cpus > 1:
@@ -471,7 +473,8 @@ class CellRecorder:
                 if item.kind in (*PATH_KINDS, ObservationKind.LISTING)
             }
             observations.update(observe_outer_paths(subjects.union(item.path for item in effects), cell.view))
-        sorted_observations = sorted(observations)
+        # Strings compare much faster, and the second sort finds most observations in order.
+        sorted_observations = sorted(sorted(observations, key=operator.attrgetter("subject")))
         entry = Entry(
             variant=compute_variant(sorted_observations),
             observations=_add_tree(trees, encode_record(sorted_observations)),

@@ -4,10 +4,12 @@ from collections.abc import Iterable, Sequence
 
 from recell.formats.class_keys import get_class_name
 from recell.formats.digest import hash_parts
+from recell.formats.trace import Observation
 from recell.notebook.process.settings import use_search_path
-from recell.notebook.records import Dependency, Read, ReadKind, split_part_name
+from recell.notebook.records import CellRecord, Dependency, Read, ReadKind, split_part_name
 from recell.notebook.replay.lineage import get_setting_library, is_state_setting
 from recell.notebook.state import State
+from recell.tracing.observations.identity import WHOLE_GLOBALS
 
 MAX_LISTED_CHANGES = 3
 
@@ -16,6 +18,15 @@ _PRESENT = b"\x01"
 
 def resolve_reads(state: State, reads: Iterable[Read]) -> list[Dependency]:
     return [_resolve_read(state, read) for read in reads]
+
+
+def widen_part_reads(record: CellRecord, state: State, observations: set[Observation]) -> None:
+    """Replace the WHOLE_GLOBALS `observations` of a cell's tasks by reads of whole variables in `state`."""
+    if replaced := {item for item in observations if (item.kind, item.subject) == WHOLE_GLOBALS}:
+        observations -= replaced
+        reads = {Read(ReadKind.VALUE, name) for name in record.list_read_variables()}
+        kept = (item for item in record.dependencies if item.read.kind is not ReadKind.PART)
+        record.dependencies = sorted({*kept, *resolve_reads(state, reads)}, key=lambda item: item.read)
 
 
 def describe_changes(state: State, dependencies: Iterable[Dependency]) -> list[str]:

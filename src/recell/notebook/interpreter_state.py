@@ -369,6 +369,7 @@ class InterpreterState:
             is_tokenizing = dict.get(sys._getframe(2).f_globals, "__name__") == "dask.tokenize"
             if type(namespace.listener) is AccessTracker and not is_tokenizing:
                 self.modules.record_dynamic_import(module_name)
+                namespace.listener.parts.unpickled_modules.add(module_name)
 
         def handle_assignment(name: bytes, value: bytes = b"") -> None:
             is_in_cell = type(namespace.listener) is AccessTracker and not self.variables.is_replay

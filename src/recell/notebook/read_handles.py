@@ -15,7 +15,7 @@ from recell.fingerprint.open_handles import OPEN_FILE_PREFIX, has_replaced_files
 from recell.formats.content import get_digest
 from recell.formats.trace import EffectKind, FileEffect, Observation, ObservationKind, View
 from recell.formats.volatility import VolatileKind, VolatileReason
-from recell.notebook.records import CellRecord, ReadKind, split_part_name
+from recell.notebook.records import CellRecord
 from recell.notebook.state import State
 from recell.tracing.files.digests import FileDigests
 from recell.tracing.files.states import get_signature
@@ -82,8 +82,7 @@ def observe_handles(
     digests: FileDigests,
 ) -> None:
     """Complete the `observations` and `record` of a cell that has executed in `state`."""
-    read_names = {split_part_name(name)[0] for name in record.list_reads(ReadKind.PART)}
-    read_names.update(record.list_reads(ReadKind.VALUE))
+    read_names = set(record.list_read_variables())
     variables = {name: item for name in read_names if (item := state.get_variable(name))}
     unsaved_names = {name for name, item in variables.items() if item.error}
     new_names = {name for group in record.groups for name, item in group.variables.items() if item.error}

@@ -244,6 +244,11 @@ class CellRecord(msgspec.Struct, omit_defaults=True):
     def list_reads(self, kind: ReadKind) -> list[str]:
         return [item.read.name for item in self.dependencies if item.read.kind is kind]
 
+    def list_read_variables(self) -> list[str]:
+        """Return the variables whose values the cell read, whole or in parts."""
+        divided_names = (split_part_name(name)[0] for name in self.list_reads(ReadKind.PART))
+        return [*self.list_reads(ReadKind.VALUE), *dict.fromkeys(divided_names)]
+
     def has_failed(self) -> bool:
         return EXCEPTION_REASON in self.volatile_reasons
 

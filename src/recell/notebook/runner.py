@@ -11,6 +11,7 @@ from collections.abc import Callable
 from typing import TYPE_CHECKING, Any, NoReturn
 
 from recell.client.cell_reporter import CellReporter
+from recell.client.programs import Program, describe_notebook
 from recell.client.session import Session, close_session
 from recell.formats.cached_property import cached_property
 from recell.formats.content import Content, get_digest
@@ -115,6 +116,8 @@ class NotebookRunner:
         self._reruns = UneditedReruns(self._sequence, self._sources, request.path, request.max_rerun)
         self._running_cells: list[tuple[str, float, TaskLog]] = []
         CellReporter(session.store, lambda: name, lambda: self._running_cells)
+        self._request = request
+        session.submitter.describe_program = lambda source: self._describe_program(source.cell_index)
 
     def run_cells(self) -> str:
         """Run until the last cell or the first failure, and commit the cells before that.
@@ -156,7 +159,11 @@ class NotebookRunner:
                 f"No cell lacked an input of {revision}. To assume those of an earlier run, pass "
                 f"--checkpoint with one from `recell log {self._name}`"
             )
-        checkpoint = self._commit_checkpoint() if sequence.steps or not self._sources else ""
+        checkpoint = (
+            self._commit_checkpoint()
+            if self._request.commits and (sequence.steps or not self._sources)
+            else ""
+        )
         if self._pipeline.has_recorder:
             self._recorder.interpreter.prepare_exit(sequence.state)
         return checkpoint
@@ -174,6 +181,18 @@ class NotebookRunner:
         """A failed or volatile cell may have left connections or subprocesses to finalizers."""
         steps = self._sequence.steps
         return len(steps) == self._last_index and not any(step.cell.record.volatile_reasons for step in steps)
+
+    def _describe_program(self, cell_index: int) -> Program:
+        """Return this run, up to and including the cell at `cell_index`."""
+        document = Document(self._request.notebook | {"cells": self._cells[:cell_index]})
+        options = ["--name", self._name]
+        if revision := self.progress.continued_checkpoint:
+            options += ["--from-cell", str(self._first_index), "--checkpoint", revision]
+        if assumed_revision := self.progress.assumed_checkpoint:
+            options += ["--missing-inputs", "assume", "--checkpoint", revision or assumed_revision]
+        return describe_notebook(
+            self._sequence.session.directory, self._file_name, document.encode(), options
+        )
 
     def _continue_checkpoint(self, request: RunRequest) -> Continuation | None:
         if request.first_index > len(self._sources) + 1:
@@ -307,7 +326,11 @@ class NotebookRunner:
             self._emit(events.OutputsRecorded(report.index, step.messages))
         report.status = "executed"
         report_execution(report, step, cell)
-        if report.index < len(self._sources) and is_commit_due(report.index, self._commit_time):
+        if (
+            self._request.commits
+            and report.index < len(self._sources)
+            and is_commit_due(report.index, self._commit_time)
+        ):
             self._commit_steps()
 
     def _run_source(self, index: int) -> tuple["RunningCell | None", BaseException | None]:

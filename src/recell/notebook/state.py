@@ -11,7 +11,6 @@ from recell.notebook.records import (
     Group,
     Import,
     IndexLink,
-    ReadKind,
     Variable,
     get_owner_module,
 )
@@ -37,7 +36,7 @@ class Origin:
 
     def list_inputs(self) -> list["Binding"]:
         """Return the groups that the cell read."""
-        return list(filter(None, map(self.state.bindings.get, self.record.list_reads(ReadKind.VALUE))))
+        return list(filter(None, map(self.state.bindings.get, self.record.list_read_variables())))
 
 
 # Identifies an index by the cell, the variable and the position at which it first appeared.

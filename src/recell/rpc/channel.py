@@ -23,6 +23,9 @@ PROTOCOL_VERSIONS = (4, 4)
 
 MAX_HANDSHAKE_BYTES = 64 << 10
 
+STORE_PEER_NAME = b"store-peer.recell.invalid"
+"""The TLS server name that store nodes send. It is not authenticated, and only orders the handshakes."""
+
 _HELLO = struct.Struct("<HH32s")  # oldest version, newest version, channel binding
 _NO_BINDING = bytes(32)
 _TLS_RECORD_BYTES = 16 << 10
@@ -46,7 +49,8 @@ class SecureChannel:
         self._binding = binding
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         context = create_tls_context(credential, server_side)
-        self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=server_side)
+        server_name = STORE_PEER_NAME if credential.role == "store" and not server_side else None
+        self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side, server_name)
         self._is_hello_sent = False
         self._handshake_bytes = 0
 

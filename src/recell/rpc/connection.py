@@ -15,10 +15,11 @@ from recell.rpc import frames
 from recell.rpc.account import MemoryAccount
 from recell.rpc.address import join_address
 from recell.rpc.budget import MAX_UNCOUNTED_BYTES, MemoryBudget
-from recell.rpc.channel import SecureChannel, compute_binding
+from recell.rpc.channel import MAX_HANDSHAKE_BYTES, STORE_PEER_NAME, SecureChannel, compute_binding
 from recell.rpc.credential import Credential, Identity
 from recell.rpc.errors import ConnectionLostError, ProtocolError, RpcTimeoutError, decode_error, encode_error
 from recell.rpc.handlers import HandlerTable
+from recell.rpc.handshake_queue import HandshakeQueue, Priority
 from recell.rpc.method import Method, Request, Response
 from recell.rpc.responder import start_request
 from recell.rpc.tcp import configure_keepalive, measure_stall
@@ -63,14 +64,19 @@ class Connection(asyncio.BufferedProtocol):
         credential: Credential,
         handlers: HandlerTable,
         on_authenticated: Callable[["Connection"], None],
-        *,
-        server_side: bool,
+        handshakes: HandshakeQueue | None = None,
     ) -> None:
-        """`on_authenticated` runs before any message is handled, and refuses the peer by raising."""
+        """`on_authenticated` runs before any message is handled, and refuses the peer by raising.
+
+        The server side passes its `handshakes`.
+        """
         self._credential = credential
         self._handlers = handlers
         self._on_authenticated = on_authenticated
-        self._server_side = server_side
+        self._server_side = handshakes is not None
+        self._handshakes = handshakes
+        self._handshake_priority = Priority.NEW
+        self._handshake_input = bytearray()
         self._loop = asyncio.get_running_loop()
         self._parser = frames.FrameParser()
         self._is_receiving_in_place = False
@@ -84,6 +90,9 @@ class Connection(asyncio.BufferedProtocol):
         self._is_waiting = self._may_be_stalled = False
         self._writable = asyncio.Event()
         self._writable.set()
+        self.successor: Connection | None = None
+        """The connection that took over the socket in `reset`."""
+        self._reset_finished: asyncio.Event | None = None
 
     @property
     def is_closed(self) -> bool:
@@ -100,12 +109,12 @@ class Connection(asyncio.BufferedProtocol):
 
     def measure_stall(self) -> float:
         """Return the seconds since the peer's machine last answered if an answer is overdue, otherwise 0."""
-        return 0.0 if self.transport.is_closing() else measure_stall(self.transport.get_extra_info("socket"))
+        return 0.0 if self._is_detached else measure_stall(self.transport.get_extra_info("socket"))
 
     def poll_link(self, is_expecting_push: bool) -> bool:
         """Return whether the link is stalled. While a message is expected, it is probed every few seconds."""
         is_waiting = is_expecting_push or bool(self._pending_calls)
-        if is_waiting != self._is_waiting and not self.transport.is_closing():
+        if is_waiting != self._is_waiting and not self._is_detached:
             self._is_waiting = is_waiting
             configure_keepalive(self.transport.get_extra_info("socket"), is_waiting=is_waiting)
         self._may_be_stalled = (is_waiting or self._may_be_stalled) and self.measure_stall() > 0
@@ -168,6 +177,20 @@ class Connection(asyncio.BufferedProtocol):
         """Fail the pending calls, and close the socket once the queued messages are sent."""
         self._close_with_error(ConnectionLostError("connection closed"))
 
+    def reset(self) -> None:
+        """Like `close` for both sides, but keep the socket and its TLS session for the pool's next one."""
+        if self._server_side or self._is_detached:
+            self.close()
+        else:
+            successor = self._create_successor()
+            successor._reset_finished = finished = asyncio.Event()
+            successor.add_close_callback(finished.set)
+
+    async def wait_for_reset(self) -> None:
+        """On a `successor`, wait until the server has acknowledged the reset or the connection is closed."""
+        if self._reset_finished is not None:
+            await self._reset_finished.wait()
+
     def refuse_peer(self, error: RecellError) -> None:
         """Close the connection, so that the peer's calls raise `error`."""
         self.send_frame(frames.ERROR, _CONNECTION_ERROR_ID, b"", encode_error(error))
@@ -177,7 +200,7 @@ class Connection(asyncio.BufferedProtocol):
 
     def send_frame(self, kind: int, request_id: int, method_name: bytes, body: bytes) -> None:
         header = frames.encode_header(kind, request_id, method_name, len(body))
-        if self.transport.is_closing():
+        if self._is_detached:
             return
         self._may_be_stalled = True
         encrypt_data = self._channel.encrypt_data
@@ -213,19 +236,19 @@ class Connection(asyncio.BufferedProtocol):
         return free_space if self._is_receiving_in_place else _receive_buffer.view
 
     def buffer_updated(self, nbytes: int) -> None:
-        try:
-            for frame in self._parse_received_bytes(nbytes):
-                if self._close_error is None:
-                    self._dispatch_frame(frame)
-            if self._account and not self.is_closed and (size := self._parser.incomplete_size):
-                self._account.record_arrival(size)
-                self._update_reading()
-        except RecellError as error:
-            _logger.info("closing the connection with %s: %s", self.address, error)
-            if isinstance(error, AuthenticationError | ProtocolError) and self._channel.identity:
-                self.refuse_peer(error)
-            else:
-                self._close_with_error(error)
+        data = _receive_buffer.view[:nbytes]
+        if self._handshakes is None or self._channel.identity:
+            self._receive_data(data, nbytes)
+            return
+        # Reading continues meanwhile, so a handshake that the client abandons in the queue is skipped.
+        if not self._handshake_input:
+            if STORE_PEER_NAME in bytes(data):
+                self._handshake_priority = Priority.STORE_NODE
+            self._handshakes.add_step(self._handshake_priority, self._run_queued_handshake)
+            self._handshake_priority = min(self._handshake_priority, Priority.STARTED)
+        self._handshake_input += data
+        if len(self._handshake_input) > MAX_HANDSHAKE_BYTES:
+            self._run_queued_handshake()
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._close_with_error(ConnectionLostError(f"connection lost ({exc or 'closed by the peer'})"))
@@ -241,11 +264,60 @@ class Connection(asyncio.BufferedProtocol):
 
     # Internals
 
-    def _parse_received_bytes(self, size: int) -> list[frames.Frame]:
+    @property
+    def _is_detached(self) -> bool:
+        return self.successor is not None or self.transport.is_closing()
+
+    def _create_successor(self) -> "Connection":
+        """Close this connection, pass its socket on, and tell the peer."""
+        successor = Connection(self._credential, self._handlers, self._on_authenticated, self._handshakes)
+        successor.transport, successor._channel = self.transport, self._channel
+        successor.identity, successor.address = self.identity, self.address
+        successor._parser = self._parser
+        successor._is_reading, successor._is_waiting = self._is_reading, self._is_waiting
+        if not self._writable.is_set():
+            successor._writable.clear()
+        self.transport.set_protocol(successor)
+        self.successor = successor
+        self.close()
+        successor._update_reading()
+        successor.send_frame(frames.RESET, 0, b"", b"")
+        return successor
+
+    def _receive_reset(self) -> None:
+        if self._server_side:
+            self._on_authenticated(self._create_successor())
+        elif self._reset_finished is None:
+            raise ProtocolError("unexpected reset")
+        else:
+            self._reset_finished.set()
+            self._reset_finished = None
+
+    def _run_queued_handshake(self) -> None:
+        data, self._handshake_input = self._handshake_input, bytearray()
+        if data and not self.transport.is_closing():
+            self._receive_data(data, len(data))
+
+    def _receive_data(self, data: Buffer, size: int) -> None:
+        try:
+            for frame in self._parse_received_bytes(data, size):
+                if self._close_error is None:
+                    self._dispatch_frame(frame)
+            if self._account and not self.is_closed and (size := self._parser.incomplete_size):
+                self._account.record_arrival(size)
+                self._update_reading()
+        except RecellError as error:
+            _logger.info("closing the connection with %s: %s", self.address, error)
+            if isinstance(error, AuthenticationError | ProtocolError) and self._channel.identity:
+                self.refuse_peer(error)
+            else:
+                self._close_with_error(error)
+
+    def _parse_received_bytes(self, data: Buffer, size: int) -> list[frames.Frame]:
         if self._is_receiving_in_place:
             return self._parser.add_received_size(size)
         decrypt_data = self._channel.decrypt_data if self._channel.identity else self._run_handshake
-        return self._parser.parse_frames(decrypt_data(_receive_buffer.view[:size]))
+        return self._parser.parse_frames(decrypt_data(data))
 
     def _run_handshake(self, data: Buffer) -> Buffer:
         try:
@@ -261,7 +333,11 @@ class Connection(asyncio.BufferedProtocol):
         account = self._account
         reservation = account.take_frame() if account else None
         task = None
-        if frame.kind in (frames.REQUEST, frames.NOTIFICATION):
+        if frame.kind == frames.RESET:
+            self._receive_reset()
+        elif self._reset_finished is not None:
+            pass  # The server sent this frame to the connection that was reset.
+        elif frame.kind in (frames.REQUEST, frames.NOTIFICATION):
             task = start_request(self, self._handlers, frame)
         else:
             self._finish_call(frame)
@@ -287,7 +363,7 @@ class Connection(asyncio.BufferedProtocol):
         # Only servers pause: two peers that both wait for the other to read would deadlock.
         should_read = self._writable.is_set() and self._active_request_bytes <= MAX_ACTIVE_REQUEST_BYTES
         should_read &= not self.is_awaiting_budget
-        if should_read == self._is_reading or not self._server_side or self.transport.is_closing():
+        if should_read == self._is_reading or not self._server_side or self._is_detached:
             return
         self._is_reading = should_read
         if should_read:
@@ -305,7 +381,7 @@ class Connection(asyncio.BufferedProtocol):
             return
         error.args = (f"{self.address}: {error}",)
         self._close_error = error
-        if hasattr(self, "transport"):
+        if hasattr(self, "transport") and self.successor is None:
             self.transport.close()
         if self._account:
             self._account.release_frame(self._account.take_frame())

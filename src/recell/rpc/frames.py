@@ -14,7 +14,7 @@ MAX_BODY_BYTES = 128 << 20
 MAX_PREALLOCATED_BYTES = 12 << 20
 """Beyond this size, a frame's memory grows with the bytes received, not with its declared size."""
 
-REQUEST, RESPONSE, ERROR, NOTIFICATION = range(4)
+REQUEST, RESPONSE, ERROR, NOTIFICATION, RESET = range(5)
 
 _HEADER = struct.Struct("<IBBQ")  # body size, kind, method name size, request id
 
@@ -78,7 +78,7 @@ class FrameParser:
         offset = 0
         while (end := offset + _HEADER.size) <= len(buffer):
             body_size, kind, name_size, request_id = _HEADER.unpack_from(buffer, offset)
-            if kind > NOTIFICATION:
+            if kind > RESET:
                 raise ProtocolError(f"unknown frame kind {kind}")
             if body_size > MAX_BODY_BYTES:
                 raise ProtocolError(f"frame of {body_size} bytes exceeds the limit of {MAX_BODY_BYTES}")

@@ -20,6 +20,8 @@ HANDSHAKE_TIMEOUT = 20.0
 """Long enough for a server to work through 1,000 simultaneous handshakes."""
 RELAY_DELAY = 2.9
 """A link must have failed for this long before a relay replaces it. A failover takes less."""
+RESET_TIMEOUT = 3.0
+"""A server that has not acknowledged a reset within this time of its next use gets a new connection."""
 STALL_POLL_INTERVAL = 1.0
 STALL_POLL_COUNT = 3
 DIRECT_RETRY_INTERVAL = 60.0
@@ -86,7 +88,7 @@ class ConnectionPool(HandlerTable):
         self._monitors.cancel_tasks()
         self._stall_monitor = None
         for connection in self._connections.values():
-            connection.close()
+            (connection.successor or connection).close()
         self._connections.clear()
 
     def _finish_attempt(self, address: str) -> None:
@@ -94,7 +96,26 @@ class ConnectionPool(HandlerTable):
         if not attempt.cancelled():
             attempt.exception()  # Every caller may have timed out.
 
+    async def _reuse_socket(self, address: str) -> Connection | None:
+        """Return the successor of a connection that was reset, which needs no handshake."""
+        previous = self._connections.get(address)
+        if previous is None or (connection := previous.successor) is None:
+            return None
+        if connection.measure_stall():  # TCP's next retransmission may be many seconds away.
+            connection.close()
+        try:
+            async with asyncio.timeout(RESET_TIMEOUT):
+                await connection.wait_for_reset()
+        except TimeoutError:
+            connection.close()
+        if connection.is_closed:
+            return None
+        self._add_connection(address, connection, None)
+        return connection
+
     async def _connect(self, address: str) -> Connection:
+        if connection := await self._reuse_socket(address):
+            return connection
         get_time = asyncio.get_running_loop().time
         failure_time = self._failure_times.setdefault(address, get_time())
         relay_address = None
@@ -182,7 +203,7 @@ class ConnectionPool(HandlerTable):
                 raise AuthenticationError(f"the server's credential has the role {server.identity.role}")
             handshake_finished.set()
 
-        connection = Connection(self.credential, self, verify_server, server_side=False)
+        connection = Connection(self.credential, self, verify_server)
         connection.add_close_callback(handshake_finished.set)
         try:
             if relay_address:

@@ -9,6 +9,8 @@ from recell.rpc.budget import MemoryBudget
 from recell.rpc.connection import Connection
 from recell.rpc.credential import Credential, create_tls_context
 from recell.rpc.handlers import HandlerTable
+from recell.rpc.handshake_queue import HandshakeQueue
+from recell.rpc.listener import Listener
 
 HANDSHAKE_TIMEOUT = 30.0
 
@@ -24,7 +26,8 @@ class Server(HandlerTable):
         """The open, authenticated connections."""
         self._handshake_timers: dict[Connection, asyncio.TimerHandle] = {}
         self.revoked_serials: frozenset[str] = frozenset()
-        self._listener: asyncio.Server | None = None
+        self._handshakes = HandshakeQueue()
+        self._listener = Listener(self._create_connection)
 
     async def start(self, address: str) -> str:
         """Listen on `address`, and return it with the bound port in place of port 0."""
@@ -37,26 +40,16 @@ class Server(HandlerTable):
         host, port = split_address(address)
         create_tls_context(self._credential, True)  # Report an invalid credential now.
         try:
-            self._listener = await asyncio.get_running_loop().create_server(
-                self._create_connection,
-                host,
-                port,
-                backlog=4096,
-                reuse_address=port != 0,
-                start_serving=False,
-            )
+            return join_address(host, await self._listener.bind(host, port))
         except OSError as error:
             raise ClusterError(f"cannot listen on {address}: {error}") from None
-        return join_address(host, self._listener.sockets[0].getsockname()[1])
 
     async def accept_connections(self) -> None:
-        assert self._listener is not None
-        await self._listener.start_serving()
+        self._listener.start_listening()
 
     def close(self) -> None:
         """Stop listening and close every connection."""
-        if self._listener is not None:
-            self._listener.close()
+        self._listener.close()
         for connection in [*self.peers, *self._handshake_timers]:
             connection.close()
 
@@ -70,15 +63,19 @@ class Server(HandlerTable):
                 peer.refuse_peer(error)
 
     def _create_connection(self) -> Connection:
-        connection = Connection(self._credential, self, self._admit_peer, server_side=True)
+        connection = Connection(self._credential, self, self._admit_peer, self._handshakes)
         loop = asyncio.get_running_loop()
         self._handshake_timers[connection] = loop.call_later(HANDSHAKE_TIMEOUT, connection.close)
         connection.add_close_callback(lambda: self._remove_connection(connection))
         return connection
 
     def _admit_peer(self, peer: Connection) -> None:
-        self._check_revocation(peer)
-        self._handshake_timers.pop(peer).cancel()
+        if timer := self._handshake_timers.get(peer):
+            self._check_revocation(peer)
+            timer.cancel()
+            del self._handshake_timers[peer]
+        else:  # It succeeds an open connection, which a revocation would have closed.
+            peer.add_close_callback(lambda: self._remove_connection(peer))
         self.peers.add(peer)
         if self._budget and peer.identity.role != "store":
             peer.limit_memory(self._budget)

@@ -29,7 +29,7 @@ class FailoverReserve:
                 for partition in self._store.placement.partitions
             )
             engine = self._storage.engine
-            index_size = engine.index.size + _ROW_SIZE * engine.table.unflushed_row_count
+            index_size = engine.index.size + _ROW_SIZE * engine.table.unindexed_row_count
             await asyncio.to_thread(self._adjust_reserve, index_size, is_recovering)
             await asyncio.sleep(_CHECK_INTERVAL)
 

@@ -10,10 +10,10 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from recell.cluster.config import ClusterConfig, NodeConfig
+from recell.formats.cyclic_gc import pause_cyclic_gc
 from recell.rpc.address import join_address, split_address
 from recell.rpc.budget import MemoryBudget
 from recell.rpc.server import Server
-from recell.server import assembly
 from recell.server.node_description import create_data_directory, get_release
 from recell.server.process_resources import ProcessMetrics, raise_descriptor_limit
 from recell.server.service_group import ServiceGroup
@@ -97,12 +97,15 @@ class Node:
             volume=create_data_directory(node.data_dir),
         )
         self.services.add(ProcessMetrics(self._server, self._config.credential))
+        # A node imports only the services of its roles, because imports are most of its start-up.
         if "store" in node.roles:
-            await assembly.add_store_services(
-                self.services, self._config, node, self._get_status, self._startup
-            )
+            with pause_cyclic_gc():
+                from recell.server.store_assembly import add_store_services
+            await add_store_services(self.services, self._config, node, self._get_status, self._startup)
         if "worker" in node.roles:
-            await assembly.add_worker_services(self.services, self._config, node, self._get_status)
+            with pause_cyclic_gc():
+                from recell.server.worker_assembly import add_worker_services
+            await add_worker_services(self.services, self._config, node, self._get_status)
 
     def _get_status(self) -> NodeStatus:
         metrics = self.services.get_metrics()

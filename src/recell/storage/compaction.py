@@ -63,11 +63,12 @@ async def _rewrite_packs(storage: AsyncStorage, packs: list[int]) -> None:
         try:
             for digests in split_reads(locations):
                 engine.move_blobs([blob for blob in await storage.read_blobs(digests) if blob])
-                await storage.sync()
-                await storage.pacer.pause()
+                async with storage.pacer.pace_writes():
+                    await storage.sync()
         except UnreadableBlobsError:
             continue  # The pack still holds live blobs.
         engine.release_pack(pack)
         # A deletion that emptied the pack may not be durable yet.
         await storage.sync()
-        await storage.run_blocking(functools.partial(engine.files.remove, pack))
+        async with storage.pacer.pace_writes():
+            await storage.run_blocking(functools.partial(engine.files.remove, pack))

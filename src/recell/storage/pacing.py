@@ -2,7 +2,9 @@
 
 import asyncio
 import collections
+import contextlib
 import math
+from collections.abc import AsyncIterator
 
 MIN_PAUSE = 0.001
 # Within ACTIVITY_TIMEOUT of a request, a pause lasts this multiple of the step before it.
@@ -10,6 +12,8 @@ PAUSE_RATIO = 4.0
 ACTIVITY_TIMEOUT = 0.1
 # On a saturated node a step mostly waits for the event loop. This bound keeps maintenance progressing.
 MAX_PAUSE = 0.04
+# The bound after a step that writes durably, and thereby delays the commits of requests.
+MAX_WRITE_PAUSE = 10.0
 
 
 class Pacer:
@@ -29,6 +33,16 @@ class Pacer:
             duration = MIN_PAUSE + min(PAUSE_RATIO * (get_time() - self._resume_time), MAX_PAUSE)
         await asyncio.sleep(duration)
         self._resume_time = get_time()
+
+    @contextlib.asynccontextmanager
+    async def pace_writes(self) -> AsyncIterator[None]:
+        """Leave the disk to requests after the block, for a multiple of the block's duration."""
+        get_time = asyncio.get_running_loop().time
+        start_time = get_time()
+        yield
+        # Clients that wait for the disk send no further requests during the block.
+        if start_time - self._request_time < ACTIVITY_TIMEOUT:
+            await asyncio.sleep(min(PAUSE_RATIO * (get_time() - start_time), MAX_WRITE_PAUSE))
 
 
 class IterationBudget:

@@ -1,6 +1,7 @@
 """A file that holds disk space for the coordinator, because readers too must register a session there."""
 
 import contextlib
+import os
 import shutil
 from pathlib import Path
 
@@ -24,5 +25,12 @@ def adjust_space_reserve(
         elif free_size > _CREATION_THRESHOLD and not (
             path.exists() and size <= path.stat().st_size <= 2 * size
         ):
-            with open(path, "wb") as file:
-                file.write(bytes(size))
+            _resize_in_place(path, size)
+
+
+def _resize_in_place(path: Path, size: int) -> None:
+    """Keep the first `size` bytes allocated, because another program may take any that are freed."""
+    path.touch()
+    with open(path, "r+b") as file:
+        file.write(bytes(max(0, size - file.seek(0, os.SEEK_END))))
+        file.truncate(size)

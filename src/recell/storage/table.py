@@ -50,6 +50,11 @@ class Table:
     def unflushed_row_count(self) -> int:
         return len(self._durable[-1].changes)
 
+    @property
+    def unindexed_row_count(self) -> int:
+        """Unlike `unflushed_row_count`, this includes the rows of a flush in progress."""
+        return sum(len(rows.changes) for rows in self._durable)
+
     def get(self, keys: list[bytes]) -> list[bytes | None]:
         if keys != self._last_keys:
             self._last_values, self._last_keys = self._read_values(keys), keys.copy()

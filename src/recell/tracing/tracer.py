@@ -144,7 +144,8 @@ class Tracer:
         log = self._backend.end_observation()
         if log is None or not log.writes:  # Searching for a staged file costs requests on a shared mount.
             state.staging_directory = ""
-        if log and log.commands and not self._staging_prefix:  # A task's pool ends with the task.
+        # A task's pool ends with the task. A replay is staged too, but its pool serves later cells.
+        if log and log.commands and (not self._staging_prefix or Note(NoteKind.KEEP_STAGED) in log.notes):
             collect_pool_inputs(log)
         if log and log.killed_programs:
             record_killed_programs(log)

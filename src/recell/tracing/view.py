@@ -32,7 +32,8 @@ def capture_view(directory: str | os.PathLike[str]) -> View:
         ignored_paths = environ.get("RECELL_IGNORE_PATHS", "").split(":")
         return View(
             directory=directory,
-            working_directory=os.getcwd(),
+            # A task in a substitute (see `enter_working_directory`) gives its nested tasks the real path.
+            working_directory=os.getcwd().rpartition(UNREACHABLE_ROOT_NAME)[2],
             roots=_parse_roots(environ.get("RECELL_DATA_ROOTS", ""), directory),
             ignored_paths=[_make_absolute(path, directory) for path in ignored_paths if path.strip()],
             immutable_url_prefixes=environ.get("RECELL_IMMUTABLE_URLS", "").replace(",", " ").split(),

@@ -9,7 +9,7 @@ from recell.cluster import store_client, store_messages
 from recell.cluster.gc.guard import GC_STATE_KEY, GcState
 from recell.cluster.replication import backfill, backup, outliers, primary, reconciler
 from recell.formats.blob import create_node, encode_blob
-from recell.formats.entry import DIGEST_ONLY, Entry
+from recell.formats.entry import DIGEST_ONLY, Entry, EntryKind, make_key
 from recell.formats.errors import (
     ClusterError,
     ClusterUnavailableError,
@@ -34,6 +34,28 @@ async def test_entries_keep_their_order_and_one_result_per_variant():
         assert await client.discard([(KEY, SECOND_ENTRY), (KEY, other)]) == [[], []]
         assert await client.lookup([KEY]) == [[]]
         assert await client.lookup([]) == []
+
+
+@pytest.mark.parametrize(
+    ("keys", "is_provisional", "needs_backup"),
+    [
+        ([make_key(EntryKind.TASK, bytes(32))], True, False),
+        ([make_key(EntryKind.TASK, bytes(32))], False, True),
+        ([make_key(EntryKind.RETIRED, bytes(32))], True, True),
+        ([make_key(EntryKind.TASK, bytes(32)), make_key(EntryKind.TASK, bytes(31) + b"1")], True, True),
+    ],
+)
+@simulated
+async def test_only_a_provisional_miss_of_tasks_needs_no_backup(keys, is_provisional, needs_backup):
+    async with SimulatedCluster() as cluster:
+        client = await cluster.connect_client()
+        await client.publish([(key, FIRST_ENTRY) for key in keys[1:]])
+        assert len({client.get_primary(key) for key in keys}) == 1
+        cluster.get_replicas(keys[0])[1].crash(is_silent=True)
+        lookup = asyncio.create_task(client.lookup(keys, is_provisional=is_provisional))
+        await asyncio.sleep(0.3)
+        assert lookup.done() != needs_backup
+        assert await lookup == [[], [FIRST_ENTRY]][: len(keys)]
 
 
 @simulated

@@ -10,8 +10,7 @@ import sys
 import textwrap
 from pathlib import Path
 
-import nbformat
-
+from tests.support.notebook_format import nbformat
 from tests.support.scenarios.processes import PYTHON_MODULE_COMMAND, create_root, get_last_line
 from tests.support.scenarios.script import IS_CONTROL, SetupError, exit_with_outcome, require_condition
 from tests.support.scenarios.workspace import (
@@ -25,7 +24,9 @@ from tests.support.scenarios.workspace import (
 # A cell that ends with this statement takes over 1 s, so recell counts it as expensive.
 SLEEP = "\ntime.sleep(1.5)"
 KERNEL_PROGRAM = """
-import os, sys, nbclient, nbformat, traitlets.config
+import os, sys
+sys.modules["rfc3987_syntax"] = None  # See tests/support/notebook_format.py.
+import nbclient, nbformat, traitlets.config
 socket_prefix = os.path.dirname(sys.argv[2]) + "/k"
 config = traitlets.config.Config({"KernelManager": {"transport": "ipc", "ip": socket_prefix}})
 notebook = nbformat.read(sys.argv[1], 4)

@@ -5,8 +5,7 @@ import getpass
 import sys
 from dataclasses import dataclass
 
-import nbformat
-
+from tests.support.notebook_format import nbformat
 from tests.support.scenarios.kernels import Kernel
 from tests.support.scenarios.processes import PYTHON_MODULE_COMMAND
 from tests.support.scenarios.reference import list_results

@@ -6,8 +6,7 @@ import shutil
 import textwrap
 import uuid
 
-import nbformat
-
+from tests.support.notebook_format import nbformat
 from tests.support.scenarios.processes import TIMEOUT_STATUS, ProcessRunner, create_root
 from tests.support.scenarios.script import exit_with_outcome, require_condition
 

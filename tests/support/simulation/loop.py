@@ -1,6 +1,7 @@
 """A deterministic asyncio event loop with virtual time, whose tasks belong to simulated processes."""
 
 import asyncio
+import collections
 import contextvars
 import functools
 from collections.abc import Coroutine
@@ -16,7 +17,7 @@ class Process:
         self.is_alive = True
         self.is_paused = False
         self.tasks: dict[asyncio.Task, None] = {}
-        self.deferred_callbacks = []
+        self.deferred_handles: list[asyncio.Handle] = []
         self._context = contextvars.copy_context()
         self._context.run(_current_process.set, self)
 
@@ -34,9 +35,9 @@ class Process:
 
     def resume(self) -> None:
         self.is_paused = False
-        callbacks, self.deferred_callbacks = self.deferred_callbacks, []
-        for callback, arguments, context in callbacks:
-            asyncio.get_running_loop().call_soon(callback, *arguments, context=context)
+        if self.deferred_handles:
+            handles, self.deferred_handles = self.deferred_handles, []
+            asyncio.get_running_loop()._ready.extend(handles)
 
     def kill(self) -> None:
         """Cancel every task. The network ignores whatever they send while they unwind."""
@@ -46,6 +47,21 @@ class Process:
         self.resume()
 
 
+class _ReadyQueue(collections.deque):
+    """Moves the callbacks of a paused process to that process, at the moment when they would run."""
+
+    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
+        self._cancelled_handle = asyncio.Handle(None, (), loop)
+        self._cancelled_handle.cancel()
+
+    def popleft(self) -> asyncio.Handle:
+        handle = super().popleft()
+        if (process := handle._context.get(_current_process)) and process.is_paused:
+            process.deferred_handles.append(handle)
+            return self._cancelled_handle
+        return handle
+
+
 class SimulationLoop(asyncio.BaseEventLoop):
     """Advances the clock to the next timer whenever no callback is ready."""
 
@@ -53,6 +69,7 @@ class SimulationLoop(asyncio.BaseEventLoop):
         super().__init__()
         self._time = 0.0
         self._selector = self
+        self._ready = _ReadyQueue(self)
 
     def time(self) -> float:
         return self._time
@@ -71,28 +88,6 @@ class SimulationLoop(asyncio.BaseEventLoop):
             if not process.is_alive:
                 task.cancel()
         return task
-
-    def call_soon(self, callback, *arguments, context=None):
-        return self._schedule_callback(super().call_soon, callback, arguments, context)
-
-    def call_at(self, when, callback, *arguments, context=None):
-        schedule = super().call_at
-        return self._schedule_callback(
-            lambda function, context: schedule(when, function, context=context), callback, arguments, context
-        )
-
-    def _schedule_callback(self, schedule, callback, arguments, context):
-        context = contextvars.copy_context() if context is None else context
-        process = context.get(_current_process)
-
-        def dispatch_callback():
-            if process and process.is_paused:
-                process.deferred_callbacks.append((dispatch_callback, (), context))
-            elif not handle.cancelled():
-                callback(*arguments)
-
-        handle = schedule(dispatch_callback, context=context)
-        return handle
 
     def _process_events(self, events) -> None:
         pass

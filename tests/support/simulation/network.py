@@ -163,6 +163,8 @@ class SimulatedConnection:
             for callback in self._close_callbacks:
                 self._owner.process.call_soon(callback)
 
+    reset = close
+
     def _send_message(
         self, kind: str, request_id: int = 0, method_name: bytes = b"", body: bytes = b""
     ) -> None:

@@ -81,6 +81,7 @@ class StoreWorkload:
         self._blobs = [create_blob(self._random)]
         self._last_results: dict[bytes, tuple[Entry, ...]] = {}
         self._saved_digests: set[bytes] = set()
+        self._offsets_by_data: dict[bytes, dict[str, int]] = {}
         self._deleted_keys: list[bytes] = []
 
     async def run_client(self, client: StoreClient) -> None:
@@ -148,13 +149,27 @@ class StoreWorkload:
             self._check_durable(entry.result)
 
     def _check_durable(self, data: bytes) -> None:
-        copy_count = sum(
-            any(data in pack for disk in node.used_disks for pack in disk.packs.values())
-            for node in self._cluster.nodes.values()
-        )
-        assert copy_count >= self._cluster.config.replicas, (
-            f"data was revealed with {copy_count} durable copies"
-        )
+        """Search the packs only if too few nodes have `data` at the offset where it was last found."""
+        replica_count, offsets = self._cluster.config.replicas, self._offsets_by_data.setdefault(data, {})
+        packs_by_node = {
+            node_id: [pack for disk in node.used_disks for pack in disk.packs.values()]
+            for node_id, node in self._cluster.nodes.items()
+        }
+        holders = {
+            node_id
+            for node_id, packs in packs_by_node.items()
+            if node_id in offsets and any(pack.startswith(data, offsets[node_id]) for pack in packs)
+        }
+        for node_id, packs in packs_by_node.items():
+            for pack in packs:
+                if (
+                    len(holders) < replica_count
+                    and node_id not in holders
+                    and (offset := pack.find(data)) >= 0
+                ):
+                    offsets[node_id] = offset
+                    holders.add(node_id)
+        assert len(holders) >= replica_count, f"data was revealed with {len(holders)} durable copies"
 
     async def _use_blobs(self, client: StoreClient) -> None:
         blob = self._choose_item(self._blobs, create_blob)

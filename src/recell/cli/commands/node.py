@@ -18,6 +18,7 @@ from recell.cluster.deployment.directory import ClusterDirectory
 from recell.cluster.deployment.locks import PidFile
 from recell.cluster.deployment.machine import count_usable_cpus
 from recell.cluster.embedded import resolve_cluster
+from recell.formats.cyclic_gc import pause_cyclic_gc
 from recell.formats.resources import GPU
 from recell.rpc.address import choose_listen_host, find_local_host, join_address
 from recell.server.logs import configure_logging
@@ -108,11 +109,12 @@ def command(
         on_listening()
         etcd_member.exec_member(etcd_command)
 
-    from recell.server.batch.worker_lifetime import CredentialLifetime, WorkerLifetime
-    from recell.server.embedded_lifetime import EmbeddedLifetime
-    from recell.server.index_restart import restart_on_index_damage
-    from recell.server.node import Node
-    from recell.server.store_startup import StoreStartup
+    with pause_cyclic_gc():
+        from recell.server.batch.worker_lifetime import CredentialLifetime, WorkerLifetime
+        from recell.server.embedded_lifetime import EmbeddedLifetime
+        from recell.server.index_restart import restart_on_index_damage
+        from recell.server.node import Node
+        from recell.server.store_startup import StoreStartup
 
     # The embedded cluster is created on demand, also after its data directory was deleted.
     marker_file = None

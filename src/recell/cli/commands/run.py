@@ -79,10 +79,11 @@ def _is_same_file(first: str, second: str) -> bool:
 @click.option("--account", help="The account to charge for it.")
 @click.option("--directive", "directives", multiple=True, help="Additional #SBATCH or #PBS line. Repeatable.")
 @click.option("--run-directory", type=Path, hidden=True)
+@click.option("--document", "document_path", hidden=True)  # For `recell debug`, which must commit nothing.
 @cluster_option
 @click.pass_obj
 def command(
-    process: CellProcess,
+    process: CellProcess | None,
     /,
     notebook: str,
     output: str | None,
@@ -97,9 +98,12 @@ def command(
     detach: bool,
     submit: str | None,
     run_directory: Path | None,
+    document_path: str | None,
     **job_options: Any,
 ) -> None:
     """Bring every cell of NOTEBOOK up to date and commit a checkpoint."""
+    if process is None:
+        raise InvalidInputError("`recell run` takes over its process and signals. Start it as a subprocess")
     if run_directory:
         _control_detached_run(process, run_directory)
     if (mode := get_mode()) not in MODES:
@@ -110,7 +114,7 @@ def command(
         raise InvalidInputError(f"--report {report} would overwrite a notebook; choose another file")
     if checkpoint is not None and from_cell is None and missing_inputs != "assume":
         raise InvalidInputError("--checkpoint needs --from-cell or --missing-inputs=assume")
-    document = read_document(notebook)
+    document = read_document(document_path or notebook)
     document.inject_parameters(parameters)
     document.clear_outputs()
     request = RunRequest(
@@ -123,6 +127,7 @@ def command(
         max_rerun=max_rerun,
         has_terminal=os.isatty(2),
         assumes_missing_inputs=missing_inputs == "assume",
+        commits=document_path is None,
     )
     if detach or submit:
         from recell.cli.detached_runs import detach_run, submit_run

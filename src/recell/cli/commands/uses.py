@@ -1,10 +1,11 @@
 """`recell uses`"""
 
+from collections.abc import Iterable, Mapping
 from typing import Any
 
 import click
 
-from recell.cli.notebook_options import describe_runs, format_checkpoint, report_lost_runs
+from recell.cli.notebook_options import describe_runs, format_checkpoint, list_search_gaps, report_lost_runs
 from recell.cli.options import cluster_option, json_option
 from recell.cli.output import print_json
 from recell.client.session import get_session
@@ -12,6 +13,7 @@ from recell.notebook.dependencies import join_phrases
 from recell.notebook.provenance.dependents import find_dependents
 from recell.notebook.provenance.files import NamedPath
 from recell.notebook.provenance.history import History
+from recell.notebook.provenance.saved_tasks import load_saved_tasks
 from recell.tracing.locations.paths import format_subject
 
 MAX_LISTED_ITEMS = 12
@@ -35,7 +37,10 @@ def command(file: str, name: str | None, as_json: bool) -> None:
     """
     session = get_session()
     history = History(session, name)
-    dependents = find_dependents(history, NamedPath(file))
+    saved_tasks, task_gaps = ([], []) if name else load_saved_tasks(session.store)
+    dependents, tasks = find_dependents(history, saved_tasks, NamedPath(file))
+    task_inputs = {format_subject(subject): kind for subject, kind in tasks.inputs.items()}
+    task_outputs, gaps = list(map(format_subject, tasks.outputs)), list_search_gaps(name, task_gaps)
     report_lost_runs(history.lost_revisions)
     heads = {item.run.name: item for item in reversed(history.checkpoints)}
     runs: list[dict[str, Any]] = [
@@ -51,8 +56,13 @@ def command(file: str, name: str | None, as_json: bool) -> None:
         )
     ]
     if as_json:
-        print_json({"runs": runs, "lost_revisions": sorted(history.lost_revisions)})
-    for notebook in () if as_json else dict.fromkeys(run["name"] for run in runs):
+        task_fields = {"task_count": tasks.task_count, "inputs": task_inputs, "outputs": task_outputs}
+        lost_revisions = sorted(history.lost_revisions)
+        print_json(
+            {"runs": runs, "tasks": task_fields, "lost_revisions": lost_revisions, "not_searched": gaps}
+        )
+        return
+    for notebook in dict.fromkeys(run["name"] for run in runs):
         newest, *earlier = selected = [run for run in runs if run["name"] == notebook]
         age = "its last run" if newest["is_last"] else "not its last run"
         click.echo(
@@ -60,17 +70,24 @@ def command(file: str, name: str | None, as_json: bool) -> None:
             + f", and {len(earlier):,} earlier" * bool(earlier)
         )
         inputs = {path: kind for run in reversed(selected) for path, kind in run["inputs"].items()}
-        sections = {
-            title: [path for path in inputs if inputs[path] == kind]
-            for kind, title in _EVIDENCE_TITLES.items()
-        }
-        sections["dependent cells:"] = list(map(str, newest["cells"]))
-        outputs = {path for run in selected for path in run["outputs"]}
-        sections["dependent outputs:"] = sorted(outputs, key=lambda path: (path.count("/"), path))
-        for title, items in sections.items():
-            if items:
-                click.echo(f"  {title} {join_phrases(items, limit=MAX_LISTED_ITEMS)}")
-    if not (runs or as_json):
-        click.echo(f"None of {len(history.checkpoints):,} committed runs read {file}")
-    if not as_json:
-        click.echo("recell: Scripts, pruned runs and failed cells have no record to search", err=True)
+        _print_dependent(inputs, newest["cells"], {path for run in selected for path in run["outputs"]})
+    if tasks.task_count:
+        click.echo(f"{tasks.task_count:,} saved task(s) of scripts, failed cells or pruned runs")
+        _print_dependent(task_inputs, [], task_outputs)
+    elif not runs:
+        click.echo(
+            f"None of {len(history.checkpoints):,} committed runs, and none of {len(saved_tasks):,} "
+            f"saved tasks that wrote files, read {file}"
+        )
+    click.echo(f"recell: Not searched: {'; '.join(gaps)}", err=True)
+
+
+def _print_dependent(inputs: Mapping[str, str], cell_numbers: list[int], outputs: Iterable[str]) -> None:
+    sections = {
+        title: [path for path in inputs if inputs[path] == kind] for kind, title in _EVIDENCE_TITLES.items()
+    }
+    sections["dependent cells:"] = list(map(str, cell_numbers))
+    sections["dependent outputs:"] = sorted(outputs, key=lambda path: (path.count("/"), path))
+    for title, items in sections.items():
+        if items:
+            click.echo(f"  {title} {join_phrases(items, limit=MAX_LISTED_ITEMS)}")

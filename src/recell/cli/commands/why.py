@@ -3,7 +3,13 @@
 import click
 import msgspec
 
-from recell.cli.notebook_options import describe_runs, format_checkpoint, format_parameters, report_lost_runs
+from recell.cli.notebook_options import (
+    describe_runs,
+    format_checkpoint,
+    format_parameters,
+    list_search_gaps,
+    report_lost_runs,
+)
 from recell.cli.options import cluster_option, json_option
 from recell.cli.output import print_json
 from recell.client.session import get_session
@@ -11,7 +17,16 @@ from recell.notebook.dependencies import join_phrases
 from recell.notebook.document import read_injected_parameters
 from recell.notebook.provenance.files import NamedPath
 from recell.notebook.provenance.history import History
-from recell.notebook.provenance.origins import Origin, find_writers, hash_output, trace_origin
+from recell.notebook.provenance.origins import (
+    NoWriterError,
+    Origin,
+    find_writers,
+    find_writing_tasks,
+    hash_output,
+    trace_origin,
+    trace_task_origin,
+)
+from recell.notebook.provenance.saved_tasks import SavedTask, load_saved_tasks
 from recell.tracing.locations.paths import format_subject
 
 MAX_LISTED_ITEMS = 12
@@ -31,6 +46,12 @@ def command(file: str, name: str | None, as_json: bool) -> None:
     history, digests = History(session, name), hash_output(path)
     try:
         match, *others = find_writers(history, path, digests)
+    except NoWriterError as error:
+        tasks, gaps = ([], []) if name else load_saved_tasks(session.store)
+        if not (writers := find_writing_tasks(tasks, path, digests)):
+            raise NoWriterError(f"{error}. Not searched: {'; '.join(list_search_gaps(name, gaps))}") from None
+        _print_writing_tasks(writers, as_json)
+        return
     finally:
         report_lost_runs(history.lost_revisions)
     origin, (fields,) = trace_origin(history, match), describe_runs(session, [match.checkpoint.run])
@@ -54,6 +75,25 @@ def command(file: str, name: str | None, as_json: bool) -> None:
     elif "" not in digests:
         click.echo(f"{match.equal_count} of the {len(digests)} files that were compared are as it wrote them")
     _print_origin(origin)
+    _print_sections(origin, parameters, other_revisions)
+
+
+def _print_writing_tasks(writers: dict[str, list[SavedTask]], as_json: bool) -> None:
+    tasks = list({id(task): task for items in writers.values() for task in items}.values())
+    origin, paths = trace_task_origin(tasks), sorted(map(format_subject, writers))
+    if as_json:
+        print_json(
+            {"checkpoint": None, "task_count": len(tasks), "paths": paths} | msgspec.structs.asdict(origin)
+        )
+        return
+    click.echo(
+        f"{len(tasks):,} saved task(s) of a script, a failed cell or a pruned run wrote "
+        f"{join_phrases(paths, limit=3)}. The record lacks their names, runs and arguments"
+    )
+    _print_sections(origin, {}, [])
+
+
+def _print_sections(origin: Origin, parameters: dict[str, str], other_revisions: list[str]) -> None:
     sections = {
         "parameters": [format_parameters(parameters)] * bool(parameters),
         "inputs": [*origin.inputs, *origin.urls],

@@ -13,6 +13,7 @@ from recell.cluster.config import load_config
 from recell.cluster.embedded import get_home_directory
 from recell.formats.digest import compute_short_id
 from recell.formats.errors import InvalidInputError
+from recell.formats.job_directives import sets_job_name
 from recell.server.batch.job_shapes import JobShape, WorkerSettings
 from recell.server.batch.schedulers import OPTIONAL_DIRECTIVES, SCHEDULERS, JobResources
 from recell.server.batch.worker_jobs import JobScaler, compute_job_name
@@ -134,7 +135,7 @@ def _parse_shape(context: click.Context, text: str, options: dict[str, Any]) -> 
 
 
 def _create_shape(name: str, cluster_file: str, options: dict[str, Any]) -> JobShape:
-    if any(re.search(r"(^|\s)(-J|--job-name|-N +\D)", directive) for directive in options["directives"]):
+    if any(map(sets_job_name, options["directives"])):
         raise InvalidInputError("a directive sets the job's name, by which jobs are found; use --job-name")
     resources = JobResources(
         name=name,

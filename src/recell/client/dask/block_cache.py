@@ -25,19 +25,26 @@ COPY_RATE = 600e6
 
 
 def cache_block(block: Any, digest: Digest, read_duration: float) -> None:
-    """Keep `block` if it is a plain array, and copying it takes less than its `read_duration` in seconds."""
+    """Keep `block` if it is a plain array, and copying it takes less than its `read_duration` in seconds.
+
+    The digest covers the order of the axes in memory and whether the block is writable, so the file does too.
+    """
     numpy = sys.modules.get("numpy")
     if (
         not numpy
         or type(block) is not numpy.ndarray
         or block.dtype.kind not in "biufc"
         or block.dtype.metadata
+        or any(length > 1 and not stride for length, stride in zip(block.shape, block.strides, strict=True))
     ):
         return
     is_worthwhile = read_duration > COPY_LATENCY + block.nbytes / COPY_RATE
     if is_worthwhile and (store := _find_store()) and (path := store.create_block_file(digest, block.nbytes)):
         with contextlib.suppress(OSError), suspend_tracing(), open(path, "wb") as file:
-            numpy.save(file, block)
+            axes = sorted(range(block.ndim), key=lambda axis: -abs(block.strides[axis]))
+            numpy.save(file, [block.flags.writeable, *axes])
+            # `save` writes the items of a strided array one at a time.
+            numpy.save(file, numpy.asarray(block.transpose(axes), order="C"))
 
 
 def take_block(digest: Digest) -> Any:
@@ -46,8 +53,11 @@ def take_block(digest: Digest) -> Any:
         import numpy as np
 
         # A damaged header can raise almost any error.
-        with contextlib.suppress(Exception), suspend_tracing():
-            if hash_value(block := np.load(path)) == digest:
+        with contextlib.suppress(Exception), suspend_tracing(), open(path, "rb") as file:
+            is_writable, *axes = np.load(file).tolist()
+            block = np.load(file).transpose(np.argsort(axes))
+            block.flags.writeable = is_writable
+            if hash_value(block) == digest:
                 return block
     return None
 

@@ -132,6 +132,7 @@ def _evaluate_graph(
                     try:
                         return evaluate(graph, submission)
                     finally:
+                        submission.uploads.abort_uploads()
                         if shared:
                             save_mutated_blocks(graph, submission.mutated_blocks)
                             freeze_compiled_globals([*submission.list_batches(), *saved_blocks.batches])

@@ -15,6 +15,7 @@ from distributed.deploy.utils import nprocesses_nthreads
 
 from recell.client.dask.job_prologue import wrap_prologue
 from recell.client.session import get_session
+from recell.formats.job_directives import sets_job_name
 
 MAX_DRAIN_TIME = 600
 _SUPPORTED_OPTIONS = frozenset(
@@ -73,6 +74,9 @@ class JobOptions:
         skipped_texts = get_option("job_directives_skip", "header_skip") or ()
         directives = [text.format(value) for name, text in formats.items() if (value := get_option(name))]
         directives = [item for item in directives if not any(text in item for text in skipped_texts)]
+        extra_directives = get_option("job_extra_directives", "job_extra") or ()
+        if any(map(sets_job_name, extra_directives)):
+            raise self._create_error("the job's name in job_extra_directives", "Set job_name instead")
         shebang = get_option("shebang")
         values = {
             "slots": [self.core_count],
@@ -81,7 +85,7 @@ class JobOptions:
             "drain-time": [f"{min(self._time_limit // 4, MAX_DRAIN_TIME)}s"],
             "queue": [get_option("queue")],
             "account": [get_option("account", "project")],
-            "directive": [*directives, *(get_option("job_extra_directives", "job_extra") or ())],
+            "directive": [*directives, *extra_directives],
             "omit-directive": self._list_omitted_directives(skipped_texts),
             "setup": wrap_prologue(self.prologue),
             "teardown": get_option("job_script_epilogue") or (),

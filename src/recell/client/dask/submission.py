@@ -28,6 +28,7 @@ from recell.client.dask.planning.saved_nodes import (
     plan_graph,
     propagate_local_nodes,
 )
+from recell.client.dask.planning.separate_reads import separate_reads
 from recell.client.dask.planning.stages import (
     Part,
     Source,
@@ -44,7 +45,8 @@ from recell.client.dask.sample_counts import sample_counts
 from recell.client.dask.summaries.extension import extend_summaries
 from recell.client.dask.summaries.index import retain_summaries
 from recell.client.dask.summaries.reuse import SavedBlocks
-from recell.client.dask.writes import distribute_writes, find_independent_writes
+from recell.client.dask.uploads import ChunkUploads
+from recell.client.dask.writes import are_writes_independent, distribute_writes, list_writes
 from recell.client.refs import Ref, RefList
 from recell.client.samples import SampleSequence, has_run_subprocess
 from recell.client.session import get_session
@@ -63,6 +65,7 @@ class Submission:
 
     def __init__(self, source: GraphSource, saved_blocks: SavedBlocks, shared: SharedProcess | None) -> None:
         self.mutated_blocks: list[Node] = []
+        self.uploads = ChunkUploads()
         self._saved_blocks = saved_blocks
         self._shared = shared
         self._annotations = Annotations(source.annotations)
@@ -130,8 +133,10 @@ class Submission:
     @pause_cyclic_gc()
     def _plan_tasks(self) -> dict[Node, Ref]:
         graph = self._graph
-        writes = find_independent_writes(graph)
-        distribute_writes(graph, writes or [])
+        writes = list_writes(graph)
+        if are_independent := are_writes_independent(graph, writes):
+            distribute_writes(graph, writes)
+        self.uploads.distribute_uploads(graph, writes)
         propagate_local_nodes(graph)
         if errors := self._constants.capture_graph(graph):
             report_local_fallback(errors[0])
@@ -139,9 +144,11 @@ class Submission:
         self._add_saved_results(graph)
         if self._builder.stages:
             graph = dataclasses.replace(graph, nodes=_list_remaining_nodes(graph, self._builder.sources))
+        else:
+            separate_reads(graph)
         self._builder.add_tasks(group_saved_nodes(graph, plan_graph(graph), set(self._builder.sources)))
         needed = self._list_local_operands()
-        if writes is not None:
+        if are_independent:
             needed = replace_cheap_blocks(needed, is_streamed=bool(writes))
         self._builder.add_tasks(group_small_results(graph, needed))
         return self._submit_nodes(needed)

@@ -1,7 +1,7 @@
 """Decodes the steps of `dask.array.store`, and moves those that create whole Zarr chunks into tasks.
 
 Such a task is the only writer of its chunks, and they are its written files: staged, saved, and put back on a
-hit. Every other write runs in the client, after all tasks have finished.
+hit. Every other write runs in the client, after all tasks have finished, or is completed there (uploads.py).
 """
 
 import functools
@@ -9,7 +9,8 @@ import inspect
 import itertools
 import os
 import sys
-from collections.abc import Callable, Container, Iterable
+from collections.abc import Callable, Container, Iterable, Mapping
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -22,7 +23,7 @@ from recell.client.dask.graph.array_files import (
     locate_array,
 )
 from recell.client.dask.graph.costs import Kind, Profile
-from recell.client.dask.graph.expressions import CALL, OPERAND, compile_code, encode_literal
+from recell.client.dask.graph.expressions import CALL, CONSTANT, OPERAND, compile_code, encode_literal
 from recell.client.dask.graph.nodes import (
     Constant,
     Graph,
@@ -37,6 +38,15 @@ from recell.tracing.locations.paths import is_covered
 from recell.tracing.scope import ignore_reads, suspend_tracing
 
 _RETURN_OPERAND = Operation(msgspec.msgpack.encode([OPERAND, 0]), (), Profile(Kind.LOCAL), is_data=False)
+_CALL_CONSTANT_CODE = msgspec.msgpack.encode([CALL, [CONSTANT, 0], [[OPERAND, 0]], {}])
+
+
+@dataclass(eq=False)
+class WriteCompletion:
+    """Replaces the whole chunks `target[index]` when the client calls it with the result of their task."""
+
+    target: Any
+    index: Any
 
 
 class Write(NamedTuple):
@@ -48,13 +58,9 @@ class Write(NamedTuple):
     path: Path | None
 
 
-def find_independent_writes(graph: Graph) -> list[Write] | None:
-    """Return the writes of `graph`, or None if it may write to an array that it reads."""
+def list_writes(graph: Graph) -> list[Write]:
     local_kind = Kind.LOCAL
     nodes = [node for node in graph.nodes if node.operation.profile.kind is local_kind]
-    if not nodes:
-        return []
-    read_paths = {None, *map(locate_array, list_read_constants(graph.nodes))}
     target_paths: dict[int, Path | None] = {}
     writes = []
     for node in nodes:
@@ -63,15 +69,21 @@ def find_independent_writes(graph: Graph) -> list[Write] | None:
         if id(target) not in target_paths:
             target_paths[id(target)] = locate_array(target)
         writes.append(Write(node, target, index, target_paths[id(target)]))
-    return writes if read_paths.isdisjoint(target_paths.values()) else None
+    return writes
+
+
+def are_writes_independent(graph: Graph, writes: list[Write]) -> bool:
+    """Return False if `graph` may write to an array that it reads."""
+    if not writes:
+        return True
+    read_paths = {None, *map(locate_array, list_read_constants(graph.nodes))}
+    return read_paths.isdisjoint(write.path for write in writes)
 
 
 def distribute_writes(graph: Graph, writes: list[Write]) -> None:
     """Give each of `writes` that can run in a task a node that does so, for which its LOCAL node waits."""
     if not writes or sys.platform != "linux":  # Elsewhere, a task that writes files would be volatile.
         return
-    constants: dict[int, Constant] = {}
-    writers: dict[Node, Node] = {}
     with suspend_tracing():
         list_names = functools.cache(list_directory)
         untracked = list_untracked_paths()
@@ -80,9 +92,21 @@ def distribute_writes(graph: Graph, writes: list[Write]) -> None:
             for write in writes
             if _creates_whole_chunks(write, list_names) and not is_covered(str(write.path), untracked)
         ]
-    for node, target, index, _ in writes:
+    add_writer_nodes(graph, {node: (write_chunks, target, index) for node, target, index, _ in writes}, {})
+
+
+def add_writer_nodes(
+    graph: Graph, calls: Mapping[Node, tuple[Any, ...]], completions: Mapping[Node, WriteCompletion]
+) -> None:
+    """Replace each write in `calls` with a task's call, whose last argument is the block.
+
+    A call is a function and its other arguments. The LOCAL node passes the result to its completion, if any.
+    """
+    constants: dict[int, Constant] = {}
+    writers: dict[Node, Node] = {}
+    for node, call in calls.items():
         values: list[Any] = []
-        function, *arguments = [encode_literal(item, values) for item in (write_chunks, target, index)]
+        function, *arguments = [encode_literal(item, values) for item in call]
         operation = Operation(
             msgspec.msgpack.encode([CALL, function, [*arguments, [OPERAND, 0]], {}]),
             tuple(constants.setdefault(id(value), Constant(value)) for value in values),
@@ -91,6 +115,10 @@ def distribute_writes(graph: Graph, writes: list[Write]) -> None:
         )
         writers[node] = Node(node.key, operation, node.operands[:1], Kind.INEXACT, size=1, is_block=False)
         node.operation, node.operands = _RETURN_OPERAND, (writers[node],)
+        if completion := completions.get(node):
+            node.operation = Operation(
+                _CALL_CONSTANT_CODE, (Constant(completion),), Profile(Kind.LOCAL), False
+            )
     if writers:
         graph.nodes = [item for node in graph.nodes for item in (writers.get(node), node) if item]
 
@@ -106,7 +134,7 @@ def find_concurrent_writes(steps: Iterable[Node]) -> set[Node]:
     for node in steps:
         if node.operation.profile.kind is Kind.LOCAL and all(map(_is_literal, node.operands[1:])):
             target, index = _decode_write(node)
-            names = [] if is_in_process_zarr_array(target) else _list_chunk_names(target, index)
+            names = [] if is_in_process_zarr_array(target) else list_chunk_names(target, index)
             if names and chunks.isdisjoint(keys := [(target.path, name) for name in names]):
                 nodes.add(node)
                 chunks.update(keys)
@@ -119,7 +147,7 @@ def write_chunks(target: Any, index: tuple[slice, ...], block: Any) -> None:
         target[index] = block
         # Zarr 2 deletes an empty chunk only if it exists, but reusing this task must delete a later one too.
         if not (hasattr(target, "metadata") or target.write_empty_chunks):
-            for name in _list_chunk_names(target, index):
+            for name in list_chunk_names(target, index):
                 if not os.path.lexists(path := Path(target.chunk_store.path, target.path, name)):
                     path.unlink(missing_ok=True)
 
@@ -141,6 +169,8 @@ def _decode_write(node: Node) -> tuple[Any, Any]:
         return inspect.signature(load_store_chunk).bind(*arguments, **keywords).arguments
 
     values = [constant.value for constant in node.operation.constants]
+    if values and isinstance(values[0], WriteCompletion):
+        return values[0].target, values[0].index
     if list(filter(callable, values)) != [load_store_chunk] or node.operation.is_data:
         return None, None
     call = compile_code(node.operation.code)(
@@ -155,19 +185,17 @@ def _decode_write(node: Node) -> tuple[Any, Any]:
 
 def _creates_whole_chunks(write: Write, list_names: Callable[[str], Container[str]]) -> bool:
     """A task does not replace a chunk, because installing its file would first back the old one up."""
-    if not (is_local_zarr_array(write.target) and (keys := _list_chunk_names(write.target, write.index))):
+    if not (is_local_zarr_array(write.target) and (keys := list_chunk_names(write.target, write.index))):
         return False
     names = list_names(str(write.path))  # A new array has few, which spares a request for each chunk.
     return not any(key.partition("/")[0] in names and os.path.lexists(f"{write.path}/{key}") for key in keys)
 
 
-def _list_chunk_names(target: Any, index: Any) -> list[str]:
+def list_chunk_names(target: Any, index: Any) -> list[str]:
     """Return the files of `target[index]`, or none unless it consists of whole chunks of a Zarr array."""
     if not is_zarr_array(target) or type(index) is not tuple or not 0 < len(index) == target.ndim:
         return []
-    try:
-        chunk_shape = getattr(target, "shards", None) or target.chunks
-    except NotImplementedError:  # The chunk grid is not regular.
+    if not (chunk_shape := get_chunk_shape(target)):
         return []
     positions = []
     for item, length, chunk_length in zip(index, target.shape, chunk_shape, strict=True):
@@ -176,6 +204,14 @@ def _list_chunk_names(target: Any, index: Any) -> list[str]:
             return []
         positions.append(range(start // chunk_length, -(-stop // chunk_length)))
     return [_get_chunk_name(target, position) for position in itertools.product(*positions)]
+
+
+def get_chunk_shape(array: Any) -> tuple[int, ...]:
+    """Return the shape of the part of the Zarr `array` that one file holds, or () if those differ."""
+    try:
+        return tuple(getattr(array, "shards", None) or array.chunks)
+    except (AttributeError, NotImplementedError):
+        return ()
 
 
 def _get_chunk_name(array: Any, position: tuple[int, ...]) -> str:

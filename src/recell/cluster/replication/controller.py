@@ -18,7 +18,11 @@ from recell.cluster.placement import NodeId, Placement
 from recell.cluster.replication.failure_detector import FailureDetector
 from recell.cluster.replication.messages import Heartbeat, HeartbeatReply
 from recell.cluster.replication.planner import plan_placement
-from recell.cluster.replication.probation import ProbationTracker, has_space_for_eviction
+from recell.cluster.replication.probation import (
+    ProbationTracker,
+    compute_eviction_limit,
+    has_space_for_eviction,
+)
 from recell.cluster.replication.tracker import PlacementTracker
 from recell.formats.errors import ClusterUnavailableError
 from recell.rpc.connection import Connection
@@ -28,8 +32,6 @@ RENEWAL_INTERVAL = 0.35
 HEARTBEAT_INTERVAL = 0.25
 # How long the first placement waits for all configured nodes.
 BOOTSTRAP_TIMEOUT = 5.0
-# At most one of this many machines has nodes evicted as slow at a time. A smaller cluster evicts from one.
-MACHINES_PER_EVICTION = 4
 
 _TICK_INTERVAL = 0.1
 # Every member reads each new map from the coordinator, so finished recoveries are published in batches.
@@ -191,10 +193,8 @@ class Controller:
                 slow_ids_by_machine[members[node_id].machine].append(node_id)
         slow_groups = list(filter(can_evict, slow_ids_by_machine.values()))
         slow_groups.sort(key=placement.down_versions.keys().isdisjoint)
-        machine_count = len({member.machine for member in members.values()})
-        return _plan_exclusions(
-            plan_without, deferred_ids, slow_groups, max(1, machine_count // MACHINES_PER_EVICTION)
-        )
+        eviction_limit = compute_eviction_limit(member.machine for member in members.values())
+        return _plan_exclusions(plan_without, deferred_ids, slow_groups, eviction_limit)
 
 
 def _plan_exclusions(

@@ -2,7 +2,7 @@
 
 import collections
 import itertools
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 
 from msgspec.structs import replace
 
@@ -145,15 +145,31 @@ class FailureDetector:
         self, live: Mapping[str, NodeId], members: Mapping[NodeId, Member]
     ) -> set[NodeId]:
         """Return a small set of nodes without which all others in `live` (by boot id) reach each other."""
-        broken_links = {
-            frozenset((node_id, live[boot_id]))
+        failed_probes = {
+            (node_id, live[boot_id])
             for node_id, heartbeat in self.heartbeats.items()
             for boot_id in heartbeat.unreachable_boot_ids
             if boot_id in live and heartbeat.member.boot_id in live
         }
-        disconnected: set[NodeId] = set()
         machines = {node_id: heartbeat.member.machine for node_id, heartbeat in self.heartbeats.items()}
         machines |= {node_id: member.machine for node_id, member in members.items()}
+        down_ids = {node_id for node_id in machines if node_id not in members or not members[node_id].is_up}
+        # Keeping only the first choice would take out the partners of one unreachable node, one by one.
+        return min(
+            (self._cover_links(failed_probes, machines, preferred_ids) for preferred_ids in (down_ids, ())),
+            key=lambda node_ids: len(set(map(machines.get, node_ids))),
+        )
+
+    def _cover_links(
+        self,
+        failed_probes: Collection[tuple[NodeId, NodeId]],
+        machines: Mapping[NodeId, str],
+        preferred_ids: Collection[NodeId],
+    ) -> set[NodeId]:
+        """Return at least one end of each of `failed_probes`, which are pairs of a sender and a receiver."""
+        broken_links = set(map(frozenset, failed_probes))
+        unanswered_counts = collections.Counter(receiver_id for _, receiver_id in failed_probes)
+        disconnected: set[NodeId] = set()
         while broken_links:
             link_counts = collections.Counter(node for link in broken_links for node in link)
             machine_counts = collections.Counter(map(machines.get, link_counts.elements()))
@@ -161,11 +177,12 @@ class FailureDetector:
             disconnected_machines = set(map(machines.get, disconnected))
             *_, node_id = max(
                 (
-                    node not in members or not members[node].is_up,
+                    node in preferred_ids,
                     machines[node] in disconnected_machines,
                     machine_counts[machines[node]],
                     count,
                     machines[node] != machines.get(self._controller_id),
+                    unanswered_counts[node],
                     node,
                 )
                 for node, count in link_counts.items()

@@ -85,7 +85,8 @@ class Primary:
     ) -> bytes:
         """Return the entry lists in the encoding of `join_records`, or a prefix of up to `max_size` bytes.
 
-        With `checks_misses`, a key is absent only if the backups agree.
+        With `checks_misses`, a key is absent only if the backups agree. Otherwise they are not contacted if
+        all `keys` are absent tasks, which their queue looks up again.
         """
         operation = await self._reconcile_names(StreamKind.RECORDS, keys, gc_epoch)
         records = self._engine.get_records(keys)
@@ -96,6 +97,8 @@ class Primary:
         while len(records) > 1 and sum(map(len, filter(None, records))) > max_size:
             del records[len(records) // 2 :]
         joined_records = join_records(records)
+        if not (checks_misses or found_keys) and all(key[0] == EntryKind.TASK for key in keys):
+            return joined_records
         await self._confirm_operation(operation)
         await self._persist_uses(operation, found_keys)
         held_keys = {key for check in checks for key in (await check.wait_for_receipt()).found_keys}

@@ -3,7 +3,7 @@
 import collections
 import dataclasses
 import math
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 from recell.cluster.placement import Member, NodeId, Placement, Probation
 from recell.cluster.replication.messages import Heartbeat
@@ -17,7 +17,10 @@ INDEX_UPDATE_CONFIRMATION_DURATION = 10.0
 MIN_PROBATION_DURATION = 10.0
 MAX_PROBATION_DURATION = 1800.0
 RELAPSE_INTERVAL = 3600.0
-# A process is slow too if it is declared down this often in FAILURE_INTERVAL, and no other machine's twice.
+# At most one of this many machines has nodes evicted as slow at a time. A smaller cluster evicts from one.
+MACHINES_PER_EVICTION = 4
+# A process is slow too if it is declared down this often in FAILURE_INTERVAL, unless processes were declared
+# down twice on more machines than may be evicted.
 MAX_FAILURE_COUNT = 3
 FAILURE_INTERVAL = 60.0
 # The copies that replace an evicted node's may take this share of each receiver's available space.
@@ -122,11 +125,16 @@ class ProbationTracker:
         return Probation(record.boot_id, reason, min(duration, MAX_PROBATION_DURATION))
 
     def _is_unsteady(self, record: _NodeRecord) -> bool:
-        return len(record.failure_times) >= MAX_FAILURE_COUNT and all(
-            len(other.failure_times) <= 1
-            for other in self._records.values()
-            if other.machine != record.machine
-        )
+        if len(record.failure_times) < MAX_FAILURE_COUNT:
+            return False
+        records = self._records.values()
+        unsteady_machines = {item.machine for item in records if len(item.failure_times) > 1}
+        return len(unsteady_machines) <= compute_eviction_limit(item.machine for item in records)
+
+
+def compute_eviction_limit(machines: Iterable[str]) -> int:
+    """Return how many of the distinct `machines` may have evicted nodes at a time."""
+    return max(1, len(set(machines)) // MACHINES_PER_EVICTION)
 
 
 def has_space_for_eviction(

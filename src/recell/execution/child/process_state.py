@@ -15,7 +15,7 @@ from recell.execution.messages import TaskGroup
 from recell.fingerprint.code import decoded_code
 from recell.formats.module_names import get_package
 from recell.libraries.loggers import read_logger_settings
-from recell.libraries.option_stores import OPTION_STORES, copy_containers, is_equal
+from recell.libraries.option_stores import OPTION_STORES, copy_containers, is_equal, read_decimal_settings
 from recell.tracing.environment.library_graph import find_usage
 from recell.tracing.environment.preimported_modules import repeated_imports
 from recell.tracing.hooks.import_files import list_reconfigured_packages
@@ -25,7 +25,7 @@ from recell.tracing.scope import suspend_tracing
 _SETTINGS_READERS: dict[str, Callable[[Any], object]] = {
     **{store.module_name: store.read_storage for store in OPTION_STORES.values()},
     "copyreg": lambda copyreg: copyreg.dispatch_table,
-    "decimal": lambda decimal: [OPTION_STORES["decimal"].read_storage(decimal), repr(decimal.DefaultContext)],
+    "decimal": read_decimal_settings,
     "joblib.parallel": lambda parallel: getattr(
         parallel._backend, "config", parallel.default_parallel_config
     ),

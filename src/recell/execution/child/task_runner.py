@@ -18,6 +18,7 @@ from recell.execution.child.descendants import SurvivorSearch
 from recell.execution.child.failures import describe_failure, name_system_error
 from recell.execution.child.file_references import TaskFileResolver, observe_file_references
 from recell.execution.child.file_retention import OpenFiles, release_files
+from recell.execution.child.frame_readers import FrameReaderDetector
 from recell.execution.child.hidden_distributions import observe_hidden_searches
 from recell.execution.child.libraries import switch_library_view
 from recell.execution.child.origins import select_absent_inputs
@@ -94,6 +95,7 @@ class TaskRunner:
         self._function: LoadedFunction | None = None
         self._initial_files = OpenFiles()
         self._random_use = RandomUseDetector()
+        self._frame_readers = FrameReaderDetector()
         self._process_id = os.getpid()
         self._survivors = SurvivorSearch()
 
@@ -164,6 +166,7 @@ class TaskRunner:
                 function = self._function.prepare_call()
                 if group.view.error_modes:
                     function = functools.partial(call_with_error_modes, group.view.error_modes, function)
+                self._frame_readers.start_detection(group.globals_digest)
                 values, keywords = inputs.load_arguments(arguments)
                 self._state.begin_call()
                 start_time = time.perf_counter()
@@ -183,12 +186,15 @@ class TaskRunner:
             if tracer.log:
                 details.observations += observe_hidden_searches(tracer.log, group.view)
             details.observations += self._state.libraries.observe_task()
+            self._frame_readers.stop_detection()
             serialized = self._files.serialize_result(value, tracer.log, details)
             details.observations += observe_serialized_arguments(group.view.environ)
             self._save_result(serialized, record)
             for finalize in context.finalizers:
                 finalize()
+            self._frame_readers.update_observations(details.observations, tracer.log, group.globals_digest)
         except BaseException as error:
+            self._frame_readers.stop_detection()
             self.is_reusable = not isinstance(error, RecellError | MemoryError)
             details.missing_digests = _find_missing_digests(error)
             if not details.missing_digests:

@@ -13,9 +13,10 @@ from recell.formats.digest import Digest, hash_parts
 from recell.formats.errors import RecellError
 from recell.rpc.method import Method
 
-# In seconds, for up to this many shards. More may queue on the workers, and would take the client longer too.
+# In seconds, for up to this many shards and paths. More may queue, and would take the client longer too.
 EXPECTED_CHECK_DURATION = 10.0
 EXPECTED_SHARD_COUNT = 32
+EXPECTED_PATH_COUNT = 64_000
 EXPECTED_HASH_DURATION = 120.0
 # A shard is late once this fraction has finished, and it has taken this much longer than they did.
 MAJORITY = 0.6
@@ -40,16 +41,22 @@ class ClusterFileWorkers:
         self._store = store
         self._node_id = node_id
 
-    def send_checks(self, requests: list[bytes], start_time: float, host: str = "") -> list[bytes | None]:
-        return self._store.run(self._send_checks(requests, start_time, host))
+    def send_checks(
+        self, requests: list[bytes], start_time: float, host: str = "", path_count: int = 0
+    ) -> list[bytes | None]:
+        return self._store.run(self._send_checks(requests, start_time, host, path_count))
 
     def send_hashes(self, requests: list[bytes]) -> list[bytes | None]:
         return self._store.run(self._send_hashes(requests)) if requests else []
 
-    async def _send_checks(self, bodies: list[bytes], start_time: float, host: str) -> list[bytes | None]:
+    async def _send_checks(
+        self, bodies: list[bytes], start_time: float, host: str, path_count: int
+    ) -> list[bytes | None]:
         """The slowest shard sets the wait, so one that is far behind the others goes to a second worker."""
         group, max_age = hash_parts(bodies[0]), time.monotonic() - start_time
-        duration = EXPECTED_CHECK_DURATION * max(len(bodies) / EXPECTED_SHARD_COUNT, 1)
+        duration = EXPECTED_CHECK_DURATION * max(
+            len(bodies) / EXPECTED_SHARD_COUNT, path_count / EXPECTED_PATH_COUNT, 1
+        )
         requests = [
             FileRequest(body, max_age, duration, "", group, index, host, len(bodies), MAX_SILENT_TIME)
             for index, body in enumerate(bodies)

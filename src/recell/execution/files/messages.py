@@ -44,6 +44,8 @@ class PathComparison(msgspec.Struct, array_like=True):
     node_id: str
     task_name: str
     path_lists: list[list[str]]
+    max_age: float = 0.0
+    """The tasks were leased at least this many seconds ago, so a comparison since then applies to them."""
 
 
 ROUTE_FILE_REQUEST: Method[FileRequest, FileResponse | None] = Method(

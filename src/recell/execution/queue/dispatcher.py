@@ -54,10 +54,12 @@ CACHE_READ_RATE = 2e9
 MIN_RESERVATION_DURATION = 0.15
 # All store nodes would send the inputs of a proxied lane. It waits this long rather than saturate them.
 PROXIED_RESERVATION_DURATION = 2.0
-# Workers with calls of their own may take this many bytes a second of other holders' inputs from a queue,
-# and any calls that take this many times as long as their transfer.
+# Workers with calls of their own may take this many bytes a second of absent holders' inputs from a queue,
+# and any calls that take this many times as long as their transfer. A holder is absent if it has not pulled
+# for this many seconds. Any other holder will come for its calls as soon as the taker would have run its own.
 BUSY_TRANSFER_RATE = TRANSFER_RATE / 20
 MIN_COST_PER_TRANSFER_TIME = 20
+HOLDER_ABSENCE_DURATION = 2.0
 MIN_LONG_TASK_COST = 5 * LEASE_DURATION
 # A queue asks at most this many random workers for an extra slot at a time.
 MAX_EXTRA_SLOT_REQUEST_COUNT = 8
@@ -74,13 +76,14 @@ class Dispatcher:
     ) -> None:
         self.costs = TaskCosts()
         self.races = Races(table, health, self.costs, outbox, counters)
-        self.short_work = ShortWork(table.lanes, self.costs)
+        self.short_work = ShortWork(table.lanes, self.costs, self._get_slot_share)
         self._table = table
         self._lanes = table.lanes
         self._workers = workers
         self._outbox = outbox
         self._counters = counters
         self._queue_count = 1
+        self._time = 0.0
         self._free_size = 0  # Bytes that the calls of the grant in progress may still add.
         self._transfer_budget = BUSY_TRANSFER_RATE  # Bytes, at most those of one second.
 
@@ -93,17 +96,14 @@ class Dispatcher:
         if worker is None:
             return Grant([], has_more=False)
         worker.silent_time, worker.min_depth = 0.0, request.min_depth
-        worker.bounded_users = request.bounded_users
+        worker.bounded_users, worker.pull_time = request.bounded_users, self._time
         self._queue_count = max(request.queue_count, 1)
         self._workers.unpark_worker(worker)
         admission = Admission(worker, request)
         leases = self._create_second_attempts(worker)
         self._free_size = MESSAGE_SIZE
         worker.accepts_open_calls = not self._workers.has_pending_substitute(worker)
-        # Under overload every holder is late. If all took each other's calls, they would only wait.
-        worker.accepts_transfers = self._transfer_budget > 0 or not (
-            request.has_local_work or _has_local_work(worker, self._lanes)
-        )
+        self._limit_transfers(worker, request.has_local_work, self._lanes)
         while lane := admission.take_reserved_lane() or self._find_lane(worker, request.preferred_groups):
             if len(leases) >= request.lease_count or self._free_size <= 0:
                 break
@@ -138,10 +138,9 @@ class Dispatcher:
         worker.oversized_lanes = set()
         # `min_depth` bounds the blocked parents of regular slots. Extra slots have a bound of their own.
         worker.silent_time, worker.min_depth, self._free_size = 0.0, 0, MESSAGE_SIZE
-        worker.accepts_transfers = self._transfer_budget > 0 or not _has_local_work(
-            worker, self.short_work.list_lanes(self._slot_share)
-        )
-        if lane := self.short_work.find_lane(worker, offer, self._slot_share):
+        worker.pull_time = self._time
+        self._limit_transfers(worker, offer.has_other_requests, self.short_work.list_lanes())
+        if lane := self.short_work.find_lane(worker, offer):
             leases.append(self._create_lease(lane, worker, LEASE_DURATION))
             leases[0].is_extra = True
             self._counters["extra_leases_total"] += 1
@@ -168,11 +167,12 @@ class Dispatcher:
             # The two lanes may take turns, so each lease needs two pulls.
             self._outbox.preemptions += self._workers.choose_peers(lane, 2 * lease_count)
             self._outbox.preemptions += [holder.peer for holder in lane.backlogs if holder]
-        if self._lanes.has_other_user(lane) and self.short_work.is_short(lane, self._slot_share):
+        if self._lanes.has_other_user(lane) and self.short_work.is_short(lane):
             self._request_extra_slots([lane])
 
     def advance_time(self, elapsed: float) -> None:
         """Charge for claims, end the reservations that have lasted too long, and repeat requests."""
+        self._time += elapsed
         self._transfer_budget = min(self._transfer_budget + elapsed * BUSY_TRANSFER_RATE, BUSY_TRANSFER_RATE)
         claims = (tasks for worker in self._workers for tasks in worker.claims)
         self._lanes.advance_time(elapsed, claims, self._slot_share)
@@ -180,9 +180,7 @@ class Dispatcher:
             self._update_reservations(lane, elapsed)
             self._wake_workers(lane, self._count_leases(lane, lane.open_count))
             self._announce_repeats(lane)
-        self._request_extra_slots(
-            [lane for lane in self.short_work.list_lanes(self._slot_share) if lane.idle_time]
-        )
+        self._request_extra_slots([lane for lane in self.short_work.list_lanes() if lane.idle_time])
         for lane in self._lanes:
             lane.idle_time += elapsed
         for lane, exclusion in self.races.advance_time(elapsed):
@@ -199,11 +197,22 @@ class Dispatcher:
         )
         return running_count >= self._slot_share / 2
 
+    def _limit_transfers(self, worker: WorkerRecord, has_other_work: bool, lanes: Iterable[Lane]) -> None:
+        """Under overload every holder is late. If all took each other's calls, they would only wait."""
+        worker.accepts_transfers = not (has_other_work or _has_local_work(worker, lanes))
+        worker.has_transfer_budget = self._transfer_budget > 0
+
     def _request_extra_slots(self, lanes: list[Lane]) -> None:
-        """Ask the holders of inputs first, and two workers per task, because some refuse."""
+        """Ask the holders of inputs first, and two workers per task, because some refuse.
+
+        All holders may refuse, so they get only half of the requests for an idle lane with open calls.
+        """
         peers: dict[Hashable, None] = {}
         for lane in lanes[:MAX_EXTRA_SLOT_REQUEST_COUNT]:
-            peers |= {holder.peer: None for holder in lane.backlogs if holder and not holder.is_lost}
+            holders = [holder.peer for holder in lane.backlogs if holder and not holder.is_lost]
+            if lane.idle_time and lane.open_count:
+                del holders[(MAX_EXTRA_SLOT_REQUEST_COUNT - len(peers)) // 2 :]
+            peers |= dict.fromkeys(holders)
             if (count := min(2 * lane.queued_count, MAX_EXTRA_SLOT_REQUEST_COUNT - len(peers))) <= 0:
                 break
             peers |= dict.fromkeys(self._workers.sample_eligible_peers(lane, count))
@@ -222,6 +231,13 @@ class Dispatcher:
             if backlog.holder not in self._workers.unwoken_holders:
                 backlog.wait_time += elapsed
         self._open_late_backlogs(lane, lane.backlogs.values())
+        min_pull_time = self._time - HOLDER_ABSENCE_DURATION
+        lane.absent_backlogs = [
+            item
+            for item in lane.open_backlogs
+            if (holder := item.holder)
+            and (holder.pull_time < min_pull_time or holder.is_lost or not holder.accepts_lane(lane))
+        ]
 
     def _open_late_backlogs(self, lane: Lane, backlogs: Iterable[Backlog]) -> None:
         known_cost = self.costs.get_cost(lane.group.id, may_estimate=True) or 0.0
@@ -235,7 +251,9 @@ class Dispatcher:
             # The holder has about as many calls in each of the lane's other queues.
             remaining_time = (backlog.count - 1) * queue_count * task_cost / holder.info.slot_count
             is_late = backlog.wait_time + remaining_time > max_wait
-            lane.set_open(backlog, is_late or holder.is_lost or not holder.accepts_lane(lane))
+            is_open = is_late or holder.is_lost or not holder.accepts_lane(lane)
+            if is_open or backlog in lane.open_backlogs:
+                lane.set_open(backlog, is_open)
 
     def _get_max_wait(self, lane: Lane) -> float:
         duration = lane.held_size / TRANSFER_RATE

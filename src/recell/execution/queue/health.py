@@ -25,9 +25,9 @@ STRICT_EXCLUSION_DURATION = 30.0
 FAULT_MEMORY_DURATION = 60.0
 # No fault is counted while one in this many workers is quarantined.
 QUARANTINE_LIMIT_DIVISOR = 3
-# A map that has stalled on more machines than both this number and this fraction of its own waits for
-# something that they share. An overloaded file system delays a few requests of every machine.
-MAX_SICK_HOST_COUNT = 2
+# An overloaded file system delays a few requests of every machine. So one stall suffices for a quarantine
+# only while at most this many machines, and half of all, have had one. Up to this fraction, it is a fault.
+MAX_ISOLATED_HOST_COUNT = 2
 MAX_SICK_HOST_FRACTION = 0.1
 
 
@@ -72,11 +72,19 @@ class WorkerHealth:
                     reason = f"{lane.group.name} failed ({message}), but not on {task.claimant.info.node_id}"
                     self.report_fault(worker, Fault(reason))
 
-    def are_stalls_local(self, lane: Lane) -> bool:
-        """Return whether so few workers and machines of `lane` are suspects that they may be the cause."""
-        max_count = MAX_SICK_HOST_FRACTION * len(self._workers.find_hosts(lane.worker_ids))
-        host_count = len(self._workers.find_hosts(lane.suspects))
-        return lane.has_few_suspects and host_count <= max(max_count, MAX_SICK_HOST_COUNT)
+    def report_overtaken_stall(self, worker: WorkerRecord, lane: Lane, reason: str) -> None:
+        """Charge a stall to `worker`, unless so many machines have had one that they share the cause.
+
+        This queue sees too few of the stalls, so it counts those that the workers announce to all queues.
+        """
+        hosts = {item.info.host for item in self._workers}
+        stalled_hosts = self._workers.find_hosts(lane.suspects).union(
+            item.info.host for item in self._workers if item.condition.has_stalled
+        )
+        is_isolated = len(stalled_hosts) <= min(MAX_ISOLATED_HOST_COUNT, max(len(hosts) // 2, 1))
+        is_rare = len(stalled_hosts) <= MAX_SICK_HOST_FRACTION * len(hosts)
+        if lane.has_few_suspects and (is_isolated or is_rare):
+            self.report_fault(worker, Fault(reason, is_conclusive=is_isolated))
 
     def report_fault(self, worker: WorkerRecord, fault: Fault) -> None:
         self._counters["worker_faults_total"] += fault.task_count

@@ -13,6 +13,7 @@ from collections.abc import Container, Iterable
 
 import msgspec
 
+from recell.execution.holders import NO_HOLDER
 from recell.execution.messages import Call
 from recell.execution.protocol import MIN_CACHED_SIZE, TaskId
 from recell.execution.queue.records import WorkerRecord
@@ -55,6 +56,16 @@ class CacheDirectory:
             else:
                 self._holders.pop(content, None)
 
+    def find_holders(self, contents: Iterable[Content]) -> list[int]:
+        """Number the earliest holders of `contents` consecutively, in the order of their first content."""
+        numbers: dict[WorkerRecord, int] = {}
+        return [
+            numbers.setdefault(holders[-1], len(numbers))
+            if holders and not holders[-1].is_lost
+            else NO_HOLDER
+            for holders in map(self._holders.get, contents)
+        ]
+
     def route_calls(
         self, calls: dict[TaskId, Call], workers: WorkerRegistry
     ) -> dict[WorkerRecord | None, Route]:
@@ -72,13 +83,20 @@ class CacheDirectory:
         use_counts = Counter(itertools.chain.from_iterable(inputs.values()))
         routes: dict[WorkerRecord | None, Route] = {}
         for task_id, contents in inputs.items():
-            sizes = {content: get_size(content) // use_counts[content] for content in contents}
-            is_shared = any(use_counts[content] > 1 for content in contents)
-            holder, held_size = self._choose_holder(sizes, workers, () if is_shared else routes)
-            route = routes.setdefault(holder, Route())
+            holder: WorkerRecord | None
+            holders = self._holders.get(contents[0], ())
+            if len(contents) == len(holders) == 1 and not holders[0].is_lost:  # The common case of a map.
+                holder = holders[0]
+                input_size = held_size = get_size(contents[0]) // use_counts[contents[0]]
+            else:
+                sizes = {content: get_size(content) // use_counts[content] for content in contents}
+                is_shared = any(use_counts[content] > 1 for content in contents)
+                holder, held_size = self._choose_holder(sizes, workers, () if is_shared else routes)
+                input_size = sum(sizes.values())
+            route = routes.get(holder) or routes.setdefault(holder, Route())
             route.held_size += held_size
             route.task_ids.append(task_id)
-            route.input_size += sum(sizes.values())
+            route.input_size += input_size
         for task_id, call in calls.items():
             if (
                 call.affinity

@@ -9,7 +9,7 @@ from collections.abc import Iterable
 
 import msgspec
 
-from recell.execution.protocol import STALL_REPORT_TIMEOUT, Fault, Stall, TaskId
+from recell.execution.protocol import STALL_REPORT_TIMEOUT, Stall, TaskId
 from recell.execution.queue.health import WorkerHealth
 from recell.execution.queue.outbox import Outbox
 from recell.execution.queue.records import Exclusion, Lane, TaskSet, Waiter, WorkerRecord
@@ -117,17 +117,13 @@ class Races:
             return True
         self._counters["won_second_attempts_total"] += 1
         self._add_budget(1)
-        if (
-            race.first in race.stalls
-            and worker not in race.stalls
-            and self._health.are_stalls_local(race.lane)
-        ):
+        if race.first in race.stalls and worker not in race.stalls:
             stall, _ = race.stalls[race.first]
             reason = (
                 f"{race.lane.group.name} {stall.cause} for {stall.duration:.0f} s, "
                 f"but not on {worker.info.node_id}"
             )
-            self._health.report_fault(race.first, Fault(reason, is_conclusive=True))
+            self._health.report_overtaken_stall(race.first, race.lane, reason)
         self._revoke_attempt(race, race.first)
         self._table.transfer_claim(self._select_task(race), worker)
         return True

@@ -66,9 +66,11 @@ class Lane(msgspec.Struct, eq=False):
     may take the `open_count` calls of `open_backlogs`. The others are reserved for their holders.
     If it `is_cheap_to_move`, its tasks take much longer than the transfer of their inputs.
     The holders of `lost_backlogs` are lost, so no limit on transfers applies to their calls.
+    Those of the open `absent_backlogs` are lost, refuse the lane, or have not pulled here recently.
     Every queue has a similar share of the group's calls, unless the lane `is_proxied`. In that case,
     workers claimed `recent_claim_count` calls in the last `recent_wait_time` seconds with any queued.
-    When those began, the queue had granted `initial_lease_count` leases of all proxied lanes.
+    When those began, the queue had granted `initial_lease_count` leases of all proxied lanes, and
+    `initial_extra_count` for extra slots.
     `can_read_keys` is true of the clients that submitted the calls. `charged_user` submitted their outermost
     ancestor, or is `user`.
     The calls of `repeats` are in none of `backlogs`. They go first, to the workers that their key allows.
@@ -91,12 +93,15 @@ class Lane(msgspec.Struct, eq=False):
     held_size: int = 0
     is_cheap_to_move: bool = False
     lost_backlogs: "list[Backlog]" = []
+    absent_backlogs: "list[Backlog]" = []
     submitted_count: int = 0
     recent_claim_count: int = 0
     initial_lease_count: int = 0
+    initial_extra_count: int = 0
     recent_wait_time: float = 0.0
     batches: "dict[Batch, None]" = {}
     environment_matches: dict[frozenset[tuple[str, str]], bool] = {}
+    compatible_infos: "dict[WorkerRecord, WorkerInfo]" = {}  # A worker's `info` is replaced with any change.
     repeats: dict[Exclusion, Backlog] = {}
     worker_ids: set[str] = set()
     suspects: set[str] = set()
@@ -123,8 +128,10 @@ class Lane(msgspec.Struct, eq=False):
 
     def find_backlog(self, worker: "WorkerRecord") -> Backlog | None:
         """Return the calls from which `worker` would receive a lease."""
-        if not self.queued_count or not worker.accepts_lane(self):
-            return None
+        backlog = self._choose_backlog(worker) if self.queued_count else None
+        return backlog if backlog and worker.accepts_lane(self) else None
+
+    def _choose_backlog(self, worker: "WorkerRecord") -> Backlog | None:
         for exclusion, backlog in self.repeats.items():
             if exclusion.allows(worker, self):
                 return backlog
@@ -135,7 +142,10 @@ class Lane(msgspec.Struct, eq=False):
             return own_backlog
         if worker.accepts_transfers or self.is_cheap_to_move:
             return next(iter(self.open_backlogs), None)
-        return next((backlog for backlog in self.lost_backlogs if backlog.count), None)
+        for backlog in self.absent_backlogs if worker.has_transfer_budget else self.lost_backlogs:
+            if backlog in self.open_backlogs:
+                return backlog
+        return None
 
     def set_open(self, backlog: Backlog, is_open: bool) -> None:
         """An open backlog moves to the end of the rotation."""
@@ -278,9 +288,11 @@ class WorkerRecord(msgspec.Struct, eq=False):
     """A registered worker, or a proxy that has reserved tasks.
 
     `silent_time` is the time since its last message, while it has claims or an unanswered wake-up.
+    It sends no heartbeats for the `reported_count` claims whose results this queue is committing as a proxy.
     `min_depth` and `bounded_users` are those of its last pull, which had no room for `oversized_lanes`.
     It saves its resources for `reserved_lane`. Its job ends in `remaining_time` seconds.
-    Unless it `accepts_transfers`, the grant in progress gives it no calls that are costly to move.
+    Unless it `accepts_transfers`, the grant in progress gives it no calls that are costly to move, except
+    those of absent holders if it `has_transfer_budget`. `pull_time` is that of its last pull.
     It needs none of the first `module_count` SharedModules.
     """
 
@@ -289,10 +301,13 @@ class WorkerRecord(msgspec.Struct, eq=False):
     environment: frozenset[tuple[str, str]]
     claims: dict[TaskSet, None] = {}
     silent_time: float = 0.0
+    reported_count: int = 0
     min_depth: int = 0
     bounded_users: frozenset[str] = frozenset()
     accepts_open_calls: bool = True
     accepts_transfers: bool = True
+    has_transfer_budget: bool = True
+    pull_time: float = -math.inf
     has_unanswered_wake: bool = False
     is_lost: bool = False
     cached_size: int = 0
@@ -332,7 +347,11 @@ class WorkerRecord(msgspec.Struct, eq=False):
         return self.can_run(lane) and (lane.needs_quarantined_workers or not self.condition.is_quarantined)
 
     def can_run(self, lane: Lane) -> bool:
-        return self.is_compatible(lane) and self.has_resources(lane)
+        if lane.compatible_infos.get(self) is not self.info:
+            if not self.is_compatible(lane):
+                return False
+            lane.compatible_infos[self] = self.info
+        return lane.group.resources is None or self.has_resources(lane)
 
     def is_compatible(self, lane: Lane) -> bool:
         return self.has_environment(lane) and self.accepts_submitter(lane) and self.has_run_prologue(lane)

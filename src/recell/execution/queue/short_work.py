@@ -1,5 +1,7 @@
 """Decides which lanes may oversubscribe a worker whose slots are all busy (journal/fair-shares.md)."""
 
+from collections.abc import Callable
+
 from recell.execution.protocol import ExtraSlotOffer, GroupId
 from recell.execution.queue.fair_share import FairShare
 from recell.execution.queue.records import Lane, WorkerRecord
@@ -13,16 +15,18 @@ DEFAULT_TASK_COST = 0.05
 
 
 class ShortWork:
-    """`slot_count` is always this queue's part of all slots."""
+    """`get_slot_share` returns the part of all slots that this queue's calls of a lane can expect."""
 
-    def __init__(self, lanes: FairShare, costs: TaskCosts) -> None:
+    def __init__(self, lanes: FairShare, costs: TaskCosts, get_slot_share: Callable[[Lane], float]) -> None:
         self._lanes = lanes
         self._costs = costs
+        self._get_slot_share = get_slot_share
 
-    def is_short(self, lane: Lane, slot_count: float) -> bool:
+    def is_short(self, lane: Lane) -> bool:
         """Return whether `lane` has little work queued, and its user has had less than an equal share."""
         if not lane.queued_count or lane.needs_regular_slots or lane.group.resources:
             return False
+        slot_count = self._get_slot_share(lane)
         task_cost = self._costs.get_own_cost(lane.group.id) or DEFAULT_TASK_COST
         max_usage = max(self._lanes.get_equal_share(slot_count) * SLOT_SECONDS_PER_SLOT, MAX_SHORT_DURATION)
         return (
@@ -31,13 +35,13 @@ class ShortWork:
             and self._lanes.usage.get_slot_seconds(lane.charged_user) < max_usage
         )
 
-    def list_lanes(self, slot_count: float) -> list[Lane]:
+    def list_lanes(self) -> list[Lane]:
         """Return the short lanes, those with the smallest backlogs first."""
-        lanes = [lane for lane in self._lanes if self.is_short(lane, slot_count)]
+        lanes = [lane for lane in self._lanes if self.is_short(lane)]
         return sorted(lanes, key=lambda lane: lane.queued_count)
 
-    def find_lane(self, worker: WorkerRecord, offer: ExtraSlotOffer, slot_count: float) -> Lane | None:
-        for lane in self.list_lanes(slot_count):
+    def find_lane(self, worker: WorkerRecord, offer: ExtraSlotOffer) -> Lane | None:
+        for lane in self.list_lanes():
             if offer.accepts_lease(lane.charged_user, lane.depth) and lane.find_backlog(worker):
                 return lane
         return None

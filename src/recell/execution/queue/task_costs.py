@@ -13,6 +13,7 @@ class TaskCosts:
     def __init__(self) -> None:
         # By group id, and by function id for the function's last reported group.
         self._totals: OrderedDict[bytes, tuple[float, float]] = OrderedDict()
+        self._undecayed_totals: OrderedDict[GroupId, tuple[float, float]] = OrderedDict()
         self._parent_functions: OrderedDict[bytes, None] = OrderedDict()
 
     def record_cost(self, group_id: GroupId, task_cost: float, task_count: int) -> None:
@@ -25,8 +26,11 @@ class TaskCosts:
         self.discard_cost(group_id)
         for key in (group_id, group_id[:FUNCTION_ID_SIZE]):
             self._totals[key] = (total_duration * decay + duration, total_count * decay + task_count)
-        while len(self._totals) > MAX_GROUP_COUNT:
-            self._totals.popitem(last=False)
+        total_duration, total_count = self._undecayed_totals.pop(group_id, (0.0, 0.0))
+        self._undecayed_totals[group_id] = (total_duration + duration, total_count + task_count)
+        for totals in (self._totals, self._undecayed_totals):
+            while len(totals) > MAX_GROUP_COUNT:
+                totals.popitem(last=False)
 
     def record_parent(self, group_id: GroupId) -> None:
         """Record that a task of `group_id` has waited for nested tasks, which its cost then includes."""
@@ -38,6 +42,11 @@ class TaskCosts:
         """Return the estimated cost, or None if it is unknown or includes waits for nested tasks."""
         is_parent = group_id[:FUNCTION_ID_SIZE] in self._parent_functions
         return None if is_parent else self.get_cost(group_id, may_estimate=True)
+
+    def get_mean_cost(self, group_id: GroupId) -> float:
+        """Return the mean over all reports, which one slow worker hardly changes, or 0 without any."""
+        total_duration, total_count = self._undecayed_totals.get(group_id, (0.0, 1.0))
+        return total_duration / total_count
 
     def discard_cost(self, group_id: GroupId) -> None:
         self._totals.pop(group_id, None)

@@ -34,7 +34,16 @@ from recell.execution.queue.health import WorkerHealth
 from recell.execution.queue.job_shapes import JobShapes, choose_retry_memory, explain_lack_of_resources
 from recell.execution.queue.locality import CacheDirectory, Route
 from recell.execution.queue.outbox import Outbox
-from recell.execution.queue.records import Batch, Lane, Lookup, TaskSet, TaskState, Waiter, WorkerRecord
+from recell.execution.queue.records import (
+    Batch,
+    Lane,
+    LeaseCharge,
+    Lookup,
+    TaskSet,
+    TaskState,
+    Waiter,
+    WorkerRecord,
+)
 from recell.execution.queue.task_table import TaskTable
 from recell.execution.queue.workers import WorkerRegistry
 from recell.formats.content import get_size
@@ -82,7 +91,7 @@ class TaskQueue:
         self.dispatcher = Dispatcher(self.table, self.workers, self.health, self._outbox, self.counters)
         self._races = self.dispatcher.races
         self._delivery = Delivery(self.table, self._outbox)
-        self._caches = CacheDirectory(generator)
+        self.caches = CacheDirectory(generator)
         self._job_shapes = JobShapes()
         self._proxies: dict[Hashable, WorkerRecord] = {}
         self._max_call_count = max_call_count
@@ -287,8 +296,8 @@ class TaskQueue:
 
     def update_cache(self, peer: Hashable, update: CacheUpdate) -> None:
         if worker := self.workers.get(peer):
-            self._caches.remove_contents(worker, update.removed)
-            self._caches.add_contents(worker, update.added)
+            self.caches.remove_contents(worker, update.removed)
+            self.caches.add_contents(worker, update.added)
             worker.cached_size += sum(map(get_size, update.added)) - sum(map(get_size, update.removed))
 
     def record_heartbeat(self, peer: Hashable) -> None:
@@ -304,6 +313,12 @@ class TaskQueue:
         if tasks and tasks.charge and tasks.claimant is self.workers.get(peer):
             self.lanes.usage.record_blocked(tasks.charge, report.is_blocked)
             self.dispatcher.costs.record_parent(tasks.charge.lane.group.id)
+
+    def record_report(self, peer: Hashable, task_ids: Iterable[TaskId]) -> None:
+        """Stop charging for tasks that have finished. Their claims last until the commit."""
+        for tasks in self._select_claims(peer, task_ids):
+            if tasks.charge:
+                tasks.charge = LeaseCharge(tasks.charge.lane, 0.0, is_blocked=True)
 
     def end_race(self, peer: Hashable, request: EndRaceRequest) -> bool:
         worker = self.workers.get(peer)
@@ -413,15 +428,20 @@ class TaskQueue:
         for batch in self.table.started_batches:
             self._outbox.get_update(batch)
         self._job_shapes.advance_time(elapsed)
-        for worker in self.workers:
-            worker.remaining_time -= elapsed
         racing = self._races.list_second_workers()
-        for worker in [
-            item for item in self.workers if item.claims or item.has_unanswered_wake or item in racing
-        ]:
-            worker.silent_time += elapsed
-            if worker.silent_time > CLAIM_TIMEOUT:
-                self.expire_worker(worker)
+        for worker in list(self.workers):
+            worker.remaining_time -= elapsed
+            if (
+                (
+                    worker.claims
+                    and (not worker.reported_count or worker.count_claims() > worker.reported_count)
+                )
+                or worker.has_unanswered_wake
+                or (racing and worker in racing)
+            ):
+                worker.silent_time += elapsed
+                if worker.silent_time > CLAIM_TIMEOUT:
+                    self.expire_worker(worker)
         self.workers.expire_wakes()
         self._expire_proxied_tasks(elapsed)
         if any(lane.group.timeout for lane in self.lanes):
@@ -490,7 +510,7 @@ class TaskQueue:
         calls = next(iter(tasks.waiters)).calls
         if tasks.failed_attempts or any(map(_get_avoided_workers, calls.values())):
             calls = dict(item for item in list(calls.items()) if not self._enqueue_repeat(*item))
-        for holder, route in self._caches.route_calls(calls, self.workers).items():
+        for holder, route in self.caches.route_calls(calls, self.workers).items():
             self._assign_route(holder, route)
         if tasks.state is _CHECKING:
             self.table.set_state(tasks, _QUEUED)
@@ -539,7 +559,7 @@ class TaskQueue:
                 backlog.is_rerouted = True
                 for waiter in backlog.waiters:
                     calls |= waiter.calls
-        for holder, route in self._caches.route_calls(calls, self.workers).items():
+        for holder, route in self.caches.route_calls(calls, self.workers).items():
             if holder and self.workers.may_be_idle(holder):
                 self._assign_route(holder, route)
         if calls:
@@ -555,6 +575,7 @@ class TaskQueue:
         for lane in [lane for lane in self.lanes if lane.is_proxied and lane.queued_count]:
             if not lane.recent_wait_time:
                 lane.initial_lease_count = self.counters["proxied_leases_total"]
+                lane.initial_extra_count = self.counters["extra_leases_total"]
             lane.recent_wait_time += elapsed
             if lane.recent_wait_time > PROXY_CHECK_INTERVAL:
                 if self._is_waiting_for_slots(lane):
@@ -577,12 +598,13 @@ class TaskQueue:
             self._withdraw_calls(waiter, interrupt=self._is_running(tasks))
 
     def _is_waiting_for_slots(self, lane: Lane) -> bool:
-        task_cost = self.dispatcher.costs.get_cost(lane.group.id, may_estimate=False) or 0.0
         lease_count = self.counters["proxied_leases_total"] - lane.initial_lease_count
-        return task_cost > LEASE_DURATION or (
+        has_extra_slots = self.counters["extra_leases_total"] > lane.initial_extra_count
+        return self.dispatcher.costs.get_mean_cost(lane.group.id) > LEASE_DURATION or (
             lane.recent_claim_count < MIN_PROXIED_PROGRESS * lane.queued_count
             and lease_count < MIN_PROXIED_LEASES_PER_SLOT * self.workers.slot_count
             and self.dispatcher.has_long_tasks()
+            and not (has_extra_slots and self.dispatcher.short_work.is_short(lane))
         )
 
     def _refuse_calls(self, lane: Lane) -> None:

@@ -37,6 +37,7 @@ class AttemptRecord(msgspec.Struct, eq=False, gc=False):
 
     If its claim has moved, the client has until `resubmission_deadline` to submit the call there.
     If it `is_regranted`, a queue has leased the task to this worker again since the attempt began.
+    The `committing_proxy` has its result, and so needs no heartbeat for it.
     `lock` and `marker` are its handles in the index, once it needs them. The table never uses them.
     """
 
@@ -47,6 +48,7 @@ class AttemptRecord(msgspec.Struct, eq=False, gc=False):
     state: AttemptState = AttemptState.LEASED
     resubmission_deadline: float = 0.0
     is_regranted: bool = False
+    committing_proxy: Hashable | None = None
     lock: AttemptLock | None = None
     marker: UpdateMarker | None = None
     usage: Usage | None = None  # It is reported with the outcome.
@@ -176,6 +178,10 @@ class AttemptTable:
             if record.state is not AttemptState.FOLLOWING:
                 record.state = AttemptState.REPORTING
         return racing_ids
+
+    def set_committing_proxy(self, task_ids: Iterable[TaskId], proxy: Hashable | None) -> None:
+        for _, record in self._select_records(task_ids):
+            record.committing_proxy = proxy
 
     def confirm_report(self, task_ids: Iterable[TaskId], queue: Hashable) -> list[Instruction]:
         """End the attempts whose outcomes `queue` has accepted.

@@ -41,6 +41,7 @@ class Claims:
         self.table = AttemptTable()
         self._records = self.table.records
         self.task_ids = self._records.keys()
+        self.on_stall: Callable[[], None] = lambda: None
         self._store = store
         self._connections = connections
         self._on_revocation = on_revocation
@@ -63,7 +64,8 @@ class Claims:
         return record.call.rejected_variants if record else ()
 
     def send_heartbeats(self) -> None:
-        for connection in dict.fromkeys(map(_get_connection, self._records.values())):
+        records = (item for item in self._records.values() if item.committing_proxy is not item.queue)
+        for connection in dict.fromkeys(map(_get_connection, records)):
             connection.notify(protocol.HEARTBEAT, None)
 
     def release_claims(self, task_ids: Iterable[TaskId]) -> None:
@@ -71,6 +73,7 @@ class Claims:
         self.execute_instructions(self.table.release_attempts(task_ids))
 
     def report_stall(self, stall: protocol.Stall) -> None:
+        self.on_stall()
         self.execute_instructions(self.table.record_stall(stall))
 
     def report_blocked(self, task_id: TaskId, is_blocked: bool) -> None:
@@ -204,7 +207,12 @@ class Claims:
                     if record and record.usage:
                         completion.usages[task_id] = record.usage
                 completion.report_time = time.perf_counter()
-                await connection.call(protocol.COMPLETE, completion)
+                committing_ids = [item.task_id for item in completion.results] if is_proxied else []
+                self.table.set_committing_proxy(committing_ids, connection)
+                try:
+                    await connection.call(protocol.COMPLETE, completion)
+                finally:
+                    self.table.set_committing_proxy(committing_ids, None)
                 self.execute_instructions(self.table.confirm_report(task_ids, connection))
 
         async def send_batch(address: str, batch: list[Attempt]) -> list[None]:

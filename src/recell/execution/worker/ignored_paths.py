@@ -18,7 +18,7 @@ from recell.tracing.recording.access_log import NoteKind
 
 
 async def compare_ignored_paths(
-    client: StoreClient, node_id: str, task_name: str, attempts: Iterable[TaskDetails]
+    client: StoreClient, node_id: str, task_name: str, attempts: Iterable[TaskDetails], lease_age: float
 ) -> None:
     """Make those of `attempts` volatile that did not find an ignored path which most other workers have."""
     lookups = [
@@ -36,7 +36,7 @@ async def compare_ignored_paths(
         )
     ):
         missing_paths, _ = await client.call_any(
-            COMPARE_WORKER_PATHS, PathComparison(node_id, task_name, path_lists)
+            COMPARE_WORKER_PATHS, PathComparison(node_id, task_name, path_lists, lease_age)
         )
         for (details, _), path in zip(lookups, missing_paths, strict=True):
             if path:

@@ -29,6 +29,8 @@ from recell.rpc.pool import ConnectionPool
 PULL_TIMEOUT = 0.25
 # The connections of a starting worker are spread over this many seconds per queue.
 CONNECT_JITTER = 0.02
+# The seconds after a stall for which the worker's condition `has_stalled`.
+STALL_MEMORY_DURATION = 60.0
 
 _logger = logging.getLogger(__name__)
 
@@ -86,6 +88,8 @@ class QueueLinks:
         self._offer_deadline = 0.0
         self.announcer = CacheAnnouncer()
         self.claims = Claims(store, self._connections, listener.on_revocation)
+        self.claims.on_stall = self._handle_stall
+        self._last_stall_time = float("-inf")
         self.arbiter = AttemptArbiter(store, self.claims)
         self.quarantine = Quarantine()
         self._condition = protocol.WorkerCondition()
@@ -200,12 +204,17 @@ class QueueLinks:
         self.quarantine.record_fault(fault, asyncio.get_running_loop().time())
         self._announce_condition()
 
+    def _handle_stall(self) -> None:
+        self._last_stall_time = asyncio.get_running_loop().time()
+        self._announce_condition()
+
     def _announce_condition(self) -> None:
         """Tell the queues if it has changed."""
         is_quarantined = self.quarantine.is_active(now := asyncio.get_running_loop().time())
         if is_quarantined and not self._condition.is_quarantined:
             _logger.warning("quarantined: %s", self.quarantine.describe(now))
-        condition = protocol.WorkerCondition(self.writers.directories, is_quarantined)
+        has_stalled = now - self._last_stall_time < STALL_MEMORY_DURATION
+        condition = protocol.WorkerCondition(self.writers.directories, is_quarantined, has_stalled)
         for connection in self._connections.values() if condition != self._condition else ():
             connection.notify(protocol.UPDATE_CONDITION, condition)
         self._condition = condition
@@ -227,6 +236,7 @@ class QueueLinks:
         self._with_work = {item: self._with_work.get(item) for item in connections} | {connection: None}
         if is_urgent:
             self._urgent[connection] = None
+            self._with_short_work[connection] = None  # A proxy wakes every holder, whether busy or not.
         self._listener.on_preemption()
         self._listener.on_change()
         if connection in self._with_work:
@@ -256,6 +266,7 @@ class QueueLinks:
         if now >= self._offer_deadline and create_offer and (offer := create_offer()):
             connection = next(iter(self._with_short_work))
             del self._with_short_work[connection]
+            offer.has_other_requests = bool(self._with_short_work)
             self._offer_deadline = now + PULL_TIMEOUT
             connection.notify(protocol.OFFER_EXTRA_SLOT, offer)
 
@@ -333,5 +344,5 @@ class QueueLinks:
             self.announcer.remove_queue(connection)
             if self._reservations:
                 self._reservations.remove_queue(connection)
-            connection.close()
+            connection.reset()
             self.claims.move_claims()

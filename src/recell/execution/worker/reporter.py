@@ -37,6 +37,7 @@ from recell.tracing.outputs.effects import discard_staged
 
 # A waiting lease needs this many loop steps to start. Hashing results earlier would leave its slot idle.
 LEASE_START_STEP_COUNT = 3
+MAX_DELAYED_REPORT_SIZE = MAX_ATTACHED_SIZE // 8
 
 _UNSAVED_TYPES = (VolatileResult, TaskFailure)
 _logger = logging.getLogger(__name__)
@@ -86,6 +87,10 @@ def _discard_records(records: dict[TaskId, TaskRecord]) -> list[Attempt]:
     return attempts
 
 
+def _measure_blobs(report: Report) -> int:
+    return sum(len(blob.data) for record in report.records.values() for blob in record.blobs)
+
+
 class Reporter:
     def __init__(
         self,
@@ -96,7 +101,8 @@ class Reporter:
         counters: Counter[str],
         on_change: Callable[[], None],
     ) -> None:
-        self.pending_count = 0
+        self.pending_count = self.delayed_count = 0
+        """The unfinished reports, and those of them that are small and wait for a proxy's commit."""
         self.resolving: dict[Report, float] = {}
         """The reports whose files are being hashed and saved, each with the loop time at which that began."""
         self._client = store.client
@@ -162,6 +168,7 @@ class Reporter:
     async def _send_report(self, report: Report) -> None:
         unreported = {*report.records, *(attempt.task_id for attempt in report.attempts)}
         attached: list[Blob] = []
+        is_delayed = False
 
         async def save_blobs(blobs: list[Blob]) -> None:
             size = sum(len(blob.data) for blob in blobs)
@@ -188,6 +195,10 @@ class Reporter:
                 else:
                     attempts += _discard_records(report.records)
             self._add_origins(attempts, report.records)
+            if report.is_proxied and _measure_blobs(report) <= MAX_DELAYED_REPORT_SIZE:
+                is_delayed = True
+                self.delayed_count += 1
+                self._on_change()
             try:
                 await self._arbiter.complete_attempts(
                     report.group_id, report.gc_epoch, attempts, report.task_cost, attached
@@ -203,4 +214,5 @@ class Reporter:
         finally:
             self._claims.release_claims(unreported)
             self.pending_count -= 1
+            self.delayed_count -= is_delayed
             self._on_change()

@@ -114,7 +114,10 @@ class ResultWriter:
         loop = asyncio.get_running_loop()
         try:
             if detailed:
-                await compare_ignored_paths(self._store.client, self._node_id, group.name, detailed.values())
+                lease_age = sum(record.duration for record in records.values())
+                await compare_ignored_paths(
+                    self._store.client, self._node_id, group.name, detailed.values(), lease_age
+                )
                 # `resolve_trace` would wait too, but would occupy a thread.
                 recheck_time = max(item.log.recheck_time if item.log else 0.0 for item in detailed.values())
                 if recheck_time:

@@ -55,6 +55,8 @@ from recell.tracing.environment.job_variables import JOB_CLUSTER_VARIABLE
 
 # A worker stops pulling while this many reports per slot wait for the store.
 MAX_PENDING_REPORTS = 16
+# A proxy delays small reports on purpose, so this many of them count as one.
+DELAYED_REPORTS_PER_REPORT = 8
 ENVIRONMENT_CHECK_INTERVAL = 1.0
 CACHE_CHECK_INTERVAL = 1.0
 BLOCKED_REPORT_INTERVAL = 5.0
@@ -288,7 +290,9 @@ class Worker:
     def _request_leases(self) -> None:
         resources = self._resources
         self._changed.notify_all()
-        has_backlog = resources.reporter.pending_count >= MAX_PENDING_REPORTS * self._options.slot_count
+        delayed_count = resources.reporter.delayed_count
+        backlog = resources.reporter.pending_count - delayed_count * (1 - 1 / DELAYED_REPORTS_PER_REPORT)
+        has_backlog = backlog >= MAX_PENDING_REPORTS * self._options.slot_count
         min_depth = self._get_min_depth()
         if not (min_depth is None or has_backlog or resources.store.uploader.is_saturated):
             self._links.request_leases(

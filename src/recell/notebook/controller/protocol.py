@@ -27,6 +27,7 @@ class RunRequest(msgspec.Struct):
 
     `progress` is that of the last RestartRequested, if any. `has_terminal` describes standard error.
     The cell process opens and unlinks `spool_paths`, one for each of STREAM_NAMES.
+    Unless it `commits`, the run leaves the history of `name` as it is.
     The other fields are options of `recell run`; `max_rerun` is in seconds.
     """
 
@@ -41,6 +42,7 @@ class RunRequest(msgspec.Struct):
     progress: bytes = b""
     spool_paths: list[str] = []
     assumes_missing_inputs: bool = False
+    commits: bool = True
 
 
 class _EventHolder(msgspec.Struct):

@@ -13,6 +13,8 @@ import os
 import sys
 from _blake2 import blake2b
 
+from recell.notebook.controller.server_delay import end_delay, wait_for_idle_processor
+
 # Has the listening descriptor of a new server, and what it preloads.
 SERVER_VARIABLE = "_RECELL_PRELOAD_SERVER"
 MODE_VARIABLE = "RECELL_PRELOAD"
@@ -94,6 +96,7 @@ class Servers:
             connection.send(marshal.dumps(("replace", module_names)))
             connection.recv(1)  # A server with other modules has released its address by now.
             connection.close()
+        end_delay(address)  # A second run shows that a server is needed.
         listener = _socket.socket(_socket.AF_UNIX, _socket.SOCK_SEQPACKET)
         try:
             listener.bind(address)  # It fails if a server runs or starts. Only a ready one listens.
@@ -111,6 +114,17 @@ class Servers:
 
     def _get_address(self, notebook_path: str) -> bytes:
         return get_address_prefix(self._jupyter_id) + _hash_text(f"{self._key} {notebook_path!r}", 16)
+
+
+def postpone_imports(specification: str) -> None:
+    """Wait in the new server of `specification`, the value of SERVER_VARIABLE. Exit if its owner has."""
+    descriptor, jupyter_id = map(int, specification.split("\n")[:2])
+    listener = _socket.socket(fileno=descriptor)
+    address = listener.getsockname()
+    listener.detach()
+    wait_for_idle_processor(address, lambda: is_owner_running(jupyter_id))
+    if not is_owner_running(jupyter_id):
+        os._exit(0)
 
 
 def get_request_variables(jupyter_id: int) -> tuple[bytes, ...]:

@@ -4,7 +4,14 @@ import os
 import sys
 
 from recell.notebook.controller.launcher import DESCRIPTORS_VARIABLE, CellProcess, exit_with_controller
-from recell.notebook.controller.servers import MODE_VARIABLE, MODES, SERVER_VARIABLE, find_servers, get_mode
+from recell.notebook.controller.servers import (
+    MODE_VARIABLE,
+    MODES,
+    SERVER_VARIABLE,
+    find_servers,
+    get_mode,
+    postpone_imports,
+)
 
 TYPE_CHECKING = False
 
@@ -63,6 +70,7 @@ def _run_launcher() -> None:
 def _run_preload_server(specification: str) -> tuple[list[int], "PreloadedLibraries | None"]:
     from recell.formats.cyclic_gc import pause_cyclic_gc
 
+    postpone_imports(specification)
     with pause_cyclic_gc():
         import ipykernel.debugger  # noqa: F401
         import IPython.core.debugger  # noqa: F401

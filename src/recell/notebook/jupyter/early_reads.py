@@ -48,5 +48,5 @@ class EarlyReads:
         """Wait until the producers are saved, then replace their provisional digests in `record`."""
         self.wait_for_producers()
         for position, item in enumerate(record.dependencies if self._save_events else ()):
-            if item.read.kind in (ReadKind.VALUE, ReadKind.ALIASES):
+            if item.read.kind in (ReadKind.VALUE, ReadKind.PART, ReadKind.ALIASES):
                 (record.dependencies[position],) = resolve_reads(self._state, [item.read])

@@ -6,7 +6,7 @@ from collections.abc import Mapping, Sequence
 from recell.notebook.cell_sequence import Step
 from recell.notebook.dependencies import join_phrases
 from recell.notebook.jupyter.notebook_order import NotebookOrder
-from recell.notebook.records import ReadKind, get_owner_module
+from recell.notebook.records import get_owner_module
 from recell.notebook.state import Origin
 
 
@@ -14,14 +14,9 @@ def describe_order_hazards(steps: Sequence[Step], cell_indices: Mapping[str, int
     """Return notices about the last of `steps`. `cell_indices` has the saved notebook's order, by id."""
     step = steps[-1]
     names: dict[str, list[str]] = {}
-    for kind, name in (dependency.read for dependency in step.cell.record.dependencies):
+    for name in step.cell.record.list_read_variables():
         binding = step.origin.state.bindings.get(name)
-        if (
-            kind is not ReadKind.VALUE
-            or binding is None
-            or binding.group.has_errors()
-            or get_owner_module(name)
-        ):
+        if binding is None or binding.group.has_errors() or get_owner_module(name):
             continue
         writer, previous = _find_step(steps, binding.origin), binding.origin.state.get_variable(name)
         if writer is None or (previous and previous.digest == binding.group.variables[name].digest):
@@ -40,9 +35,7 @@ def describe_order_hazards(steps: Sequence[Step], cell_indices: Mapping[str, int
 def describe_outdated_inputs(steps: Sequence[Step], order: NotebookOrder) -> list[str]:
     """Return a notice for each other out-of-date cell whose variables the last of `steps` read."""
     step = steps[-1]
-    reads = (item.read for item in step.cell.record.dependencies)
-    bindings = (step.origin.state.bindings.get(name) for kind, name in reads if kind is ReadKind.VALUE)
-    writers = (_find_step(steps, binding.origin) for binding in bindings if binding)
+    writers = (_find_step(steps, binding.origin) for binding in step.origin.list_inputs())
     return [
         f"This cell read a result of cell {index}, which is out of date ({problem}). "
         "%recell outdated lists such cells."

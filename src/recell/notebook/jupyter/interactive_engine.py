@@ -11,6 +11,7 @@ from typing import Any
 from recell.client.cell_reporter import CellReporter
 from recell.client.dask.persisted_blocks import persisted_blocks
 from recell.client.dask.sample_counts import sample_counts
+from recell.client.programs import Program, describe_notebook
 from recell.client.results import forbid_waiting
 from recell.client.session import Session
 from recell.client.task_log import TaskLog
@@ -84,7 +85,7 @@ def _replaces_results(source: CellSource, step: Step, state: State) -> bool:
     """Return whether `source` is an edit of the cell of `step` that rebinds each variable that it wrote."""
     record = step.cell.record
     read_names = state.find_global_closure(source.predict_reads()).union(*predict_nested_reads(source, state))
-    rebound_names = source.predict_names()[1] - read_names - {*record.list_reads(ReadKind.VALUE)}
+    rebound_names = source.predict_names()[1] - read_names - {*record.list_read_variables()}
     rebound_names -= source.predict_updates() - CellSource(step.origin.source).predict_updates()
     written_names = set(record.list_written_names()) - set(record.inherited_names)
     return source.syntax_digest != step.syntax_digest and written_names <= rebound_names
@@ -143,6 +144,7 @@ class InteractiveEngine:
         self._commit_lock = threading.Lock()
         self.reporter = CellReporter(session.store, self.checkpoints.get_name, self._list_running_cells)
         follow_notebook(self._list_notebook_versions)
+        session.submitter.describe_program = lambda source: self._describe_program(source.cell_index)
         self.bind_startup_variables()
 
     def begin_request(self, request: CellRequest) -> CellExecution | None:
@@ -288,6 +290,19 @@ class InteractiveEngine:
         document, request = self.notebook.load_document(), self._request
         received = [step.origin.source for step in self.sequence.steps]
         return [document.sources if document else [], received + ([request.source.text] if request else [])]
+
+    def _describe_program(self, cell_index: int) -> Program:
+        """Return the cells that this kernel has received, up to and including the one at `cell_index`."""
+        request, origins = self._request, [step.origin for step in list(self.sequence.steps)]
+        sources = {item.index: item.source for item in origins if item.source and item.index <= cell_index}
+        if request and request.report.index == cell_index:
+            sources[cell_index] = request.source.text
+        document = Document.from_sources(sources.values())
+        document.data["metadata"]["recell"] = {"namespace": self.sequence.session.namespace}
+        for cell in document.code_cells:  # A kernel continues after an exception.
+            cell["metadata"]["tags"] = ["raises-exception"]
+        directory, options = self.sequence.session.directory, ["--name", self.name]
+        return describe_notebook(directory, self.notebook.path, document.encode(), options)
 
     def _account_for_discarded(self, steps: list[Step]) -> None:
         self._patches.discard_steps(steps)

@@ -59,7 +59,7 @@ class RecellKernel(IPythonKernel):
         self._notebook = SavedNotebook(os.getcwd())
         self._supervisor = Supervisor.start_if_supported()
         self._launcher: LauncherConnection | None = getattr(self.parent, "launcher", None)
-        self._pending_session = PendingSession(os.getcwd())
+        self._pending_session = PendingSession(os.getcwd(), self._notebook.path)
         self._interactive: InteractiveEngine | None = None
         self._requests = RequestQueue()
         self._has_early_interrupt = False

@@ -307,8 +307,8 @@ class NotebookOrder:
         ]
         writers = {
             name: state.bindings[name].origin.index
-            for kind, name in (item.read for item in dependencies)
-            if kind is ReadKind.VALUE and name in state.bindings
+            for name in step.cell.record.list_read_variables()
+            if name in state.bindings
         }
         return join_phrases(
             describe_changes(state, dependencies)

@@ -7,14 +7,15 @@ from concurrent.futures import Future
 from recell.client.session import Session, start_session
 from recell.fingerprint.environment import preload_metadata
 from recell.formats.errors import RecellError
+from recell.notebook.jupyter.checkpoint_names import prefetch_location
 from recell.notebook.jupyter.kernel_checkpoints import IDLE_TIMEOUT
 
 
 class PendingSession:
     """Connects in the background, which also starts the embedded cluster if that is the one in use."""
 
-    def __init__(self, directory: str) -> None:
-        self._directory = directory
+    def __init__(self, directory: str, notebook_path: str) -> None:
+        self._directory, self._notebook_path = directory, notebook_path
         self._future: Future[Session] = Future()
         self._is_taken = threading.Event()
         self._release_lock = threading.Lock()
@@ -32,7 +33,10 @@ class PendingSession:
 
     def _connect(self) -> None:
         try:
-            session = start_session(self._directory)
+            session = start_session(
+                self._directory,
+                start_requests=lambda item: item.store.start(prefetch_location(item, self._notebook_path)),
+            )
         except Exception as error:
             self._future.set_exception(error)
             return

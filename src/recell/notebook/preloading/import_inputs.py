@@ -10,6 +10,7 @@ import time
 from collections.abc import Callable, Iterator
 from typing import Any
 
+from recell.fingerprint.environment import get_conda_prefixes
 from recell.formats.module_names import get_package
 from recell.tracing.files.threads import map_file_operation
 from recell.tracing.hooks.audit_events import use_audit_handler
@@ -70,6 +71,8 @@ class ImportInputs:
                     self.add_path(fields[-1].removesuffix(b" (deleted)"))
         search_path = set(map(os.path.abspath, sys.path))
         package_directories = {path for path in search_path if path.endswith("-packages")}
+        # conda can replace a native package and leave site-packages as it is.
+        package_directories.update(f"{prefix}/conda-meta" for prefix in get_conda_prefixes())
         paths = (self._paths | search_path) - self._written_paths - package_directories
         readers: list[tuple[Callable[[str], object], set[str]]] = [
             (_read_version, paths),

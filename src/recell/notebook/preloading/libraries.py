@@ -25,6 +25,7 @@ from recell.notebook.process.settings import ProcessSettings, is_process_setting
 from recell.notebook.records import CellRecord, ReadKind
 from recell.notebook.replay.lineage import is_state_setting
 from recell.notebook.spools import Spool
+from recell.tracing.environment.library_graph import take_imports
 
 if TYPE_CHECKING:
     from recell.notebook.ipython.headless_shell import HeadlessShell
@@ -112,6 +113,7 @@ class PreloadedLibraries:
             )
             interpreter.preload_modules(module_names, inputs.record_accesses(), self._entropy.record_draws())
             self.can_fork &= not _import_support_modules()
+            take_imports()  # Otherwise the first cell of each fork would.
         # pandas imports numexpr, whose pool a fork would lose. A size of 1 stops its threads.
         numexpr = sys.modules.get("numexpr")
         self._numexpr_thread_count = numexpr.set_num_threads(1) if numexpr else 0

@@ -6,6 +6,7 @@ The monitor reports the cell process's exit to the controller, so a server can e
 """
 
 import contextlib
+import gc
 import importlib
 import marshal
 import os
@@ -17,6 +18,8 @@ import time
 from collections.abc import Sequence
 from typing import NamedTuple, NoReturn
 
+from recell.fingerprint.edited_packages import preload_records
+from recell.fingerprint.environment import preload_metadata
 from recell.formats.cyclic_gc import pause_cyclic_gc
 from recell.formats.native_threads import has_unforkable_threads
 from recell.formats.stopwatch import preparation_time
@@ -36,7 +39,8 @@ _DESCRIPTOR_COUNT = 5
 # These import no module outside recell that a new interpreter lacks when its first cell executes.
 _ENGINE_MODULES = (
     *("notebook.cell_process", "notebook.cell_recorder", "notebook.ipython.headless_shell"),
-    *("client.task", "client.resolver"),
+    *("client.task", "client.evaluator", "client.awaited_inputs", "client.import_prefetch"),
+    *("notebook.ipython.headless_cells", "tracing.outputs.close_watch", "tracing.outputs.writer_locks"),
 )
 
 
@@ -83,6 +87,8 @@ class PreloadServer:
             self._preload_modules()
         if not self._inputs.take_snapshot():
             self._exit()
+        # As after a cell's imports (frozen_libraries.py). A full collection would also copy a fork's pages.
+        gc.freeze()
         os.chdir("/")
         signal.signal(signal.SIGCHLD, signal.SIG_IGN)
         self._listener.listen()
@@ -98,6 +104,8 @@ class PreloadServer:
             importlib.import_module(f"recell.{name}")
         if self._notebook_path:
             self._libraries = self._libraries_class(self._notebook_path, self._module_names, self._inputs)
+        preload_metadata()
+        preload_records()
         preparation_time.close_statistics()
         self._can_fork = not (
             (self._libraries and not self._libraries.can_fork)

@@ -19,7 +19,6 @@ from recell.tracing.environment.variables import (
     copy_environ,
     get_variable_state,
     is_session_variable,
-    saved_variables,
     withheld_variables,
 )
 
@@ -104,7 +103,6 @@ class ProcessSettings:
             elif name == MODULE_PATH:
                 self._apply_module_path(value)
             elif name.startswith(_ENVIRONMENT_PREFIX):
-                saved_variables.update(decode_variables([(name, value)]).items())
                 value = self._redacted_values.get(value, value)
                 variable_name = name.removeprefix(_ENVIRONMENT_PREFIX)
                 withheld_variables.pop(variable_name, None)
@@ -262,7 +260,6 @@ class ProcessSettings:
     def _redact_value(self, name: str, value: bytes, source: str) -> bytes:
         """The digest is the state in which readers of the variable `name` observe it."""
         if is_known_text(os.fsdecode(value[1:]), source):
-            saved_variables.add((name, os.fsdecode(value[1:])))
             return value
         self._redacted_values[digest := _DIGEST_TAG + hash_parts(os.fsencode(name) + value)] = value
         return digest

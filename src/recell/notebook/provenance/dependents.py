@@ -1,7 +1,7 @@
 """`recell uses`: the runs and outputs that depend on an input, also through other notebooks' outputs."""
 
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Literal, NamedTuple
 
 from recell.formats.assumptions import ZARR_METADATA_NAMES
@@ -11,6 +11,7 @@ from recell.notebook.checkpoints import StoredCheckpoint
 from recell.notebook.provenance.files import NamedPath, compute_file_digest, strip_root
 from recell.notebook.provenance.history import History
 from recell.notebook.provenance.lineage import Lineage
+from recell.notebook.provenance.saved_tasks import SavedTask
 from recell.tracing.locations.paths import is_covered
 
 # The file has the input's content; it has only its path; it is an output that depends on the input.
@@ -25,6 +26,14 @@ class Dependent(NamedTuple):
     checkpoint: StoredCheckpoint
     inputs: dict[str, Evidence]
     cell_numbers: list[int]
+    outputs: list[str]
+
+
+class DependentTasks(NamedTuple):
+    """`task_count` tasks read `inputs`, and wrote `outputs` with a content that no dependent cell has."""
+
+    task_count: int
+    inputs: dict[str, Evidence]
     outputs: list[str]
 
 
@@ -54,8 +63,10 @@ class _DerivedFiles:
         return sum(map(len, self._subjects.values()))
 
 
-def find_dependents(history: History, path: NamedPath) -> list[Dependent]:
-    """Return them newest first."""
+def find_dependents(
+    history: History, tasks: Sequence[SavedTask], path: NamedPath
+) -> tuple[list[Dependent], DependentTasks]:
+    """Return the runs newest first."""
     has_content = os.path.isfile(path.path) and os.path.getsize(path.path)
     input_digest = compute_file_digest(path.path) if has_content else None
     derived = _DerivedFiles()
@@ -69,15 +80,43 @@ def find_dependents(history: History, path: NamedPath) -> list[Dependent]:
 
     while True:
         derived_count = derived.count_files()
-        dependents = _search_history(history, classify_read, derived)
+        cell_writes: set[tuple[str, Content]] = set()
+        dependents = _search_history(history, classify_read, derived, cell_writes)
+        dependent_tasks = _search_tasks(tasks, classify_read, derived, cell_writes)
         if derived.count_files() == derived_count:
-            return dependents
+            return dependents, dependent_tasks
+
+
+def _search_tasks(
+    tasks: Sequence[SavedTask],
+    classify_read: Callable[[str, bytes], Evidence | None],
+    derived: _DerivedFiles,
+    cell_writes: set[tuple[str, Content]],
+) -> DependentTasks:
+    """Like `_search_history`, for the tasks with an output that is not among `cell_writes`."""
+    task_count, outputs = 0, set[str]()
+    inputs: dict[str, Evidence] = {}
+    for task in tasks:
+        if writes := dict(task.writes.items() - cell_writes):
+            pairs = ((key, classify_read(key, state)) for key, state in task.get_reads().items())
+            if evidence := {subject: kind for subject, kind in pairs if kind}:
+                task_count += 1
+                inputs |= evidence
+                outputs.update(writes)
+                derived.add_files(writes)
+    return DependentTasks(task_count, dict(sorted(inputs.items())), sorted(outputs))
 
 
 def _search_history(
-    history: History, classify_read: Callable[[str, bytes], Evidence | None], derived: _DerivedFiles
+    history: History,
+    classify_read: Callable[[str, bytes], Evidence | None],
+    derived: _DerivedFiles,
+    cell_writes: set[tuple[str, Content]],
 ) -> list[Dependent]:
-    """Return the runs with a read that `classify_read` accepts, and add their outputs to `derived`."""
+    """Return the runs with a read that `classify_read` accepts.
+
+    Add their outputs to `derived` and `cell_writes`.
+    """
     evidence_by_record: dict[Entry, dict[str, Evidence]] = {}
     dependents = []
     for checkpoint in reversed(history.checkpoints):  # A writer mostly precedes its readers.
@@ -97,6 +136,7 @@ def _search_history(
                 inputs |= {key: kind for key, kind in reads if kind != "derived" or key not in outputs}
                 outputs.update(writes := history.load_writes(checkpoint, entry))
                 derived.add_files(writes)
+                cell_writes.update(writes.items())
             numbers = sorted(filter(None, map(lineage.get_cell_number, positions)))
             dependents.append(Dependent(checkpoint, dict(sorted(inputs.items())), numbers, sorted(outputs)))
     return dependents[::-1]

@@ -1,6 +1,7 @@
 """`recell why`: the run, cells, inputs and versions behind an output."""
 
 import os
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -8,18 +9,23 @@ import msgspec
 from recell.formats.content import get_digest, get_size
 from recell.formats.entry import Entry
 from recell.formats.errors import RecellError
-from recell.formats.trace import ObservationKind
+from recell.formats.trace import Observation, ObservationKind
 from recell.formats.volatility import format_reasons
 from recell.notebook.checkpoints import StoredCheckpoint
 from recell.notebook.provenance.files import NamedPath, compute_file_digest
 from recell.notebook.provenance.history import History
 from recell.notebook.provenance.lineage import Lineage
+from recell.notebook.provenance.saved_tasks import SavedTask
 from recell.notebook.records import ReadKind
 from recell.tracing.locations.paths import format_subject
 from recell.tracing.observations.urls import get_url
 
 # A directory is identified by an even sample of this many of its files.
 MAX_HASHED_FILE_COUNT = 100
+
+
+class NoWriterError(RecellError):
+    """No checkpoint explains a file."""
 
 
 class OriginCell(msgspec.Struct):
@@ -67,7 +73,7 @@ def hash_output(path: NamedPath) -> dict[str, bytes]:
 def find_writers(history: History, path: NamedPath, digests: dict[str, bytes]) -> list[Match]:
     """Return the runs that best explain `path`, newest first. Equal content counts more than an equal path.
 
-    Raises RecellError unless some run wrote one of `digests`, or wrote `path` and that is absent, or the
+    Raises NoWriterError unless some run wrote one of `digests`, or wrote `path` and that is absent, or the
     last one to write `path` updated it in place.
     """
 
@@ -103,10 +109,10 @@ def find_writers(history: History, path: NamedPath, digests: dict[str, bytes]) -
                     Match(checkpoint, positions, sorted(subjects), equal_count, has_same_path, is_updated)
                 )
     if not matches:
-        raise RecellError(f"No committed run wrote {path.path}, or a file with its content")
+        raise NoWriterError(f"No committed run wrote {path.path}, or a file with its content")
     best = max(matches, key=lambda match: (match.equal_count, match.has_same_path))
     if digests and not (best.equal_count or best.is_updated):
-        raise RecellError(
+        raise NoWriterError(
             f"No committed run wrote the present content of {path.path}. "
             f"{best.checkpoint.revision} last wrote other content to {format_subject(best.subjects[0])}"
         )
@@ -117,16 +123,14 @@ def trace_origin(history: History, match: Match) -> Origin:
     checkpoint, lineage = match.checkpoint, Lineage(history, match.checkpoint)
     cells, written_subjects = [], set[str]()
     inputs: dict[str, str] = {}
-    states: dict[ObservationKind, dict[str, bytes]] = {kind: {} for kind in ObservationKind}
+    observations: list[Observation] = []
     modules: set[str] = set()
     for position in lineage.list_ancestors(match.positions):
         record, entry = checkpoint.cells[position].record, checkpoint.cells[position].entry
         reads = history.load_reads(entry).items()
         inputs |= {format_subject(key): state.hex() for key, state in reads if key not in written_subjects}
         written_subjects.update(history.load_writes(checkpoint, entry))
-        for item in history.load_observations(entry.observations):
-            if item.state:
-                states[item.kind][item.subject] = item.state
+        observations += history.load_observations(entry.observations)
         modules.update(name.partition(" ")[0] for name in record.list_reads(ReadKind.LOCAL_MODULE))
         values = {
             item.read.name: item.preview
@@ -142,6 +146,40 @@ def trace_origin(history: History, match: Match) -> Origin:
                 format_reasons(record.volatile_reasons),
             )
         )
+    return _create_origin(cells, inputs, observations, modules)
+
+
+def find_writing_tasks(
+    tasks: Sequence[SavedTask], path: NamedPath, digests: dict[str, bytes]
+) -> dict[str, list[SavedTask]]:
+    """Return, by subject, the tasks that wrote one of `digests`, preferably to `path`.
+
+    An absent `path` has no `digests`, and matches any content.
+    """
+    same_path: dict[str, list[SavedTask]] = {}
+    other_path: dict[str, list[SavedTask]] = {}
+    for task in tasks:
+        for subject, content in task.writes.items():
+            member, digest = path.find_member(subject), get_digest(content)
+            if member is not None and (not digests or digests.get(member) == digest):
+                same_path.setdefault(subject, []).append(task)
+            elif get_size(content) and digest == digests.get(""):
+                other_path.setdefault(subject, []).append(task)
+    return same_path or other_path
+
+
+def trace_task_origin(tasks: Sequence[SavedTask]) -> Origin:
+    inputs = {format_subject(key): state.hex() for task in tasks for key, state in task.get_reads().items()}
+    return _create_origin([], inputs, (item for task in tasks for item in task.observations), set())
+
+
+def _create_origin(
+    cells: list[OriginCell], inputs: dict[str, str], observations: Iterable[Observation], modules: set[str]
+) -> Origin:
+    states: dict[ObservationKind, dict[str, bytes]] = {kind: {} for kind in ObservationKind}
+    for item in observations:
+        if item.state:
+            states[item.kind][item.subject] = item.state
     return Origin(
         cells,
         dict(sorted(inputs.items())),

@@ -29,6 +29,7 @@ from recell.notebook.replay.errors import ReplayError, UnavailableInputError
 from recell.notebook.replay.input_copies import input_copies
 from recell.notebook.state import Origin
 from recell.notebook.temporary_directories import list_directory_paths
+from recell.tracing.hooks.pool_inputs import detect_unobserved_pool_use
 from recell.tracing.locations.paths import PathMapper, format_subject, is_covered, is_utf8
 from recell.tracing.observations.urls import (
     VersionUnavailableError,
@@ -219,6 +220,7 @@ def _discard_writes(
                 raise ReplayError(f"its files cannot be told from those of {join_phrases(writers)}", [origin])
             else:
                 pause.close()
+                stack.enter_context(detect_unobserved_pool_use())
         with sequence.session.submitter.record_tasks() as tasks:
             yield work
         tasks.wait()

@@ -88,7 +88,7 @@ def _find_top_level_results(origin: Origin) -> set[str]:
     """Return the variables that `origin` assigns before it reads them, and that no function of it names."""
     record = origin.record
     names = set(record.list_written_names()).difference(record.list_reads(ReadKind.PRESENCE))
-    names -= origin.state.find_global_closure(record.list_reads(ReadKind.VALUE))
+    names -= origin.state.find_global_closure(record.list_read_variables())
     for binding in origin.list_inputs():
         names.difference_update(origin.state.list_members(binding))
     module = ast.Module(CellSource(origin.source).list_statements(), [])
@@ -131,7 +131,7 @@ def _find_conflicts(
     for name in names.intersection(record.list_reads(ReadKind.PRESENCE)):
         if (name in values) != (name in origin.state.bindings):
             conflicts.add(name)
-    for name in names.intersection(record.list_reads(ReadKind.VALUE)):
+    for name in names.intersection(record.list_read_variables()):
         if not has_value(name, origin.state.get_variable(name)):
             conflicts.add(name)
     results = {name: item for group in record.groups for name, item in group.variables.items()}

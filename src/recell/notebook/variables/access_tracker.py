@@ -16,7 +16,7 @@ from recell.fingerprint.code_analysis import SUBCLASSES
 from recell.notebook.variables.bytecode import find_code_names
 from recell.notebook.variables.live_variables import LiveVariables, is_tracked_name
 from recell.notebook.variables.namespace import Namespace
-from recell.notebook.variables.parts import PartReads
+from recell.notebook.variables.part_reads import PartReads
 from recell.tracing.library_state.owners import find_defining_package
 from recell.tracing.library_state.plugins import Plugin
 
@@ -67,7 +67,7 @@ class AccessTracker:
         self.used_packages: set[str] = set()
         self.plugin_packages: set[str] = set()
         self.uncalled_plugins: set[Plugin] = set()  # Assigned when the cell ends.
-        self.parts = PartReads(variables.state)
+        self.parts = PartReads(variables.state, variables.namespace)
         self.lists_names = False
         self.is_replay = False
         self.attributes: set[str] = set()
@@ -116,6 +116,7 @@ class AccessTracker:
             self.writes.add(name)
             self._accessed.add(name)
             return
+        self.parts.rebound_names.add(name)
         self._budget -= 1
         if self._budget < 0:
             self._stop_observing()
@@ -189,7 +190,7 @@ class AccessTracker:
 
     def load_functions(self) -> None:
         """Load the notebook's functions for a process pool, unless the cell names the one that it runs."""
-        state = self._variables.state
+        state, self.parts.has_forked = self._variables.state, True
         names = {name for name, variable in state.get_variables().items() if variable.has_notebook_code}
         if names.isdisjoint(self.reads):
             self._variables.load_variables(state.find_global_closure(names, self._accessed), self.writes)

@@ -27,6 +27,7 @@ class CodeNames:
     unobservable: set[str]
     # Loads of the outermost code. They too are unobservable if it runs with separate locals.
     outer_loads: set[str]
+    outer_stores: set[str]
     attributes: set[str]
     # Modules that the code may import. `from a import b` contributes `a` and `a.b`.
     imports: list[str]
@@ -37,7 +38,7 @@ class CodeNames:
 
 @functools.lru_cache(maxsize=1024)
 def find_code_names(code: CodeType) -> CodeNames:
-    names = CodeNames(set(), set(), set(), set(), [], [], {})
+    names = CodeNames(set(), set(), set(), set(), set(), [], [], {})
     for nested in iterate_code(code):
         module = ""
         instructions = list(iterate_instructions(nested))
@@ -51,6 +52,8 @@ def find_code_names(code: CodeType) -> CodeNames:
                 names.accessed.add(name)
             if operation in _LOCAL_THEN_GLOBAL_LOADS:
                 (names.outer_loads if nested is code else names.unobservable).add(name)
+            elif operation == "STORE_NAME" and nested is code:
+                names.outer_stores.add(name)
             elif operation in _GLOBAL_WRITES:
                 names.unobservable.add(name)
             elif operation in _ATTRIBUTE_LOADS:

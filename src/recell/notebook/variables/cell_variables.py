@@ -1,5 +1,6 @@
 """Capturing the variables that a cell changed, including the other holders of a shared object."""
 
+import collections
 import sys
 from collections.abc import Callable
 from typing import Any
@@ -26,7 +27,10 @@ from recell.notebook.variables.value_description import search_references
 
 
 class CellVariables:
-    """Adds the cell's dependencies on variables to `reads`. `report_unsaved` gets unsaved changes."""
+    """Adds the cell's dependencies on variables to `reads`. `report_unsaved` gets unsaved changes.
+
+    `used_modules` are the modules that the cell could use.
+    """
 
     def __init__(
         self,
@@ -34,7 +38,9 @@ class CellVariables:
         tracker: AccessTracker,
         reads: set[Read],
         report_unsaved: Callable[[str], None],
+        used_modules: set[str],
     ) -> None:
+        self._used_modules = used_modules
         self._interpreter, self._state = interpreter, interpreter.variables.state
         self._tracker, self._reads, self._report_unsaved = tracker, reads, report_unsaved
 
@@ -137,11 +143,13 @@ class CellVariables:
             interpreter.libraries.internal_writes.retain_names()
         bound_names = sorted(read_names & state.bindings.keys())
         changed_names = changes.values.keys() | tracker.writes | changes.mutated_names
-        selectors = tracker.parts.get_selectors(read_names - changed_names)
+        selectors = tracker.parts.get_selectors(read_names, changed_names, local_modules, self._used_modules)
+        read_counts = collections.Counter(state.bindings[name] for name in bound_names)
         self._reads.update(
             (Read(ReadKind.VALUE, name) for name in read_names - selectors.keys()),
             (Read(ReadKind.PART, name + selector) for name in selectors for selector in selectors[name]),
-            (Read(ReadKind.ALIASES, name) for name in selectors),
+            # The digests of parts do not show which of them another variable that it read holds.
+            (Read(ReadKind.ALIASES, name) for name in selectors if read_counts[state.bindings[name]] > 1),
             (Read(ReadKind.PRESENCE, name) for name in tracker.probes - read_names if is_tracked_name(name)),
             (Read(ReadKind.NAMES, name) for name in [*owner_modules, *[""] * tracker.lists_names]),
             (

@@ -11,6 +11,7 @@ import msgspec
 from recell.formats.digest import hash_parts
 from recell.notebook.outputs import WIDGET_MIME_TYPE
 from recell.notebook.records import Message, Variable
+from recell.notebook.variables.parts import select_outer_parts
 from recell.notebook.verification.report import Difference
 
 NOTHING = "nothing"
@@ -36,8 +37,9 @@ def compare_variables(name: str, saved: Variable | None, fresh: Variable | None)
     if saved and fresh:
         if saved.get_content_digest() == fresh.get_content_digest():
             return []
-        parts = {part: digest for part, digest in fresh.parts.items() if digest != saved.parts.get(part)}
-        if saved.parts.keys() != fresh.parts.keys() or not parts:
+        saved_parts, fresh_parts = select_outer_parts(saved), select_outer_parts(fresh)
+        parts = {part: digest for part, digest in fresh_parts.items() if digest != saved_parts.get(part)}
+        if saved_parts.keys() != fresh_parts.keys() or not parts:
             parts = {"": fresh.get_content_digest()}
     else:
         parts = {"": fresh.get_content_digest() if fresh else b""} if saved or fresh else {}

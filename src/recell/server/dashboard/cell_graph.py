@@ -5,7 +5,7 @@ from typing import NamedTuple
 from recell.cluster.catalog_messages import Run
 from recell.cluster.content_client import ContentClient
 from recell.formats.checkpoint import Checkpoint
-from recell.notebook.records import CellRecord, NotebookSource, ReadKind
+from recell.notebook.records import CellRecord, NotebookSource
 
 
 class CellNode(NamedTuple):
@@ -32,8 +32,8 @@ async def load_cell_graph(contents: ContentClient, run: Run) -> list[CellNode]:
     nodes = []
     for number, (entry, record) in enumerate(zip(checkpoint.cells, records, strict=True), 1):
         inputs: dict[int, list[str]] = {}
-        for kind, name in (dependency.read for dependency in record.dependencies):
-            if kind == ReadKind.VALUE and name in writers:
+        for name in record.list_read_variables():
+            if name in writers:
                 inputs.setdefault(writers[name], []).append(name)
         status, reason = next(outcomes, ("saved", ""))
         written_names = record.list_written_names()

@@ -21,6 +21,7 @@ from recell.fingerprint.environment import (
     select_environment,
 )
 from recell.fingerprint.modules import is_local_module, is_user_module
+from recell.fingerprint.registry import is_adapted_package
 from recell.formats.module_names import get_package
 from recell.formats.trace import ObservationKind
 from recell.libraries.incidental_imports import is_incidental_import
@@ -28,6 +29,7 @@ from recell.libraries.packages import is_audited
 
 Subject = tuple[ObservationKind, str]
 
+_ADAPTER_PREFIX = "recell.fingerprint.adapters."
 VERSIONLESS_PACKAGES = sys.stdlib_module_names | {"recell", "__main__", "__mp_main__", ""}
 # Their functions import an optional dependency in every call that uses it, and a subpackage that is not
 # imported with them, such as dask.dataframe, is used only by code that names it.
@@ -189,7 +191,11 @@ def resolve_providers(subjects: Iterable[Subject]) -> Iterator[Subject]:
 
 def _compute_usage(module_names: frozenset[str]) -> Usage:
     reachable = _follow_imports(module_names, get_environment)
-    used = _follow_imports(module_names, lambda names: select_environment(names, _is_use_unobservable))
+    # The pickle of a numpy scalar names only recell's adapter, but its methods are numpy's.
+    adapted = filter(is_adapted_package, (name.removeprefix(_ADAPTER_PREFIX) for name in module_names))
+    used = _follow_imports(
+        module_names.union(adapted), lambda names: select_environment(names, _is_use_unobservable)
+    )
     packages = used.packages.union(map(get_package, module_names))
     has_time_zones = any(package in _TIME_ZONE_PACKAGES or not is_audited(package) for package in packages)
     names = _time_zone_distributions if has_time_zones else ()

@@ -4,7 +4,7 @@ import functools
 import os
 import re
 import sys
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 
 from recell.formats.digest import compute_short_id, hash_parts
 from recell.formats.trace import View
@@ -29,13 +29,8 @@ _SESSION_VARIABLE = re.compile(
     r"|VISUALIZATION|YARN)__\w*"
 )
 
-# A shorter value occurs in other data by chance.
-MIN_QUOTED_LENGTH = 8
-
 # Texts that are no secrets, such as the constants of library and notebook code that has set a variable.
 public_values: set[str] = set()
-# The names and values that cells have set, and that their records hold as they are.
-saved_variables: set[tuple[str, str]] = set()
 # The state of each variable that a restored cell set, and whose value this process does not know.
 withheld_variables: dict[str, bytes] = {}
 
@@ -58,22 +53,6 @@ def is_host_variable(name: str) -> bool:
 def is_session_variable(name: str) -> bool:
     """Return whether `name` differs between logins. It is an input only if user code reads it by name."""
     return is_host_variable(name) or _SESSION_VARIABLE.fullmatch(name) is not None
-
-
-def is_path_list(value: str) -> bool:
-    """Return whether `value` consists of absolute paths, as PATH does, of which at least one exists."""
-    paths = list(filter(None, value.split(os.pathsep)))
-    return all(map(os.path.isabs, paths)) and any(map(os.path.exists, paths))
-
-
-def find_quoted_variables(environ: Mapping[str, str], buffers: Sequence[bytes]) -> tuple[str, ...]:
-    """Return the variables whose values occur in `buffers`. Jupyter's MPLBACKEND becomes an option."""
-    encoded = ((name, value.encode()) for name, value in environ.items() if len(value) >= MIN_QUOTED_LENGTH)
-    return tuple(
-        name
-        for name, value in encoded
-        if any(value in buffer for buffer in buffers) and not is_host_variable(name) and name != "MPLBACKEND"
-    )
 
 
 def select_library_variables(view: View) -> dict[str, str]:

@@ -112,12 +112,16 @@ def group_by_directory(paths: Iterable[str]) -> dict[str, list[str]]:
 
 
 def check_shared_directories(
-    mount: Mount, names_by_directory: Mapping[str, Sequence[str]], check: Callable[[str], bytes]
+    mount: Mount,
+    names_by_directory: Mapping[str, Sequence[str]],
+    check: Callable[[str], bytes],
+    max_listing_count: int = MAX_LISTINGS_PER_DIRECTORY,
 ) -> list[bytes]:
     """Return `check` of each path in order, with as few waits for the server of `mount` as it allows.
 
     Most file systems need many requests in flight. MooseFS sends the attributes of all files with a listing,
-    and answers from them the thread that holds the listing open.
+    and answers from them the thread that holds the listing open. Up to `max_listing_count` threads list each
+    directory.
     """
 
     def check_names(item: tuple[str, Sequence[str]]) -> list[bytes]:
@@ -132,7 +136,7 @@ def check_shared_directories(
     items: list[tuple[str, Sequence[str]]] = []
     for directory, names in names_by_directory.items():
         if mount.is_moosefs and len(names) >= MIN_LISTED_NAMES:
-            listing_count = min(-(-len(names) // NAMES_PER_LISTING), MAX_LISTINGS_PER_DIRECTORY)
+            listing_count = min(-(-len(names) // NAMES_PER_LISTING), max_listing_count)
             part_length = -(-len(names) // listing_count)
             items += [(directory, part) for part in split_by_length(names, part_length)]
         else:

@@ -14,7 +14,7 @@ from typing import Protocol
 import msgspec
 
 from recell.formats.batches import split_by_length, split_by_size
-from recell.tracing.files.checks import NAMES_PER_LISTING, UNAVAILABLE
+from recell.tracing.files.checks import MAX_LISTINGS_PER_DIRECTORY, NAMES_PER_LISTING, UNAVAILABLE
 from recell.tracing.files.hashing import OPEN_COST, RANGE_SIZE, FileRange, FileVersion, estimate_cost
 from recell.tracing.files.mounts import Mount, get_mount_table
 from recell.tracing.files.signatures import get_file_size, is_verifiable
@@ -27,6 +27,9 @@ SHARD_COUNT = 64
 MAX_RECORD_SHARD_COUNT = 256
 # Each shard of a MooseFS directory fetches the whole listing from the one metadata server.
 MOOSEFS_SHARD_COUNT = 32
+# Sending more listings of a directory of any size takes longer than their shards save
+# (journal/file-system-requests.md).
+MAX_LISTINGS_PER_CHECK = 64
 MIN_LARGE_FILE_SIZE = 16 * 2**20
 MIN_LOCAL_BATCH_SIZE = 2**30
 
@@ -58,8 +61,13 @@ class FileWorkers(Protocol):
 
     is_worker: bool
 
-    def send_checks(self, requests: list[bytes], start_time: float, host: str = "") -> list[bytes | None]:
-        """Each check begins after `start_time` on this process's monotonic clock, on `host` if set."""
+    def send_checks(
+        self, requests: list[bytes], start_time: float, host: str = "", path_count: int = 0
+    ) -> list[bytes | None]:
+        """Each check begins after `start_time` on this process's monotonic clock, on `host` if set.
+
+        The timeout grows with the number of `requests`, and with the `path_count` of all of them.
+        """
 
     def send_hashes(self, requests: list[bytes]) -> list[bytes | None]:
         """Equal requests from the whole cluster are computed once."""
@@ -106,10 +114,19 @@ def confirm_access_classes(
     return {key for key, stamp in zip(examples, own_stamps, strict=True) if stamp == examples[key][1]}
 
 
-def get_shard_count(mount: Mount, path_count: int) -> int:
-    """Further shards of NAMES_PER_LISTING paths need no more listings than a worker's threads would."""
+def plan_record_shards(mount: Mount, path_count: int, max_directory_length: int) -> tuple[int, int]:
+    """Return the number of shards of a record, and how often each may list a directory.
+
+    `max_directory_length` of the record's `path_count` paths are in one directory.
+    """
+    shard_length, max_listing_count = NAMES_PER_LISTING, MAX_LISTINGS_PER_DIRECTORY
+    if mount.is_moosefs and max_directory_length > MAX_LISTINGS_PER_CHECK * NAMES_PER_LISTING:
+        shard_length = min(-(-max_directory_length // MAX_LISTINGS_PER_CHECK), MAX_SHARD_LENGTH)
+        max_listing_count = 1
     preferred_count = min(path_count // MIN_SHARD_LENGTH, _get_max_shard_count(mount))
-    return max(preferred_count, min(-(-path_count // NAMES_PER_LISTING), MAX_RECORD_SHARD_COUNT))
+    return max(
+        preferred_count, min(-(-path_count // shard_length), MAX_RECORD_SHARD_COUNT)
+    ), max_listing_count
 
 
 def _get_max_shard_count(mount: Mount) -> int:

@@ -87,8 +87,10 @@ class FileDigests:
             versions |= found
         return versions | self.hash_files(pending) if pending else versions
 
-    def hash_files(self, signatures: Mapping[str, bytes]) -> dict[str, FileVersion | None]:
-        """As `find_versions`, with no cached digest."""
+    def hash_files(
+        self, signatures: Mapping[str, bytes], opened_digests: Mapping[str, Digest] | None = None
+    ) -> dict[str, FileVersion | None]:
+        """As `find_versions`, with no cached digest. `opened_digests` is that of `hash_ranges`."""
         ranges_by_path = {path: split_into_ranges(path, signature) for path, signature in signatures.items()}
         ranges = [item for items in ranges_by_path.values() for item in items]
         size = sum(map(get_file_size, signatures.values()))
@@ -97,7 +99,7 @@ class FileDigests:
             remaining = [item for item in ranges if item not in parts]
             # Waiting for a file to settle pays if it takes less time than hashing the files once more.
             max_delay = estimate_cost(signatures.values()) / READ_RATE
-            parts.update(zip(remaining, hash_ranges(remaining, max_delay), strict=True))
+            parts.update(zip(remaining, hash_ranges(remaining, max_delay, opened_digests), strict=True))
         versions = {
             path: join_ranges([parts[item] for item in items]) for path, items in ranges_by_path.items()
         }

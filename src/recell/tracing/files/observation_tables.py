@@ -19,6 +19,8 @@ from recell.tracing.scope import suspend_tracing
 
 # One binary search costs as much as indexing this many observations.
 INDEXED_COUNT_PER_SEARCH = 16
+# Selecting this fraction of the observations is faster in their order than through an index.
+MIN_SCANNED_FRACTION = 0.5
 MIN_KEPT_SIZE = 2**19
 MAX_KEPT_COUNT = 4
 
@@ -42,6 +44,10 @@ class ObservationTable:
         kinds = sorted(kinds)
         if subjects is None:
             return [item for item in self.decode_observations() if item.kind in kinds]
+        if len(subjects) > len(self._items) * MIN_SCANNED_FRACTION:
+            selected = set(subjects)
+            items = self.decode_observations()
+            return [item for item in items if item.subject in selected and item.kind in kinds]
         self._search_count += len(subjects) * len(kinds)
         if self._search_count * INDEXED_COUNT_PER_SEARCH > len(self._items):
             index = self._by_subject
@@ -49,8 +55,8 @@ class ObservationTable:
         found: list[Observation] = []
         for key in itertools.product(kinds, subjects):
             start = bisect.bisect_left(self._items, Observation(*key, b""), key=_decode_observation)
-            items = (_decode_observation(self._items[index]) for index in range(start, len(self._items)))
-            found += itertools.takewhile(functools.partial(_has_key, key), items)
+            rest = (_decode_observation(self._items[index]) for index in range(start, len(self._items)))
+            found += itertools.takewhile(functools.partial(_has_key, key), rest)
         return found
 
     @cached_property

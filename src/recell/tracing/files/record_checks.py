@@ -21,7 +21,7 @@ from recell.formats.content import Content
 from recell.formats.errors import ContentMissingError, RecellError
 from recell.formats.trace import Observation
 from recell.tracing.files.checks import group_by_directory
-from recell.tracing.files.delegation import FileWorkers, confirm_access_classes, get_shard_count
+from recell.tracing.files.delegation import FileWorkers, confirm_access_classes, plan_record_shards
 from recell.tracing.files.mounts import Mount, get_mount_table
 from recell.tracing.files.observation_tables import ObservationTable
 from recell.tracing.files.record_shards import (
@@ -41,9 +41,10 @@ MIN_DELEGATED_RECORD_SIZE = 2**19
 LOCAL_SHARD_LENGTH = 2500
 MAX_LOCAL_SHARD_COUNT = 16
 MAX_SENT_UNPROVEN_COUNT = 5000
-# In seconds. A rehearsal needs this much idle time, and an execution of this age makes it unnecessary.
+# In seconds. A rehearsal needs this much idle time, and an execution of this age makes it unnecessary:
+# workers keep what it has cached, and each rehearsal costs the file system as much as a check.
 MIN_REHEARSAL_TIME = 0.5
-MAX_REHEARSAL_AGE = 10.0
+MAX_REHEARSAL_AGE = 1800.0
 
 
 class PostponedCheckError(Exception):
@@ -187,16 +188,22 @@ def check_record_shards(
     If it `is_early`, it raises PostponedCheckError instead of decoding large responses.
     """
     if mount := plan.mount:
-        shard_count = get_shard_count(mount, plan.file_count)
+        shard_count, max_listing_count = plan_record_shards(
+            mount, plan.file_count, plan.summary.max_directory_length
+        )
         nested_paths, context = get_mount_table().list_nested_paths(mount), b""
     else:
         shard_count = min(-(-plan.file_count // LOCAL_SHARD_LENGTH), MAX_LOCAL_SHARD_COUNT)
         nested_paths, context = [], hash_process_context()
+        max_listing_count = 0
     requests = [
-        msgspec.msgpack.encode(ShardRequest(shard, plan.locations, mount, nested_paths, context))
+        msgspec.msgpack.encode(
+            ShardRequest(shard, plan.locations, mount, nested_paths, context, max_listing_count)
+        )
         for shard in plan.summary.split_record(plan.record, shard_count)
     ]
-    encoded_responses = workers.send_checks(requests, start_time, "" if mount else os.uname().nodename)
+    host, shared_count = ("", plan.file_count) if mount else (os.uname().nodename, 0)
+    encoded_responses = workers.send_checks(requests, start_time, host, shared_count)
     if is_early and sum(map(len, filter(None, encoded_responses))) > MIN_DELEGATED_RECORD_SIZE:
         raise PostponedCheckError
     responses = [msgspec.msgpack.decode(data, type=ShardResponse) for data in encoded_responses if data]

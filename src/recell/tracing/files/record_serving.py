@@ -143,7 +143,9 @@ class FileServer:
         names_by_directory: dict[str, list[str]] = {}
         for directory, group in groups:
             names_by_directory.setdefault(directory, []).extend(group.names)
-        response = check_shared_paths(CheckRequest(request.mount, request.nested_paths, names_by_directory))
+        response = check_shared_paths(
+            CheckRequest(request.mount, request.nested_paths, names_by_directory), request.max_listing_count
+        )
         if response is None:
             return None
         order = {directory: index for index, directory in enumerate(names_by_directory)}

@@ -22,7 +22,12 @@ from recell.formats.digest import Buffer, hash_parts
 from recell.formats.records import RECORD_VERSION, decode_record
 from recell.formats.trace import Observation, ObservationKind
 from recell.formats.untraced_files import UNTRACED_DESCRIPTOR, read_directly
-from recell.tracing.files.checks import LISTING_SEPARATOR, UNAVAILABLE, convert_to_probe_state
+from recell.tracing.files.checks import (
+    LISTING_SEPARATOR,
+    MAX_LISTINGS_PER_DIRECTORY,
+    UNAVAILABLE,
+    convert_to_probe_state,
+)
 from recell.tracing.files.mounts import Mount
 from recell.tracing.files.states import matches_probe_state
 from recell.tracing.locations.paths import split_listing_subject
@@ -64,12 +69,14 @@ class RecordSummary(msgspec.Struct, array_like=True):
     """`file_counts` is by anchor. `others` are the observations that are in no shard.
 
     `boundaries` are where shards may start and end: the index of an observation, and its offset.
+    `max_directory_length` is the number of files in the directory that has most.
     """
 
     file_counts: dict[str, int]
     others: list[Observation]
     layout: Layout
     boundaries: list[tuple[int, int]]
+    max_directory_length: int
 
     def split_record(self, record: Content, shard_count: int) -> list[Shard]:
         segment_count = len(self.boundaries) - 1
@@ -82,7 +89,8 @@ class ShardRequest(msgspec.Struct, array_like=True, tag=3):
     """Asks for the files of `shard` below the anchors that `locations` maps to paths.
 
     They are on `mount`, with the `nested_paths` of a CheckRequest. If that is None, they are local, and only
-    a process with the same `context` (`hash_process_context`) may answer.
+    a process with the same `context` (`hash_process_context`) may answer. `max_listing_count` is that of
+    `check_shared_directories`.
     """
 
     shard: Shard
@@ -90,6 +98,7 @@ class ShardRequest(msgspec.Struct, array_like=True, tag=3):
     mount: Mount | None
     nested_paths: list[str]
     context: bytes
+    max_listing_count: int = MAX_LISTINGS_PER_DIRECTORY
 
 
 class DifferenceRequest(msgspec.Struct, array_like=True, tag=4):
@@ -139,7 +148,8 @@ def summarize_record(frame: Buffer) -> RecordSummary:
     offsets = list(itertools.accumulate(sizes, initial=len(frame) - sum(sizes)))
     indexes = {len(sizes) * number // MAX_SEGMENT_COUNT for number in range(MAX_SEGMENT_COUNT + 1)}
     boundaries = [(index, offsets[index]) for index in sorted(indexes)]
-    return RecordSummary(dict(file_counts), others, layout, boundaries)
+    max_directory_length = max((len(names) for names, _ in by_directory.values()), default=0)
+    return RecordSummary(dict(file_counts), others, layout, boundaries, max_directory_length)
 
 
 def subtract_record(

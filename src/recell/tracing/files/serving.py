@@ -10,6 +10,7 @@ import time
 from recell.formats.digest import hash_parts
 from recell.tracing.files.checks import (
     LISTING_SEPARATOR,
+    MAX_LISTINGS_PER_DIRECTORY,
     UNAVAILABLE,
     check_listing,
     check_shared_directories,
@@ -48,20 +49,24 @@ def hash_requested_ranges(request: HashRequest) -> list[bytes] | None:
     return digests if any(digests) else None
 
 
-def check_shared_paths(request: CheckRequest) -> CheckResponse | None:
+def check_shared_paths(
+    request: CheckRequest, max_listing_count: int = MAX_LISTINGS_PER_DIRECTORY
+) -> CheckResponse | None:
     """Return None if this machine does not have the files."""
     with _check_limit:
-        return _check_paths(request)
+        return _check_paths(request, max_listing_count)
 
 
-def _check_paths(request: CheckRequest) -> CheckResponse | None:
+def _check_paths(request: CheckRequest, max_listing_count: int) -> CheckResponse | None:
     try:
         checker = _ShardChecker(request)
     except OSError:
         return None
     if get_mount_table(0).by_path.get(request.mount.path) != request.mount:
         return None
-    stamps = check_shared_directories(request.mount, request.names_by_directory, checker.check_path)
+    stamps = check_shared_directories(
+        request.mount, request.names_by_directory, checker.check_path, max_listing_count
+    )
     if stamps.count(UNAVAILABLE) == len(stamps):
         return None
     examples = {hash_parts(repr(key).encode()): example for key, example in checker.examples.items()}

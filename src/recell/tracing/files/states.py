@@ -20,6 +20,8 @@ from recell.tracing.files.timestamps import (
 )
 from recell.tracing.locations.paths import POOL_SEARCH_PATTERN
 
+_MODULE_SUFFIXES = (".py", ".pyc", ".so", ".dist-info", ".egg-info")
+
 ABSENT = b""
 DIRECTORY = b"d"
 # The states of a probe that also hold while its path is absent.
@@ -133,7 +135,7 @@ def select_listed_names(names: Collection[str], pattern: str, excluded_names: Co
     """Return those of `names` that count in a listing with `pattern` and `excluded_names`."""
     matches = fnmatch.filter(set(names).difference(_UNLISTED_NAMES, excluded_names), pattern)
     if pattern == POOL_SEARCH_PATTERN:
-        matches = [name for name in matches if "." not in name or name.endswith((".py", ".pyc", ".so"))]
+        matches = [name for name in matches if "." not in name or name.lower().endswith(_MODULE_SUFFIXES)]
     return {name for name in matches if not name.startswith(TEMPORARY_PREFIX)}
 
 

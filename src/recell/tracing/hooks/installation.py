@@ -3,6 +3,7 @@
 import builtins
 import os
 import sys
+import threading
 from collections.abc import Sequence
 from types import ModuleType
 from typing import Any
@@ -47,6 +48,15 @@ _PREFERRED_ENGINES = {"netcdf4": "netCDF4", "h5netcdf": "h5netcdf", "scipy": "sc
 
 # The modules whose bodies are executing, and whether each is compiled.
 _executing_modules: list[tuple[str, bool]] = []
+
+
+class _ThreadImports(threading.local):
+    """`compiled_module` is the innermost module that this thread executes, or "" if that is not compiled."""
+
+    compiled_module = ""
+
+
+_thread_imports = _ThreadImports()
 
 
 def _is_checked_importer(scope: object) -> bool:
@@ -116,9 +126,8 @@ class _ImportObserver:
     def find_spec(self, name: str, path: object = None, target: object = None) -> None:
         if path is None:
             follow_installations()
-        for importer, is_compiled in _executing_modules[-1:]:
-            if is_compiled:
-                pending_imports.add((importer, name, True))
+        if importer := _thread_imports.compiled_module:
+            pending_imports.add((importer, name, True))
 
 
 def _is_subpackage(package: str, name: str) -> bool:
@@ -165,9 +174,12 @@ def _execute_source(original: Function, loader: Any, module: ModuleType, is_comp
     if not is_compiled and not loader.path.startswith(get_library_prefixes()):
         source_paths.add_file(loader.path)
     _executing_modules.append(entry)
+    outer_module = _thread_imports.compiled_module
+    _thread_imports.compiled_module = loader.name if is_compiled else ""
     try:
         original(loader, module)
     finally:
+        _thread_imports.compiled_module = outer_module
         _executing_modules.remove(entry)
 
 

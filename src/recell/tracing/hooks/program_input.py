@@ -9,7 +9,7 @@ import weakref
 from typing import Any
 
 from recell.tracing.environment.programs import find_command_variables, is_text
-from recell.tracing.hooks.patching import Function, wrap_function
+from recell.tracing.hooks.patching import Function, wrap_function, wrap_permanently
 from recell.tracing.hooks.pool_inputs import record_pool_use
 from recell.tracing.recording.access_log import NoteKind
 from recell.tracing.scope import add_note, is_recording
@@ -23,7 +23,7 @@ def install_program_input_hooks() -> None:
     wrap_function("subprocess", "Popen.__init__", _start_program)
     wrap_function("subprocess", "Popen.communicate", _communicate)
     wrap_function("asyncio.unix_events", "_UnixWritePipeTransport.write", _write_input)
-    wrap_function("multiprocessing.connection", "Connection._send_bytes", _send_message)
+    wrap_permanently("multiprocessing.connection", "Connection._send_bytes", _send_message)
 
 
 def _start_program(original: Function, process: Any, /, *args: Any, **kwargs: Any) -> None:

@@ -23,6 +23,7 @@ _WRITE_METHODS = (
     *_UPLOAD_METHODS,
     "create_multipart_upload",
     "upload_part",
+    "abort_multipart_upload",
     "delete_object",
     "delete_objects",
 )
@@ -66,6 +67,8 @@ async def _send_request(
         response = await original(file_system, method, *args, **kwargs)
         if method == "create_multipart_upload":
             outputs.pending_requests.add(response["UploadId"])
+        elif method == "abort_multipart_upload":
+            outputs.pending_requests.discard(upload_id)
         elif method != "upload_part":
             etag = response.get("ETag", "") if method in _UPLOAD_METHODS else ABSENT_VERSION
             for item in parameters["Delete"]["Objects"] if "Delete" in parameters else [parameters]:

@@ -16,7 +16,7 @@ NOTEBOOK_ROOT = "."
 HOME_ROOT = "~"
 # The pattern of a listing that was used only to find Python modules. It matches every name.
 MODULE_SEARCH_PATTERN = "***"
-# That of a pool process's search of its initial directory. It matches only the names that a module can have.
+# That of a search by a pool's process. It matches only the names that a module or a distribution can have.
 POOL_SEARCH_PATTERN = "****"
 MODULE_SEARCH_PATTERNS = (MODULE_SEARCH_PATTERN, POOL_SEARCH_PATTERN)
 

@@ -19,6 +19,8 @@ WORKING_DIRECTORY = "working directory"
 DIRECTORY_NAME = "name of the directory "
 # Is followed by an absolute path, `_PATH_SEPARATOR`, and the same path relative to the notebook's directory.
 COPIED_PATH = "copy of "
+# The kind and subject of a task's dependency on the entries of its globals that its identity omits.
+WHOLE_GLOBALS = (ObservationKind.IDENTITY, "an unselected entry of a global")
 
 _PATH_SEPARATOR = " at ./"
 # Ends a COPIED_PATH subject whose path is known to be no literal.
@@ -40,6 +42,10 @@ def observe_identity(subject: str, view: View) -> Observation:
     else:
         value = posix.uname().nodename if subject == HOST_NAME else str(posix.getuid())
     return Observation(ObservationKind.IDENTITY, subject, hash_parts(os.fsencode(value)))
+
+
+def observe_whole_globals(globals_digest: bytes) -> Observation:
+    return Observation(*WHOLE_GLOBALS, globals_digest)
 
 
 def split_copied_path(subject: str) -> tuple[str, str]:

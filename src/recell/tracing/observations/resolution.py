@@ -198,7 +198,8 @@ class _Resolver:
         if (delay := self._log.recheck_time - time.monotonic()) > 0:
             time.sleep(delay)
         rehashed = {path: item.signature for item, _, path in files if path in self._log.rehashed_paths}
-        versions = self._digests.hash_files(rehashed) if rehashed else {}
+        opened_digests = {path: item.state for item, _, path in files if path in rehashed}
+        versions = self._digests.hash_files(rehashed, opened_digests) if rehashed else {}
         if remaining := {
             path: b"" if item.state else item.signature for item, _, path in files if not versions.get(path)
         }:

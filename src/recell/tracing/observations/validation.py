@@ -60,7 +60,7 @@ from recell.tracing.locations.paths import (
     strip_selector,
 )
 from recell.tracing.observations.assumptions import Assumptions
-from recell.tracing.observations.identity import hash_location, observe_identity
+from recell.tracing.observations.identity import WHOLE_GLOBALS, hash_location, observe_identity
 from recell.tracing.observations.sealed_urls import open_subject
 from recell.tracing.observations.site_fields import is_equivalent_mode
 from recell.tracing.observations.urls import (
@@ -90,6 +90,7 @@ class Validator:
     An `assumed` observation counts as unchanged where its input is absent; `used_assumptions`
     collects those that did. A cell's observation that lacked an assumed input counts as changed.
     `date_readings` collects the observations of the date that were checked.
+    A WHOLE_GLOBALS observation holds only if the caller has set `globals_digest` to that of its task.
     """
 
     def __init__(
@@ -97,6 +98,7 @@ class Validator:
     ) -> None:
         self.used_assumptions: set[Observation] = set()
         self.date_readings: list[Observation] = []
+        self.globals_digest = b""
         self._view = view
         self._files = (
             files if isinstance(files, FileSnapshot) else FileSnapshot(files, awaits_timestamps=False)
@@ -348,6 +350,8 @@ class Validator:
                 case ObservationKind.METADATA:
                     status = self._reader.get_status(self._mapper.require_path(subject))
                     return get_metadata_state(status, _get_field(observation))
+                case ObservationKind.IDENTITY if (kind, subject) == WHOLE_GLOBALS:
+                    return self.globals_digest or UNAVAILABLE
                 case ObservationKind.IDENTITY:
                     return observe_identity(subject, self._view).state
                 case ObservationKind.DATE:

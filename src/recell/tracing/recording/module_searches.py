@@ -2,13 +2,15 @@
 
 Before it first lists an entry of `sys.path` or a package, the import system calls `stat` on its absolute path
 three times: for `zipimporter`, for the path hook of `FileFinder`, and for that finder's cache. It uses the
-listing only to look up the names of modules.
+listing only to look up the names of modules. A pool's process announces its later searches
+(hooks/pool_process.py).
 """
 
 import os
 from dataclasses import dataclass, field
 
 from recell.tracing.environment.programs import POOL_PROCESS
+from recell.tracing.hooks.pool_process import SEARCH_MARKER
 from recell.tracing.locations.paths import MODULE_SEARCH_PATTERN, POOL_SEARCH_PATTERN
 
 _SEARCH_OPERATIONS = ("probe", "probe", "probe", "open")
@@ -31,6 +33,8 @@ class ModuleSearches:
 
     def __init__(self) -> None:
         self._interpreters: dict[int, _Interpreter] = {}
+        # By thread, whether it has opened a directory since it opened SEARCH_MARKER.
+        self._announcements: dict[int, bool] = {}
 
     def __contains__(self, thread_id: int) -> bool:
         return thread_id in self._interpreters
@@ -56,12 +60,21 @@ class ModuleSearches:
                 interpreter.searched_directory = path
                 interpreter.listed_directories.add(path)
 
+    def add_open(self, thread_id: int, path: str) -> bool:
+        """Take note that any thread opens `path`, and return whether that is only an announcement."""
+        has_opened = self._announcements.pop(thread_id, True)
+        if path == SEARCH_MARKER or not has_opened:
+            self._announcements[thread_id] = path != SEARCH_MARKER
+        return path == SEARCH_MARKER
+
     def get_listing_pattern(self, thread_id: int) -> str:
         """Return the pattern of the listing that the thread is about to make.
 
         User code can make the calls of a search too, so all names count. Only a pool process is known to
         search its working directory before it runs user code.
         """
+        if self._announcements.get(thread_id):
+            return POOL_SEARCH_PATTERN
         interpreter = self._interpreters.get(thread_id)
         if interpreter is None or not interpreter.searched_directory:
             return "*"

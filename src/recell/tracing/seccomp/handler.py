@@ -86,6 +86,10 @@ class SyscallHandler:
         self._boundary.open_files.thread_ids.add(call.thread_id)
         self.recorder.paths.is_suspended = call.mode == Mode.SUSPENDED
         try:
+            if call.syscall.operation == "open":
+                path = "" if call.mode == Mode.SUSPENDED else call.read_path(0)[0]
+                if self._module_searches.add_open(call.thread_id, path):
+                    return -errno.ENOTDIR
             if call.mode == Mode.SUSPENDED:
                 return self._redirect_unrecorded(call)
             if call.thread_id in self._module_searches and call.syscall.operation != "list":

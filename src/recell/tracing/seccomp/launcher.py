@@ -11,8 +11,8 @@ from recell.tracing.hooks.callers import get_library_prefixes
 from recell.tracing.seccomp.update_journal import UpdateJournal
 
 _MAIN = (
-    "import sys; sys.path += sys.argv[3:]; "
-    "from recell.tracing.seccomp.supervisor import run_supervisor; "
+    "import gc, sys; sys.path += sys.argv[3:]; gc.disable(); "
+    "from recell.tracing.seccomp.supervisor import run_supervisor; gc.freeze(); gc.enable(); "
     "run_supervisor(int(sys.argv[1]), sys.argv[2])"
 )
 

@@ -12,6 +12,7 @@ from collections.abc import Callable
 
 import msgspec
 
+from recell.formats.file_locks import declare_no_record_locks
 from recell.formats.frame_stack import call_with_large_stack
 from recell.tracing.outputs.staging_area import remove_staging_root
 from recell.tracing.outputs.update_gate import UpdateGate
@@ -357,6 +358,7 @@ def run_supervisor(attach_descriptor: int, staging_root: str) -> None:
     # A batch system signals every process of a job, and traced processes need files to shut down.
     for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGUSR1, signal.SIGUSR2):
         signal.signal(signal_number, signal.SIG_IGN)
+    declare_no_record_locks()
     os.mkdir(staging_root, 0o700)
     try:
         call_with_large_stack(_EventLoop(socket.socket(fileno=attach_descriptor), staging_root).serve_tracees)

@@ -83,6 +83,17 @@ def locate_container(value: Any) -> Path | None:
     return locate_store(_get_chunk_store(array)) if is_zarr_array(array) else locate_array(array)
 
 
+def locate_s3_array(value: Any) -> str:
+    """Return "bucket/prefix" if `value` is or wraps an array of Zarr 3 that s3fs stores, or else ""."""
+    if not is_zarr_array(array := _unwrap_array(value)):
+        return ""
+    classes = (type(array.store), type(getattr(array.store, "fs", None)))
+    names = [(get_defining_package(cls), cls.__name__) for cls in classes]
+    if names != [("zarr", "FsspecStore"), ("s3fs", "S3FileSystem")]:
+        return ""
+    return f"{array.store.fs._strip_protocol(array.store.path)}/{array.path}".rstrip("/")
+
+
 def is_in_process_zarr_array(value: Any) -> bool:
     """Return whether `value` wraps a Zarr array whose store has neither a directory nor a file system."""
     if not is_zarr_array(array := _unwrap_array(value)):

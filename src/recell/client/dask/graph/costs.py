@@ -94,6 +94,7 @@ class Profile(NamedTuple):
     `is_reader` says that the operation returns a partition of a file, and `has_formula` that it calls a
     user function that is cheap if its operands are blocks (array_formulas.py). The cost of an operation that
     `is_matrix_product` grows faster than its operands. One that `is_comparison` tests the order of two.
+    One that `is_sort` orders the rows of a partition, as the last step of `set_index` does.
     """
 
     kind: Kind
@@ -103,6 +104,7 @@ class Profile(NamedTuple):
     has_formula: bool = False
     is_matrix_product: bool = False
     is_comparison: bool = False
+    is_sort: bool = False
 
 
 OPAQUE_PROFILE = Profile(Kind.OPAQUE)
@@ -170,9 +172,11 @@ _FUNCTION_NAMES: dict[Profile, dict[str, str]] = {
     Profile(Kind.INEXACT, 2): {
         "dask": """_apply_func_to_column _combined_parts _compute_sum_of_squares _concat _overlap_chunk assign
             concat operation set_partitions_pre values""",
-        "method": "abs clip cumsum diff dropna fillna isin isna mask query reset_index round shift where",
+        "method": "abs clip cumsum diff dropna fillna isin isna mask reset_index round shift where",
     },
-    Profile(Kind.INEXACT, 12): {"dask": "_shuffle_group", "method": "drop_duplicates sort_index sort_values"},
+    Profile(Kind.INEXACT, 2, is_comparison=True): {"method": "query"},
+    Profile(Kind.INEXACT, 12): {"dask": "_shuffle_group", "method": "drop_duplicates"},
+    Profile(Kind.INEXACT, 12, is_sort=True): {"method": "sort_index sort_values"},
     Profile(Kind.INEXACT, 4, size_factor=1 / 64): {
         "dask": "_groupby_apply_funcs _mean_chunk _var_chunk aggregate chunk combine percentiles_summary",
     },
@@ -259,6 +263,7 @@ def estimate_profile(constants: Sequence[Any]) -> Profile:
         any(profile.has_formula for profile in profiles),
         any(profile.is_matrix_product for profile in profiles),
         any(profile.is_comparison for profile in profiles),
+        any(profile.is_sort for profile in profiles),
     )
 
 

@@ -18,6 +18,7 @@ import xarray
 from dask._task_spec import DataNode, List, Task, TaskRef
 from dask.core import flatten
 from dask.highlevelgraph import HighLevelGraph
+from xarray.backends.file_manager import FILE_CACHE
 
 from recell.libraries.patching import Function
 
@@ -115,7 +116,7 @@ def _fits_in_task(dataset: Any) -> bool:
 
 
 def _can_replace_files(paths: list[Any], datasets: list[xarray.Dataset]) -> bool:
-    """Return whether `paths` are distinct, tracked local files that `datasets` do not read."""
+    """Return whether `paths` are distinct, tracked, closed local files that `datasets` do not read."""
     from recell.client.dask.graph.array_files import locate_store
     from recell.client.dask.hooks.zarr_overwrite import iterate_source_paths
     from recell.client.dask.writes import list_untracked_paths
@@ -131,6 +132,9 @@ def _can_replace_files(paths: list[Any], datasets: list[xarray.Dataset]) -> bool
     with suspend_tracing():
         untracked = list_untracked_paths()
         has_existing_file = any(os.path.exists(str(target)) for target in targets)
+        open_paths = [key[1][0] for key in list(FILE_CACHE) if key[1] and isinstance(key[1][0], str)]
+        if has_existing_file and not targets.isdisjoint(map(locate_store, open_paths)):
+            return False  # In the kernel, the netCDF library refuses to replace it.
     return not any(is_covered(str(target), untracked) for target in targets) and not (
         has_existing_file and any(not targets.isdisjoint(iterate_source_paths(item)) for item in datasets)
     )

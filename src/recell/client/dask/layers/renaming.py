@@ -6,8 +6,9 @@ bound to, so it can equal that of another checkpoint's layer, or of one that the
 
 from typing import Any
 
-from dask._task_spec import convert_legacy_graph
-from dask.highlevelgraph import MaterializedLayer
+from dask._task_spec import GraphNode, TaskRef, convert_legacy_graph
+from dask.blockwise import Blockwise, blockwise_token
+from dask.highlevelgraph import Layer, MaterializedLayer
 from msgspec.structs import replace
 
 
@@ -29,16 +30,49 @@ def rename_records(records: list[Any], suffix: str) -> list[Any]:
     ]
 
 
-def rename_keys(layer: Any, used_names: set[str], suffix: str) -> MaterializedLayer:
+def rename_keys(layer: Any, used_names: set[str], suffix: str) -> Layer:
     """Return `layer`, which uses keys with `used_names`, with `suffix` after the name in each key."""
-
-    def rename_key(key: Any) -> Any:
-        return (key[0] + suffix, *key[1:]) if type(key) is tuple else key + suffix
-
+    if type(layer) is Blockwise and not any(item.produces_keys for item in layer.io_deps.values()):
+        return _rename_blockwise(layer, suffix)
     tasks = {
-        rename_key(key): task.substitute(
-            {item: rename_key(item) for item in task.dependencies}, rename_key(key)
+        _rename_key(key, suffix): task.substitute(
+            {item: _rename_key(item, suffix) for item in task.dependencies}, _rename_key(key, suffix)
         )
         for key, task in convert_legacy_graph(layer, _KeySet(layer, used_names)).items()
     }
     return MaterializedLayer(tasks, collection_annotations=layer.collection_annotations)
+
+
+def _rename_key(key: Any, suffix: str) -> Any:
+    return (key[0] + suffix, *key[1:]) if type(key) is tuple else key + suffix
+
+
+def _rename_blockwise(layer: Any, suffix: str) -> Layer:
+    """Its materialized tasks would translate to other programs, and miss the results that the run saved."""
+    placeholders = set(map(blockwise_token, range(len(layer.indices))))
+
+    def rename_literal(value: Any) -> Any:
+        if isinstance(value, TaskRef):
+            return TaskRef(_rename_key(value.key, suffix))
+        if isinstance(value, GraphNode):
+            return value.substitute(
+                {key: _rename_key(key, suffix) for key in value.dependencies - placeholders}
+            )
+        return value
+
+    renamed = Blockwise(
+        output=layer.output + suffix,
+        output_indices=layer.output_indices,
+        task=rename_literal(layer.task),
+        indices=[
+            (rename_literal(argument) if labels is None else argument + suffix, labels)
+            for argument, labels in layer.indices
+        ],
+        numblocks={name + suffix: counts for name, counts in layer.numblocks.items()},
+        concatenate=layer.concatenate,
+        new_axes=layer.new_axes,
+        output_blocks=layer.output_blocks,
+        io_deps={name + suffix: item for name, item in layer.io_deps.items()},
+    )
+    renamed.collection_annotations = layer.collection_annotations
+    return renamed

@@ -15,6 +15,7 @@ from recell.client.refs import Ref, RefList
 from recell.client.session import get_session
 from recell.fingerprint.context import EncodingContext
 from recell.fingerprint.files import PortablePath
+from recell.fingerprint.snapshot import encode_task_value
 from recell.fingerprint.verification import encode_verified
 from recell.formats.arguments import replace_leaves
 from recell.formats.content import Content, Payload
@@ -93,7 +94,7 @@ class ConstantTable:
             )
         if replace_leaves(value, (Future, Ref, RefList), lambda leaf: None) is not value:
             return CapturedConstant(replace_futures(value))
-        encoder = encode_verified(value, self._context)
+        encoder = encode_task_value(value, self._context, encode_verified)
         findings = encoder.findings
         packages = get_packages(findings.modules)
         if "partd" in packages:

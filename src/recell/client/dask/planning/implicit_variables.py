@@ -74,6 +74,20 @@ def find_input_masks(nodes: list[Node]) -> set[Node]:
     }
 
 
+def find_filtered_sorts(nodes: list[Node]) -> set[Node]:
+    """Return the sorted partitions among `nodes` that only library steps separate from a filter."""
+    operands: set[Node] = set()
+    sorts: set[Node] = set()
+    for node in reversed(nodes):
+        profile = node.operation.profile
+        is_filter = profile.is_comparison or (profile.kind is Kind.SLICE and node.kind is Kind.EXACT)
+        if node in operands and profile.is_sort:
+            sorts.add(node)
+        elif node.kind < Kind.PERSISTED and (is_filter or node in operands):
+            operands.update(node.operands)
+    return sorts
+
+
 def find_defining_nodes(graph: Graph) -> set[Node]:
     """Return the ancestors of the variables of `graph`, which are steps of earlier cells."""
     nodes: set[Node] = set()

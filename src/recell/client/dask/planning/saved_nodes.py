@@ -19,6 +19,7 @@ from recell.client.dask.planning.implicit_variables import (
     SampledVariables,
     find_compared_variables,
     find_defining_nodes,
+    find_filtered_sorts,
     find_input_masks,
 )
 from recell.client.dask.planning.read_windows import estimate_slice_sizes
@@ -75,6 +76,7 @@ def plan_graph(graph: Graph, combined_nodes: Iterable[Node] = ()) -> dict[Node, 
     saved_names: set[str] = set()
     compared: set[Node] = set()
     comparisons: set[Operation] = set()
+    has_sort = False
     for node in nodes:
         if node.kind is slice_kind:
             slices[node.operands[0]].append(node)
@@ -82,10 +84,13 @@ def plan_graph(graph: Graph, combined_nodes: Iterable[Node] = ()) -> dict[Node, 
             whole_operands += node.operands
             if node.kind is _INEXACT:
                 (partial_results if is_tree_level(node) else combined).update(node.operands)
+            has_sort = has_sort or (node.operation.profile.is_sort and not node.is_legacy)
             if node.operation.profile.is_comparison and not node.is_legacy:
                 comparisons.add(node.operation)
                 if sum(bool(item.kind) for item in node.operands) == 1:
                     compared.update(node.operands)
+    for node in find_filtered_sorts(nodes) if has_sort else ():
+        node.is_variable = True
     masks = find_input_masks(nodes) if len(comparisons) > 1 else set()
     use_counts, extents = Counter(whole_operands), dict[Operation, Any]()
     samples = SampledVariables(graph, slices)

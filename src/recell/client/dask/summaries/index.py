@@ -19,7 +19,7 @@ from recell.cluster.imports import wait_for_task_entries
 from recell.fingerprint.context import EncodingContext
 from recell.fingerprint.locators import Locator
 from recell.fingerprint.objects import encode_value
-from recell.fingerprint.snapshot import FINGERPRINT_VERSION
+from recell.fingerprint.snapshot import FINGERPRINT_VERSION, encode_task_value
 from recell.formats.content import NO_CONTENT, Content, get_digest
 from recell.formats.cyclic_gc import pause_cyclic_gc
 from recell.formats.digest import Digest, hash_parts
@@ -171,7 +171,7 @@ def _hash_exposed_objects(segment: Segment, context: EncodingContext) -> Digest 
         with suspend_tracing(), forbid_waiting():
             suffix = segment.index.name_suffix
             pairs = [(name.removesuffix(suffix), item.values) for name, item in segment.objects.items()]
-            encoder = encode_value(pairs, context)
+            encoder = encode_task_value(pairs, context, encode_value)
         check_library_state(get_packages(encoder.findings.modules))
     except SerializationError:
         return None

@@ -13,7 +13,6 @@ import msgspec
 from recell.client.dask.summaries.records import PAGE_LENGTH, Page, RowGroup, Table, TaskRow
 from recell.client.recorded_inputs import CheckpointInputs
 from recell.client.session import get_session
-from recell.client.task_entries import look_up_tasks
 from recell.formats.content import NO_CONTENT, get_digest
 from recell.formats.entry import Entry
 from recell.formats.records import load_records
@@ -98,7 +97,13 @@ def find_invalid_tasks(row_sets: list[RowSet], unchanged: set[Observation]) -> s
     `unchanged` collects the observations that hold, which are not checked again.
     """
     unbound = [item for item in row_sets if item.reader.checkpoint is None]
-    return {*_find_lost_tasks(row_sets), *_find_outdated_tasks(unbound, unchanged)}
+    session = get_session()
+    names = list_column(itertools.chain(*list_column(row_sets, "rows")), "fingerprint", "variant")
+    namespaces = {item.reader.checkpoint.namespace for item in row_sets if item.reader.checkpoint}
+    lookup = session.confirmer.look_up_tasks(names, *namespaces, session.namespace)
+    with session.store.run_meanwhile(lookup) as entries:
+        outdated = set(_find_outdated_tasks(unbound, unchanged))
+    return outdated.union(_find_lost_tasks(row_sets, iter(entries.result())))
 
 
 def add_dependent_tasks(tasks: set[SavedTask], row_sets: list[RowSet]) -> None:
@@ -109,13 +114,8 @@ def add_dependent_tasks(tasks: set[SavedTask], row_sets: list[RowSet]) -> None:
             tasks.add(task)
 
 
-def _find_lost_tasks(row_sets: list[RowSet]) -> Iterator[SavedTask]:
-    session = get_session()
-    names = list_column(itertools.chain(*list_column(row_sets, "rows")), "fingerprint", "variant")
-    namespaces = {item.reader.checkpoint.namespace for item in row_sets if item.reader.checkpoint}
-    found = iter(
-        session.store.run(look_up_tasks(session.store.client, names, *namespaces, session.namespace))
-    )
+def _find_lost_tasks(row_sets: list[RowSet], found: Iterator[Entry | None]) -> Iterator[SavedTask]:
+    """`found` has the entry of each row."""
     for item in row_sets:
         item.entries = [entry or _NO_ENTRY for entry in itertools.islice(found, len(item.rows))]
         results = list_column(item.entries, "result")

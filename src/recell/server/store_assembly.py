@@ -1,4 +1,4 @@
-"""Creates and connects the services of each node role."""
+"""Creates and connects the services of a store node."""
 
 import asyncio
 import gc
@@ -16,13 +16,11 @@ from recell.cluster.gc.client import COLLECTOR_NAME
 from recell.cluster.gc.services import create_maintenance_services
 from recell.cluster.replication.holdings import claim_disk
 from recell.cluster.running_cells import RunningCellService
-from recell.cluster.store_client import StoreClient
 from recell.cluster.store_service import StoreService
+from recell.cluster.task_scan import TaskScanService
 from recell.execution.profiling.service import ProfileService
 from recell.execution.queue_service import QueueService
-from recell.execution.worker.service import Worker, WorkerOptions
 from recell.formats.errors import ClusterUnavailableError
-from recell.formats.resources import parse_named_resources
 from recell.server.change_log import ChangeLogService
 from recell.server.coordinator_backup import BACKUP_FILE_NAME, BackupService, load_node_backup
 from recell.server.coordinator_guard import GuardedCoordinator
@@ -32,7 +30,7 @@ from recell.server.failover_reserve import FailoverReserve
 from recell.server.quotas import QuotaService
 from recell.server.revocation import RevocationService
 from recell.server.service_group import ServiceGroup
-from recell.server.status import NodeStatus, StatusReporter, StatusService
+from recell.server.status import NodeStatus, StatusService
 from recell.server.store_startup import StoreStartup
 from recell.storage.node_storage import NodeStorage
 
@@ -94,37 +92,12 @@ async def add_store_services(
     services.add(ChangeLogService(store, coordinator, backups))
     services.add(CatalogService(coordinator, store.client, confirm_records=coordinator.confirm_records))
     services.add(ExchangeService(store.client))
+    services.add(TaskScanService(store))
     for service in create_maintenance_services(store, coordinator):
         services.add(service)
     services.add(BundleService(config, node, coordinator, storage.read_blobs))
     services.add(StatusService(get_status, lambda: store.placement.members))
     services.add(RunningCellService())
-
-
-async def add_worker_services(
-    services: ServiceGroup, config: ClusterConfig, node: NodeConfig, get_status: Callable[[], NodeStatus]
-) -> None:
-    store = services.add(StoreClient(config))
-    store.start_watching()
-    services.add(
-        Worker(
-            store,
-            WorkerOptions(
-                node.id,
-                node.data_dir,
-                node.slots,
-                node.memory_limit,
-                node.owner,
-                node.address,
-                node.cache_size,
-                node.threads,
-                parse_named_resources(node.resources or {}),
-                node.time_limit,
-            ),
-        )
-    )
-    if "store" not in node.roles:
-        services.add(StatusReporter(store, get_status))
 
 
 async def _retry_until_available(operation: Callable[[], Awaitable[Result]]) -> Result:

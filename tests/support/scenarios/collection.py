@@ -39,9 +39,11 @@ def run_script(path: Path, arguments: list[str], log_path: Path) -> None:
     }
     # SIGINT lets the script stop its cluster. A pipe would stay open in the daemons that the script starts.
     timeout_command = ["timeout", "--signal=INT", "--kill-after=60", str(SCRIPT_TIMEOUT)]
+    is_exclusive = read_directive(path.read_text(), "memory")
+    lock_command = ["flock", "--close", __file__] if is_exclusive else []
     with log_path.open("w") as log:
         status = subprocess.call(
-            [*timeout_command, sys.executable, "-u", "-m", module_name, *arguments],
+            [*lock_command, *timeout_command, sys.executable, "-u", "-m", module_name, *arguments],
             cwd=REPOSITORY,
             env=environment,
             stdin=subprocess.DEVNULL,

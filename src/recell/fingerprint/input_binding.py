@@ -31,6 +31,7 @@ class InputBinding(Protocol):
 
 _binding: contextvars.ContextVar[InputBinding | None] = contextvars.ContextVar("binding")
 _process_binding: InputBinding | None = None
+_continued_binding: InputBinding | None = None
 
 
 def get_binding() -> InputBinding | None:
@@ -41,6 +42,16 @@ def set_process_binding(binding: InputBinding | None) -> None:
     """Bind every value that this process loads from now on."""
     global _process_binding
     _process_binding = binding
+
+
+def get_continued_binding() -> InputBinding | None:
+    """Return the binding of the values that `--from-cell` or `%recell restore` took from a checkpoint."""
+    return _continued_binding
+
+
+def set_continued_binding(binding: InputBinding | None) -> None:
+    global _continued_binding
+    _continued_binding = binding
 
 
 def bind_inputs(binding: InputBinding | None) -> contextlib.AbstractContextManager[None]:

@@ -7,7 +7,7 @@ executes in it depends on the setting, so a plain run never restores such a cell
 import contextlib
 
 from recell.cluster.catalog_messages import NotebookNotFoundError
-from recell.fingerprint.input_binding import get_binding, set_process_binding
+from recell.fingerprint.input_binding import set_continued_binding
 from recell.formats.digest import hash_parts
 from recell.formats.errors import ContentMissingError, InvalidInputError
 from recell.formats.trace import ObservationKind
@@ -34,10 +34,11 @@ class Continuation:
         if checkpoint.run.namespace:
             session.use_namespace(checkpoint.run.namespace)
         entries = [cell.entry for _, cell in self.cells]
-        self._earlier_binding, self._earlier_state = get_binding(), sequence.initial_state
+        self._earlier_state = sequence.initial_state
         cells = [(cell.entry, cell.record.volatile_reasons) for _, cell in self.cells]
         session.protect_checkpoint(checkpoint.run)
-        set_process_binding(CheckpointInputs(session.file_view, session.catalog, checkpoint.run, cells))
+        self._inputs = CheckpointInputs(session.file_view, session.catalog, checkpoint.run, cells)
+        set_continued_binding(self._inputs)
         identity = hash_parts(*(entry.result + entry.variant for entry in entries))
         sequence.initial_state = State(
             settings=self._earlier_state.settings | {CONTINUED_CHECKPOINT: identity}
@@ -55,12 +56,12 @@ class Continuation:
             self.record.differences[index] = differences
         sequence.files.claim_directories(cell)
         step = sequence.adopt_cell(index, source, cell)
-        step.is_unchecked = True
+        step.is_unchecked, step.origin.inputs = True, self._inputs
         return step, differences
 
     def close(self) -> None:
         """Return the sequence to an empty state, from which it gives the results of a fresh run again."""
-        set_process_binding(self._earlier_binding)
+        set_continued_binding(None)
         self._sequence.initial_state = self._earlier_state
         self._sequence.truncate_steps(0)
 

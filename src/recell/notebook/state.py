@@ -1,8 +1,10 @@
 """The kernel's state as digests. Restoring a cell derives a new state and loads no value."""
 
+import contextlib
 from collections.abc import Callable, Container, Iterable
 from dataclasses import dataclass, field
 
+from recell.fingerprint.input_binding import InputBinding, bind_inputs, get_binding
 from recell.formats.cached_property import cached_property
 from recell.formats.class_keys import get_class_name
 from recell.formats.digest import hash_parts
@@ -25,6 +27,8 @@ class Origin:
     state: "State"
     # Is set until the cell is saved. It waits until a group has its final digests and may be mutated.
     wait_until_saved: Callable[[Group], object] | None = None
+    # The versions of files that its values may read, if it was taken from a checkpoint unchecked.
+    inputs: InputBinding | None = None
     # `State.apply_record` sets these two.
     record: CellRecord = field(init=False)
     bindings: list["Binding"] = field(init=False)
@@ -33,6 +37,10 @@ class Origin:
     def position(self) -> int:
         """The number of cells before this one."""
         return self.state.cell_count
+
+    def bind_values(self) -> contextlib.AbstractContextManager[None]:
+        """Bind to `inputs` the values that the calling thread loads or creates meanwhile."""
+        return bind_inputs(self.inputs or get_binding())
 
     def list_inputs(self) -> list["Binding"]:
         """Return the groups that the cell read."""

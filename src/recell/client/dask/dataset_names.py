@@ -8,7 +8,7 @@ layer that `--from-cell` binds to an earlier version of the file.
 import functools
 from typing import Any
 
-from recell.fingerprint.input_binding import get_binding
+from recell.fingerprint.input_binding import get_continued_binding
 from recell.libraries.patching import patch_function
 from recell.tracing.scope import state
 
@@ -24,6 +24,6 @@ def _create_array(original: Any, manager: Any, /, data: Any, chunks: Any, **opti
     name = options.get("name")
     if state.view and name is not False and type(data).__name__ == "ImplicitToExplicitIndexingAdapter":
         name = name if isinstance(name, str) else f"array-{tokenize(data, chunks, options)}"
-        token = tokenize(state.view.directory, getattr(get_binding(), "name_suffix", ""))
+        token = tokenize(state.view.directory, getattr(get_continued_binding(), "name_suffix", ""))
         options["name"] = f"{name}-{token[:16]}"
     return original(manager, data, chunks, **options)

@@ -124,6 +124,7 @@ def _execute_cell(
         process.use_settings(settings),
         process.modules.use_initial_data(owner_modules),
         hide_figures(),
+        origin.bind_values(),
     ):
         variables.activate_state(origin.state)
         for binding, members in inputs.items():

@@ -362,6 +362,7 @@ class LiveVariables:
                     # Unpickling imports modules, which an interrupt would leave partly initialized.
                     with (
                         open_loaded_datasets(binding.group),
+                        binding.origin.bind_values(),
                         defer_first_interrupt(),
                         copy_loaded_arrays() if is_small else contextlib.nullcontext(),
                     ):

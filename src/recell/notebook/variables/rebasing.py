@@ -57,7 +57,8 @@ def rebase_record(
     # Both sides are loaded anew: using a value adds lazily created fields to it.
     present: dict[str, Any] = {}
     for binding in {state.bindings[name] for name in base_names}:
-        present |= _load_members(binding.group, state.list_members(binding), variables, store)
+        with binding.origin.bind_values():
+            present |= _load_members(binding.group, state.list_members(binding), variables, store)
     own: dict[str, Any] | None = {name: saved[name] for name in sorted(own_names & saved.keys())}
     others: dict[str, Any] | None = {name: present[name] for name in sorted(present.keys() - own_names)}
     assert own is not None and others is not None

@@ -25,7 +25,7 @@ from recell.client.session import Session, find_session, get_session
 from recell.fingerprint.atoms import MAX_REPEATED_SIZE, encode_bytes
 from recell.fingerprint.context import Findings, get_decoding_context
 from recell.fingerprint.encoder import Encoder
-from recell.fingerprint.input_binding import get_binding
+from recell.fingerprint.input_binding import get_binding, get_continued_binding
 from recell.fingerprint.registry import (
     Reduction,
     Reference,
@@ -53,6 +53,12 @@ class _Manifest(msgspec.Struct, array_like=True):
     same_cell_parents: dict[Digest, list[int]] = {}
 
 
+class _ContinuedManifest(_Manifest, array_like=True):
+    """`continued_digests` are those of the segments that `--from-cell` took from a checkpoint."""
+
+    continued_digests: list[Digest] = []
+
+
 @register_reducer(ExposedObjects)
 def _reduce_exposed_objects(objects: ExposedObjects, encoder: Encoder) -> Reduction:
     return Reduction(ExposedObjects, (Shared(objects.values),), sharing=Sharing.PRESERVED)
@@ -72,17 +78,18 @@ def reduce_array(array: Any, encoder: Encoder) -> Reduction | Reference:
     findings.segments.update((member.index.digest, member) for member in new_members)
     indexes = [member.index for member in new_members]
     findings.modules.update(module for index in indexes for module in index.modules)
-    manifest = msgspec.msgpack.encode(
-        _Manifest(
-            [member.index.digest for member in members],
-            indexes,
-            list(objects),
-            segment.is_stored,
-            same_cell_parents={
-                item.index.digest: item.same_cell_parents for item in members if item.same_cell_parents
-            },
-        )
+    fields = _Manifest(
+        [member.index.digest for member in members],
+        indexes,
+        list(objects),
+        segment.is_stored,
+        same_cell_parents={
+            item.index.digest: item.same_cell_parents for item in members if item.same_cell_parents
+        },
     )
+    if continued_digests := [item.index.digest for item in members if item.binding is not get_binding()]:
+        fields = _ContinuedManifest(**msgspec.structs.asdict(fields), continued_digests=continued_digests)
+    manifest = msgspec.msgpack.encode(fields)
     if session:
         links = [content for index in indexes for content in (index.inner_records, *index.packs)]
         findings.substitutions[encode_bytes(manifest)] = segment.index.output_digest
@@ -106,8 +113,10 @@ def _create_segment(graph: Any, output: str, session: Session | None) -> Segment
     if type(graph) is not HighLevelGraph:
         raise UnsupportedGraphError
     packer = GraphPacker(graph)
-    # The packs of a checkpoint's variable do not say which versions of its files it may read.
-    if any(member.binding is not get_binding() for member in list_closure(packer.find_parents([output]))):
+    # The packs of a checkpoint's variable do not say which versions of its files it may read. Only the
+    # variables of a continued run are loaded where `continued_digests` has a meaning.
+    bindings = (get_binding(), (session and get_continued_binding()) or get_binding())
+    if any(member.binding not in bindings for member in list_closure(packer.find_parents([output]))):
         raise UnsupportedGraphError
     if session is None:
         return packer.create_inline_segment(output)
@@ -132,14 +141,14 @@ def _upload_segments(findings: Findings) -> None:
         segment.trees = []
 
 
-def load_manifest(data: bytes) -> _Manifest:
-    manifest = msgspec.msgpack.decode(data, type=_Manifest)
+def load_manifest(data: bytes) -> _ContinuedManifest:
+    manifest = msgspec.msgpack.decode(data, type=_ContinuedManifest)
     get_decoding_context().segments.update((index.digest, index) for index in manifest.new_indexes)
     return manifest
 
 
 def restore_array(
-    manifest: _Manifest,
+    manifest: _ContinuedManifest,
     exposed_objects: tuple[ExposedObjects, ...],
     links: Links,
     array_type: Any,
@@ -157,6 +166,8 @@ def restore_array(
         parents = [segments[parent] for parent in index.parents]
         segment = segments[digest] = Segment(index, parents, own_objects, manifest.is_stored)
         segment.same_cell_parents, segment.cell_number = manifest.same_cell_parents.get(digest, []), -1
+        if digest in manifest.continued_digests and not isinstance(binding, CheckpointInputs):
+            segment.binding = get_continued_binding() or binding
         if isinstance(segment.binding, CheckpointInputs):
             substitute_saved_blocks(segment)
     return array_type(build_graph(segment), segment.index.output, *arguments)

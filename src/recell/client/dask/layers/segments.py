@@ -22,7 +22,7 @@ from dask.highlevelgraph import HighLevelGraph, Layer, MaterializedLayer
 from recell.client.dask.layers.packed_layer import PackedLayer, unpack_layer
 from recell.client.dask.layers.renaming import rename_keys, rename_records
 from recell.cluster.process_store import get_process_store
-from recell.fingerprint.input_binding import bind_inputs, get_binding
+from recell.fingerprint.input_binding import InputBinding, bind_inputs, get_binding
 from recell.fingerprint.open_handles import has_replaced_files
 from recell.formats.cached_property import cached_property
 from recell.formats.content import NO_CONTENT, Content, is_stored
@@ -143,6 +143,10 @@ class Segment:
         self.changed_paths: dict[Segment, str] = {}
         # Whether an input has ever differed from `binding`. Until then, every loaded layer is valid.
         self.has_seen_changed_input = False
+
+    def list_bindings(self) -> list[InputBinding | None]:
+        """Return the bindings of the ancestors, and last the segment's own."""
+        return [member.binding for member in (*self.ancestors, self)]
 
     def load_packed_layer(self, record: LayerRecord) -> PackedLayer:
         if record.pack_index not in self.index.loaded_packs:

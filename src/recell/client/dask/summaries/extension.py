@@ -17,7 +17,6 @@ from recell.client.dask.summaries.index import Summary, publish_summaries
 from recell.client.dask.summaries.records import PAGE_LENGTH, Block, Page, RowGroup, Table, TaskRow
 from recell.client.dask.summaries.reuse import SavedBlocks, split_key
 from recell.client.dask.summaries.tables import SavedTask
-from recell.client.recorded_inputs import CheckpointInputs
 from recell.client.refs import Ref
 from recell.client.session import get_session
 from recell.client.task_entries import look_up_tasks
@@ -50,7 +49,7 @@ def extend_summaries(
                 layers[name].append((node, source))
     new_blocks = {}
     for summary in saved_blocks.summaries if layers else ():
-        if isinstance(summary.segment.binding, CheckpointInputs):
+        if summary.checkpoint:
             continue  # It uses the summary that its checkpoint used, whatever the present settings.
         records = summary.segment.index.list_loaded_records()
         if blocks := {record.digest: layers[record.name] for record in records if record.name in layers}:

@@ -52,6 +52,12 @@ class Summary:
     content: Content = NO_CONTENT
     tables: dict[Content, Table] = field(default_factory=dict)
 
+    @property
+    def checkpoint(self) -> CheckpointInputs | None:
+        """The checkpoint to which the segment or an ancestor is bound. Only its summaries are used."""
+        bindings = reversed(self.segment.list_bindings())
+        return next((item for item in bindings if isinstance(item, CheckpointInputs)), None)
+
 
 def load_summaries(segments: Sequence[Segment], emulates_threads: bool) -> list[Summary]:
     """Return a Summary for each of `segments` that can have one. A segment follows its ancestors."""
@@ -65,8 +71,10 @@ def load_summaries(segments: Sequence[Segment], emulates_threads: bool) -> list[
         versions = [
             (summary.fingerprint, entry.variant, entry.result) for entry in entries if not entry.flags
         ]
-        if isinstance(binding := summary.segment.binding, CheckpointInputs):
-            versions = _list_checkpoint_summaries(session, binding).get(summary.identity, [])
+        if checkpoint := summary.checkpoint:
+            versions = _list_checkpoint_summaries(session, checkpoint).get(summary.identity, [])
+            if summary.segment.binding is not checkpoint:  # Its own tasks depend on the present settings.
+                versions = [item for item in versions if item[0] == summary.fingerprint]
         if versions:
             summary.fingerprint, summary.variant, content = versions[-1]
             if session.submitter.is_forced():  # The new summary will supersede this one.

@@ -22,7 +22,6 @@ from recell.client.dask.summaries.tables import (
     find_invalid_tasks,
     list_column,
 )
-from recell.client.recorded_inputs import CheckpointInputs
 from recell.client.refs import Ref, RefList
 from recell.client.session import get_session
 from recell.execution.messages import TaskGroup
@@ -60,14 +59,16 @@ class SavedBlocks:
             self._add_summary(summary)
 
     def _add_summary(self, summary: Summary) -> None:
-        index, binding = summary.segment.index, summary.segment.binding
+        index, checkpoint = summary.segment.index, summary.checkpoint
         digests = {digest for table in summary.tables.values() for digest in table.blocks}
         is_listed = digests <= {record.digest for record in index.records}
         names = defaultdict(list)
         for record in index.records if is_listed else index.all_records.values():
             names[record.digest].append(record.name)
         for table in reversed(summary.tables.values()):
-            reader = TableReader(table, binding if isinstance(binding, CheckpointInputs) else None)
+            reader = TableReader(
+                table, checkpoint, bool(checkpoint) and summary.segment.binding is checkpoint
+            )
             for digest, blocks in table.blocks.items():
                 for name in names[digest]:
                     self.layers.setdefault(name, []).append((reader, blocks))

@@ -26,11 +26,14 @@ def list_column(items: Iterable[Any], *field_names: str) -> list[Any]:
 
 
 class TableReader:
-    """`rows` has those of the pages loaded so far, by number."""
+    """`rows` has those of the pages loaded so far, by number.
 
-    def __init__(self, table: Table, checkpoint: CheckpointInputs | None) -> None:
+    The rows must agree with `checkpoint`, if there is one, and with the present inputs unless `is_bound`.
+    """
+
+    def __init__(self, table: Table, checkpoint: CheckpointInputs | None, is_bound: bool) -> None:
         self.rows: dict[int, TaskRow] = {}
-        self.checkpoint = checkpoint
+        self.checkpoint, self.is_bound = checkpoint, is_bound
         self._table = table
         self._pages: dict[int, Page] = {}
 
@@ -96,7 +99,7 @@ def find_invalid_tasks(row_sets: list[RowSet], unchanged: set[Observation]) -> s
     has changed since.
     `unchanged` collects the observations that hold, which are not checked again.
     """
-    unbound = [item for item in row_sets if item.reader.checkpoint is None]
+    unbound = [item for item in row_sets if not item.reader.is_bound]
     session = get_session()
     names = list_column(itertools.chain(*list_column(row_sets, "rows")), "fingerprint", "variant")
     namespaces = {item.reader.checkpoint.namespace for item in row_sets if item.reader.checkpoint}

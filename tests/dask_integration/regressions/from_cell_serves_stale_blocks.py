@@ -1,4 +1,4 @@
-"""`recell run --from-cell N` silently gives the checkpoint's old blocks for lazy arrays of the cells from N on.
+"""`recell run --from-cell N` silently gave the checkpoint's old blocks for lazy arrays of the cells from N on.
 
 Symptom: cell 1 has the imports, cell 2 opens a dataset, cell 3 maps a function over it that reads `scale.txt`, and cell 4
   prints the mean. The user changes `scale.txt` and runs with `--from-cell 3`. Cells 3 and 4 execute, both with the reason
@@ -10,10 +10,7 @@ Symptom: cell 1 has the imports, cell 2 opens a dataset, cell 3 maps a function 
   --variable: the function reads an environment variable. --jupyter: `%recell restore analysis 2`, then cells 3 and 4.
   On a checkpoint of 0.3.0 nothing has to change: a computation in cell 3 executes the tasks again, and cell 4 gets the old blocks.
 Trigger: plain use. An array of a cell from N on has the same code as in the checkpoint, and a later cell computes it.
-Cause (read from the code): notebook/continuation.py calls `set_process_binding` for the rest of the process, so every segment
-  that is created or loaded afterwards is bound to the checkpoint (client/dask/layers/segments.py). For such a segment,
-  `load_summaries` in client/dask/summaries/index.py takes the summaries of the whole checkpoint, by an identity that omits
-  the files' states, and summaries/reuse.py reads them under the checkpoint's inputs instead of the present ones.
+Cause: the checkpoint was bound to the whole process, so arrays that later cells created used its summaries unchecked.
 --control runs without `--from-cell` or `%recell restore`.
 """
 

@@ -1,6 +1,6 @@
 """The main job: which cells and tasks execute when a colleague or a partner edits the threshold in cell 9.
 
-Both notebooks have the habits that a conservative rule could mistake for an input or a side effect: timers,
+The notebooks have the habits that a conservative rule could mistake for an input or a side effect: timers,
 a history attribute and a log file. Every run is a new process. The colleague and the partner start with an
 empty client cache, a day after the author. A change that fails a test here makes ordinary notebooks rerun.
 """
@@ -107,6 +107,23 @@ def write_xarray_inputs(project):
         dataset.to_netcdf(project.write_file(f"data/{index}.nc", b""))
 
 
+def build_zarr_cells(threshold):
+    """The input has Zarr format 2 and its default codec, Blosc. xarray makes a `partial` of the function."""
+    cells = build_xarray_cells(threshold)
+    cells[0] += "\nfrom numcodecs import Blosc"
+    cells[2] = "dataset = xr.open_zarr('data/tasmax.zarr')" + START_TIMER
+    cells[3] = cells[3].replace("(block)", "(block, offset)").replace("273.15", "offset")
+    cells[4] = cells[4].replace("dask=", "kwargs={'offset': 273.15}, dask=")
+    return cells
+
+
+def write_zarr_inputs(project):
+    pytest.importorskip("zarr")
+    values = np.concatenate(TEMPERATURES)
+    dataset = xr.Dataset({"tasmax": (("time", "lat", "lon"), values)}, {"time": np.arange(len(values))})
+    dataset.chunk(time=TEMPERATURES.shape[1]).to_zarr(project.directory / "data/tasmax.zarr", zarr_format=2)
+
+
 class Notebook(NamedTuple):
     """`first_tasks` are the COUNT labels of the first run, and `edit_tasks` those of a threshold edit."""
 
@@ -119,6 +136,7 @@ class Notebook(NamedTuple):
 NOTEBOOKS = {
     "tasks": Notebook(build_task_cells, write_task_inputs, ["load", "convert", "count"], ["count"]),
     "xarray": Notebook(build_xarray_cells, write_xarray_inputs, ["convert"], []),
+    "zarr": Notebook(build_zarr_cells, write_zarr_inputs, ["convert"], []),
 }
 
 
@@ -170,6 +188,24 @@ def test_partner_without_inputs_runs_and_edits(notebook, author, create_cluster,
     (author.directory / "data").rename(tmp_path / "moved-data")
     assert_run(partner, None, 30, [], [])
     assert_run(partner, notebook.build_cells(25), 25, [9, 10], notebook.edit_tasks)
+
+
+@pytest.mark.parametrize("kind", ["xarray", "zarr"])
+def test_cells_and_checkpoint_share_one_result_of_a_function_that_varies(kind, cluster, tmp_path):
+    def build_cells(threshold):
+        cells = NOTEBOOKS[kind].build_cells(threshold)
+        cells[3] += " + time.monotonic_ns() % 1009 / 1009"
+        return [*cells, "print(float(celsius.max()))", f"print(float(celsius.values.max()))\n{threshold};"]
+
+    project = Project(tmp_path)
+    NOTEBOOKS[kind].write_inputs(project)
+    first = project.run(build_cells(30))
+    second = project.copy_for_colleague().run(build_cells(25))
+    source = f"import recell\nprint(float(recell.load_checkpoint({project.name!r})['celsius'].max()))"
+    maxima = [*first.texts[-2:], *second.texts[-2:], project.run_python("-c", source).stdout]
+    assert maxima == [maxima[0]] * 5
+    assert (first.counts, second.counts) == ({"convert": FILE_COUNT}, {})
+    assert (second.executed, second.replayed) == ([LOGGING_CELL, 9, 10, 13], [])
 
 
 @pytest.mark.skipif(sys.version_info < (3, 15), reason="lazy imports are new in Python 3.15")

@@ -1,8 +1,8 @@
 """Source code of sample values. All are distinguishable, so all must have different digests."""
 
 PRELUDE = """
-import abc, collections, dataclasses, datetime, decimal, enum, fractions, functools, io, pathlib, random, re
-import os, sys, typing, uuid, logging, operator
+import abc, array, collections, dataclasses, datetime, decimal, enum, fractions, functools, io, pathlib
+import os, random, re, sys, typing, uuid, logging, operator
 import cftime, numpy as np, pandas as pd, pyarrow as pa, scipy.sparse, scipy.special, xarray as xr
 
 SCALE = 3
@@ -75,6 +75,24 @@ class StationError(Exception):
     def __init__(self, station, year):
         super().__init__(f"{station} {year}")
         self.year = year
+
+class BoundCall(functools.partial):
+    pass
+
+class Stations(collections.deque):
+    pass
+
+class Codes(set):
+    pass
+
+class Table(collections.OrderedDict):
+    pass
+
+class Readings(array.array):
+    pass
+
+class Buffer(io.BytesIO):
+    pass
 
 class Tagged(np.ndarray):
     pass
@@ -189,6 +207,18 @@ create_counter(1)
 compute_fibonacci
 describe_value
 functools.partial(create_counter, count=2)
+functools.partial(np.roll, shift=2)
+functools.update_wrapper(functools.partial(np.roll, shift=2), np.roll, ["__name__"], [])
+BoundCall(np.roll, shift=2)
+{"smooth": [functools.partial(functools.partial(np.roll, axis=0), shift=2)]}
+operator.methodcaller("mean", axis=0)
+np.vectorize(abs)
+io.StringIO("a")
+Stations(["a"])
+Codes({1})
+Table(a=1)
+Readings("d", [1.0])
+Buffer(b"a")
 np.zeros(4)
 np.zeros(4, "i8")
 np.zeros((2, 2))

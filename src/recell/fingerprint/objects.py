@@ -174,6 +174,7 @@ def _create_instance_reducer(cls: Any, context: EncodingContext) -> Reducer:
     scheduling_names = getattr(cls, "__recell_scheduling_attributes__", None)
     can_be_sentinel = not is_user_class and cls.__new__ is object.__new__
     is_set = issubclass(cls, set | frozenset) and cls.__reduce__ in (set.__reduce__, frozenset.__reduce__)
+    is_partial = cls.__reduce__ is functools.partial.__reduce__
     can_be_record = issubclass(cls, tuple) or _is_frozen_dataclass(cls)
     has_default_state = _has_default_state(cls)
     is_familiar = not is_user_class and get_package(cls.__module__) in _FAMILIAR_PACKAGES
@@ -199,6 +200,8 @@ def _create_instance_reducer(cls: Any, context: EncodingContext) -> Reducer:
             reduction = reduction._replace(function=tuple.__new__, arguments=(cls, tuple(value)))
         if is_set:
             reduction = reduction._replace(arguments=(encoder.sort_items(value),))
+        elif is_partial:  # Its dictionary is None until something reads `__dict__`.
+            reduction = reduction._replace(state=(*reduction.state[:-1], reduction.state[-1] or None))
         elif can_be_record and _is_value_record(value):
             reduction = reduction._replace(sharing=Sharing.IGNORED)
         elif sharing and has_default_state and encoder.is_attribute_dict_shared(vars(value)):

@@ -154,7 +154,7 @@ KNOWN_CACHES = dict.fromkeys(_EXEMPT_PACKAGES, ".") | {
     "networkx": ".utils.decorators Config._context_stack Config._prev _loaded_backends",
     "numba": ".cloudpickle .core .cpython .cuda .experimental .misc .np .parfors .pycc .stencils .typed",
     "numbagg": "NumbaBase._target_cpu",
-    "numcodecs": "_CachedProtocolMeta._instancecheck_cache codec_registry+ entries",
+    "numcodecs": "_CachedProtocolMeta._instancecheck_cache _MUTEX _MUTEX_IS_INIT codec_registry+ entries",
     "numexpr": ".cpuinfo _context _numexpr_last",
     "numpy": """
         ._typing .f2py ARRAY_FUNCTIONS _MaskedUFunc.* _RUST_NUMPY_BORROW_CHECKING_API _array_functions

@@ -274,10 +274,10 @@ def _reduce_stream(stream: Any, encoder: Encoder) -> Reduction | Reference:
         is_text = isinstance(stream, io.TextIOBase)
         path = reduce_path(getattr(stream, "name", None))
         return make_call(create_closed_file, path, getattr(stream, "mode", None), is_text)
+    # The pickle of a buffer distinguishes an empty dictionary from one not yet created.
+    getattr(stream, "__dict__", None)
     if not has_trusted_pickle(type(stream)):
         return reduce_unchecked(stream, encoder)
-    if encoder.context.namespace is not None:
-        vars(stream)  # The pickle of a buffer distinguishes an empty dictionary from one not yet created.
     return reduce_by_protocol(stream)
 
 

@@ -15,11 +15,11 @@ uses format 3, whose default codec is Zstandard. For a read, numcodecs must be w
 
 Cause (verified by comparing the module's globals, and by exempting the two names in a copy of the package). The first
 Blosc call initializes numcodecs.blosc._MUTEX and _MUTEX_IS_INIT. KNOWN_CACHES["numcodecs"] in
-libraries/known_caches.py lists neither, so the watch records a change of the library.
-
+libraries/known_caches.py listed neither, so the watch recorded a change of the library.
 """
 
 # cases: default --read --partner
+# requires: zarr>=3
 
 import sys
 

@@ -35,8 +35,15 @@ def pytest_pyfunc_call() -> Generator[None, object, object]:
         return (yield)
 
 
+def pytest_configure(config: pytest.Config) -> None:
+    """In one session, the tests would displace each other's servers with libraries before their use."""
+    if hasattr(config, "workerinput") and os.environ["RECELL_PRELOAD"] == "libraries":
+        os.setsid()
+
+
 def pytest_unconfigure(config: pytest.Config) -> None:
-    if not hasattr(config, "workerinput"):
+    """With `--slot-directory`, concurrent pytest commands still use the servers. Those exit when idle."""
+    if not hasattr(config, "workerinput") and not config.getoption("slot_directory"):
         stop_servers()
 
 

@@ -5,14 +5,12 @@ import copy
 import fcntl
 import functools
 import json
-import multiprocessing
 import os
 import pty
 import signal
 import subprocess
 import sys
 import termios
-from concurrent.futures import ProcessPoolExecutor
 
 import psutil
 import pytest
@@ -24,7 +22,12 @@ from recell.notebook.preloading.server import MAX_SERVER_COUNT
 from recell.tracing.library_state.entropy import install_entropy_hooks
 from tests.support.cluster import wait_until
 from tests.support.notebooks import Project, build_notebook
-from tests.support.preloading import find_cell_processes, list_ready_servers, stop_servers, wait_for_servers
+from tests.support.preloading import (
+    find_cell_processes,
+    list_ready_servers,
+    start_private_session,
+    wait_for_servers,
+)
 
 # Prints where the process came from.
 ORIGIN = """import os
@@ -57,10 +60,8 @@ class Session:
 def session(cluster, tmp_path):
     project = Project(tmp_path)
     project.environment["RECELL_PRELOAD"] = "libraries"
-    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn"), initializer=os.setsid) as executor:
-        session = Session(project, executor)
-        yield session
-        session.call(stop_servers)
+    with start_private_session() as executor:
+        yield Session(project, executor)
 
 
 def list_origins(session, cells, count, **variables):

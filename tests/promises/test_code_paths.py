@@ -2,13 +2,12 @@
 
 import subprocess
 import sys
-from concurrent.futures import ThreadPoolExecutor
 
 from tests.promises.code_paths import COUNTERS
 from tests.promises.history import read_events
 from tests.promises.scenarios import check_rules, count_code_path, create_barrier
 from tests.support.cluster import wait_until
-from tests.support.preloading import wait_for_servers
+from tests.support.preloading import start_private_session, wait_for_servers
 
 
 def test_every_counted_function_exists(tmp_path):
@@ -23,10 +22,10 @@ def test_every_counted_function_exists(tmp_path):
 def test_corrupt_transient_values_in_a_forked_run(start_run):
     run = start_run(counts_paths=True)
     user, history_path = run.workload.create_user("admin"), run.workload.history.path
-    assert user.run_shuffle("admin/shuffle", 0, 0)
-    wait_for_servers()
-    barrier = create_barrier(run)
-    with ThreadPoolExecutor(1) as executor:
+    with start_private_session() as executor:
+        assert executor.submit(user.run_shuffle, "admin/shuffle", 0, 0).result()
+        executor.submit(wait_for_servers).result()
+        barrier = create_barrier(run)
         shuffle = executor.submit(user.run_shuffle, "admin/shuffle", 0, 1)
         try:
             wait_until(

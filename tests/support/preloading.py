@@ -3,7 +3,10 @@
 import contextlib
 import glob
 import marshal
+import multiprocessing
 import os
+from collections.abc import Iterator
+from concurrent.futures import ProcessPoolExecutor
 
 import psutil
 
@@ -57,3 +60,14 @@ def stop_servers(jupyter_id: int = 0) -> None:
             if connection := servers.connect_to_server(address):
                 with contextlib.closing(connection):
                     connection.send(marshal.dumps(("replace", None)))
+
+
+@contextlib.contextmanager
+def start_private_session() -> Iterator[ProcessPoolExecutor]:
+    """Yield an executor whose commands share no server with other tests.
+
+    A test that asserts a fork needs it: in the shared session, other tests' servers displace its own.
+    """
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn"), initializer=os.setsid) as executor:
+        yield executor
+        executor.submit(stop_servers).result()

@@ -6,7 +6,7 @@ import socket
 
 from tests.support.scenarios.object_server import ObjectServer
 from tests.support.scenarios.processes import get_last_line
-from tests.support.scenarios.script import SetupError, wait_until
+from tests.support.scenarios.script import SetupError, require_within, wait_until
 from tests.support.scenarios.workspace import LoadWorkspace
 
 
@@ -59,7 +59,7 @@ class ServiceWorkspace(LoadWorkspace):
             f"--{name}={directory}/munge.{name}" for name in ("socket", "key-file", "pid-file", "seed-file")
         ]
         self.start_logged_process("munged", "munged", "--foreground", "--force", *options)
-        wait_until((directory / "munge.socket").exists, 20)
+        require_within((directory / "munge.socket").exists, 60)
         self.slurm_controller = self.start_logged_process("slurmctld", "slurmctld", "-D")
         self.start_logged_process("slurmd", "slurmd", "-D", "-N", "node1")
         if not wait_until(lambda: "idle" in self.run_process("sinfo").stdout, 60):

@@ -39,6 +39,10 @@ necessary. One second per 2 MB is several times the duration of the copy for sma
 period ends, old data has one running copy. A waiting GC shortens the period for records to a twentieth, because it cannot delete in a partition whose
 absent holder could bring the record back.
 
+**The period is now at most 5 s.** The limit of 10 minutes lost a checkpoint when two disks failed 20 s apart (bugs/second-disk-loss-during-grace-period.md).
+Our reason for it was wrong: we feared that an early copy makes a return cost as much as the store. It does not. The return lists the substitute, and
+refills the partitions that became clean without the node, and both hold only what was copied during the outage. The cost thus follows the outage's duration.
+
 **Trimming is a background commit.** The set of uncommitted names cannot give a watermark, because a cancelled request leaves its names in it. The
 primary commits both streams once a second, and then sends the position from before that commit.
 

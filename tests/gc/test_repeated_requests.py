@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 
+import msgspec
 import pytest
 
 from recell.cluster import catalog_messages as messages
@@ -65,6 +66,27 @@ async def test_commit_does_not_recreate_a_deleted_name(drops_close):
         await other.prune("notebook", 0)
         await catalog.transport.repeat_requests()
         assert [ref.head.name for ref in await other.list_notebooks()] == ["kept"]
+
+
+@pytest.mark.parametrize("keep_count", [0, 1])
+@simulated
+async def test_repetition_of_a_pruned_commit_is_confirmed_without_its_session(drops_close, keep_count):
+    """SessionExpiredError would make the client commit again in a new session."""
+    async with open_catalogs(drops_close) as (cluster, _, other):
+        store = await cluster.connect_client()
+        catalog = CatalogClient(store)
+        await catalog.open_session()
+        run = messages.Run("notebook", "second", b"pruned", client_id="client", commit_number=1)
+        request = messages.CommitRequest(catalog.session, run, closes_session=not drops_close)
+        await store.call_any(messages.COMMIT, request)
+        await catalog.close_session()
+        await other.commit("notebook", b"new", "third")
+        await other.prune("notebook", keep_count)
+        await store.call_any(messages.COMMIT, request)
+        assert [run.checkpoint for run in await other.get_log("notebook")] == [b"new"] * keep_count
+        request.run = msgspec.structs.replace(run, commit_number=2)
+        with pytest.raises(SessionExpiredError):
+            await store.call_any(messages.COMMIT, request)
 
 
 @simulated

@@ -43,6 +43,7 @@ def start_run(create_cluster, tmp_path, monkeypatch):
         uses_proxies: bool = False,
         counts_paths: bool = False,
         cluster_options: Sequence[str] = (),
+        extends_grace_period: bool = False,
     ) -> LocalRun:
         patch_directory, history = tmp_path / "patches", History(tmp_path / "history" / "events.jsonl")
         history.path.parent.mkdir()
@@ -53,6 +54,7 @@ def start_run(create_cluster, tmp_path, monkeypatch):
             f"import defects\ndefects.patch_process({defect!r})\n"
             + "import slowness\nslowness.patch_store_node()\n"
             + "defects.force_proxies()\n" * uses_proxies
+            + "defects.extend_grace_period()\n" * extends_grace_period
             + f"import code_paths\ncode_paths.install_counters({str(history.path)!r})\n" * counts_paths
         )
         monkeypatch.setenv("PYTHONPATH", str(patch_directory), prepend=os.pathsep)

@@ -187,6 +187,15 @@ def flush_index_often() -> None:
     call_after_import("recell.storage.index_updates", patch_module)
 
 
+def extend_grace_period() -> None:
+    """Not a defect: a node can restart within the grace period, however busy the machine is."""
+    from recell.libraries.import_hooks import call_after_import
+
+    call_after_import(
+        "recell.cluster.replication.grace", lambda module: setattr(module, "MAX_GRACE_PERIOD", 600.0)
+    )
+
+
 def skip_fence() -> None:
     """A backup applies and confirms the writes of a primary whose epoch has ended."""
     from msgspec.structs import replace

@@ -155,7 +155,7 @@ def test_collection_that_never_ends(start_run, monkeypatch):
 
 @pytest.mark.parametrize("defect", [None, "ignore_write_logs"])
 def test_returning_node_holds_the_only_copy(start_run, defect):
-    run = start_run(defect, counts_paths=True)
+    run = start_run(defect, counts_paths=True, extends_grace_period=True)
     user = run.workload.create_user("admin")
     # This gives a grace period of 30 s. Once a substitute has been filled, the write logs are not used.
     fill_store = "import os, recell; recell.put(os.urandom(90_000_000))"

@@ -16,9 +16,17 @@ from recell.cluster.catalog_client import CatalogClient
 from recell.cluster.catalog_messages import NotebookRef, PinKind, Run
 from recell.cluster.catalog_tables import NOTEBOOKS, RUNS
 from recell.cluster.coordinator_sqlite import SqliteCoordinator
+from recell.cluster.limits import (
+    CORE_TIME_PREFIX,
+    LIMITS_KEY,
+    Limits,
+    LimitsRecord,
+    decode_limits,
+    sum_core_seconds,
+)
 from recell.cluster.store_messages import GET_PLACEMENT
 from recell.formats.content import NO_CONTENT
-from recell.formats.errors import ClusterError
+from recell.formats.errors import ClusterError, ClusterUnavailableError
 from recell.rpc.pool import ConnectionPool
 from recell.server import coordinator_backup
 from recell.server.administration import call_all_stores
@@ -176,6 +184,50 @@ def test_collector_detects_the_loss_of_a_commit_that_another_node_served(create_
     move_files(tmp_path / "old", "coordinator.sqlite*", cluster.path / "data")
     with pytest.raises(ClusterError, match="has lost changes"):
         cluster.start_nodes(replicas[0])
+
+
+def test_commit_is_not_confirmed_without_a_change_copy(create_cluster):
+    cluster = create_cluster(stores=1, workers=0)
+    (address,) = [node.address for node in cluster.config.store_nodes]
+    directory = cluster.get_data_directory("store-0") / coordinator_backup.CHANGE_DIRECTORY_NAME
+    directory.touch()  # No file can be created in it.
+
+    async def commit_run():
+        with contextlib.closing(ConnectionPool(cluster.config.credential)) as pool:
+            session = await pool.call(
+                address, messages.OPEN_SESSION, messages.OpenSessionRequest("id", False)
+            )
+            request = messages.CommitRequest(session, Run("first", "run", NO_CONTENT, commit_number=1))
+            for _ in range(2):  # The coordinator has the commit at the second request.
+                with pytest.raises(ClusterUnavailableError, match="no store node could save a copy"):
+                    await pool.call(address, messages.COMMIT, request)
+            directory.unlink()
+            await pool.call(address, messages.COMMIT, request)
+
+    asyncio.run(commit_run())
+    shutil.rmtree(directory)
+    directory.touch()
+    cluster.run_recell("delete", "first")  # A deletion needs no copy.
+
+
+def test_merge_keeps_the_latest_limits_and_core_times_in_any_order(tmp_path):
+    core_time_key = f"{CORE_TIME_PREFIX}store-0/"
+    backups = [
+        {LIMITS_KEY: encode(Limits(9.0)), core_time_key: encode({"alice": 1.0})},
+        {LIMITS_KEY: encode(LimitsRecord(5.0, version=1)), core_time_key: encode({"alice": 2.0})},
+        {LIMITS_KEY: encode(LimitsRecord(3.0, version=2)), core_time_key: encode({"alice": 2.0, "bob": 1.0})},
+    ]
+
+    async def merge_backups(path, ordered_backups):
+        with contextlib.closing(SqliteCoordinator(path)) as coordinator:
+            for records in ordered_backups:
+                await merge_records(coordinator, records, True)
+            return await coordinator.read("catalog/")
+
+    for index, ordered_backups in enumerate(itertools.permutations(backups)):
+        snapshot = asyncio.run(merge_backups(tmp_path / str(index), ordered_backups))
+        assert decode_limits(snapshot).min_retention == 3.0
+        assert sum_core_seconds(snapshot) == {"alice": 2.0, "bob": 1.0}
 
 
 def build_records(*runs):

@@ -46,10 +46,9 @@ def test_only_a_device_of_several_machines_can_lose_every_copy():
 def test_data_of_an_absent_node_is_reported_with_one_copy():
     absent = replace(MEMBERS["store-0"], is_up=False)
     placement = plan_placement(CLEAN_PLACEMENT, MEMBERS | {"store-0": absent})
-    copies, remedy = describe_replication(placement)
+    (copies,) = describe_replication(placement)
     assert copies.startswith("2 of 6 partitions have data with fewer than 2 available copies")
-    assert "10 minutes for store-0" in remedy and "--force" in remedy
-    assert check_storage(placement) == [f"{copies} {remedy}"]
+    assert check_storage(placement) == [copies]
 
 
 @pytest.mark.parametrize("is_draining", [False, True])

@@ -6,19 +6,32 @@ import errno
 import itertools
 import os
 import random
+import shutil
 import zlib
 
 import msgspec
 import pytest
 
 from recell.formats.blob import create_node, encode_blob
-from recell.formats.errors import ClusterUnavailableError, CorruptDataError, FormatVersionError
+from recell.formats.errors import (
+    ClusterUnavailableError,
+    CorruptDataError,
+    FormatVersionError,
+    InvalidInputError,
+)
 from recell.storage import index_updates, run_index, sorted_run
 from recell.storage.compaction import compact_packs
 from recell.storage.files import read_fully
 from recell.storage.node_storage import NodeStorage
 from tests.storage.test_node_storage import KEY, run_with_storage
-from tests.support.run_indexes import PAGE_SIZE, add_rows, find_run, open_index, overwrite_bytes
+from tests.support.run_indexes import (
+    PAGE_SIZE,
+    add_rows,
+    copy_before_file_operations,
+    find_run,
+    open_index,
+    overwrite_bytes,
+)
 
 
 async def flush_records(storage, records):
@@ -132,6 +145,44 @@ def test_stale_index_page_is_rebuilt_from_the_log(tmp_path, is_overwrite, stale_
     else:
         path.unlink()
     assert read_record(tmp_path, keys[1]) == b"new value"
+
+
+async def save_record_only_in_the_index(storage):
+    await flush_records(storage, [(KEY, b"value")])
+    assert await compact_packs(storage) > 0
+
+
+@pytest.mark.parametrize("pattern", ["manifest", "*.run"])
+def test_absent_index_file_can_be_put_back(tmp_path, pattern):
+    run_with_storage(tmp_path, save_record_only_in_the_index)
+    path = min((tmp_path / "index").glob(pattern))
+    path.rename(tmp_path / "moved")
+    for _ in range(2):
+        with pytest.raises(InvalidInputError, match=f"{path.name} is missing"):
+            NodeStorage(tmp_path)
+    (tmp_path / "moved").rename(path)
+    assert read_record(tmp_path) == b"value"
+
+
+def test_index_without_its_manifest_is_rebuilt_from_a_complete_log(tmp_path):
+    """That is also the state after a crash during the first flush."""
+    run_with_storage(tmp_path, lambda storage: flush_records(storage, [(KEY, b"value")]))
+    (tmp_path / "index/manifest").unlink()
+    assert read_record(tmp_path) == b"value"
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_crash_while_an_index_is_given_up_does_not_look_like_an_absent_file(tmp_path, is_deleted):
+    directory = tmp_path / "store"
+    run_with_storage(directory, save_record_only_in_the_index)
+    if is_deleted:
+        shutil.rmtree(directory / "index")
+    else:
+        overwrite_bytes(directory / "index/manifest", 0, b"damage")
+    with copy_before_file_operations(directory, tmp_path / "copies") as copies:
+        NodeStorage(directory).close()
+    assert {read_record(copy) for copy in copies} == {None}
+    assert not (directory / "index/empty").exists()
 
 
 @pytest.mark.parametrize("finder", ["start", "lookup", "background"])

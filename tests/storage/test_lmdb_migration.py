@@ -67,6 +67,7 @@ def test_store_is_whole_after_a_crash_at_each_step_of_its_migration(tmp_path, re
         open_index(directory / "index")
     assert len(copies) > 5 and len(rows) > 10
     for copy in [*copies, directory]:
+        assert (copy / "index/data.mdb").exists()  # Otherwise an earlier release would discard the entries.
         assert read_rows(copy) == rows
         assert (copy / "index/data.mdb").is_dir()
 
@@ -182,8 +183,11 @@ def test_migration_on_a_full_disk_fails_and_keeps_the_lmdb_index(tmp_path):
     assert read_rows(tmp_path) == rows
 
 
-def test_lmdb_cannot_open_the_new_index(tmp_path):
+@pytest.mark.parametrize("is_converted", [False, True])
+def test_lmdb_cannot_open_the_new_index(tmp_path, is_converted):
     """An earlier release must fail, instead of starting with an empty index."""
+    if is_converted:
+        lmdb.open(str(tmp_path), lock=False).close()
     open_index(tmp_path)
     with pytest.raises(lmdb.Error, match="directory"):
         lmdb.open(str(tmp_path), lock=False)

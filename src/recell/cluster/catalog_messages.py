@@ -73,6 +73,10 @@ class Run(msgspec.Struct, frozen=True):
     """How the checkpoint may differ from a fresh run by a user's decision, for display."""
 
     @property
+    def commit_id(self) -> tuple[str, int]:
+        return self.client_id, self.commit_number
+
+    @property
     def logical_time(self) -> float:
         """Increases along a notebook's history, whatever the store nodes' clocks do."""
         return self.adjusted_time or self.committed_at
@@ -157,6 +161,12 @@ class AuditEvent(msgspec.Struct, frozen=True):
     action: str
     name: str
     detail: str
+
+
+class PruneEvent(AuditEvent, frozen=True):
+    """The stored form of an AuditEvent, with the `commit_id` of each run that it dropped."""
+
+    dropped_commits: tuple[tuple[str, int], ...] = ()
 
 
 class OpenSessionRequest(msgspec.Struct):

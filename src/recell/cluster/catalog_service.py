@@ -21,6 +21,7 @@ from recell.cluster.catalog_messages import (
     NotebookRef,
     Pin,
     PinKind,
+    PruneEvent,
     Run,
     SessionRecord,
     SessionToken,
@@ -30,6 +31,7 @@ from recell.cluster.catalog_tables import (
     IMPORTS,
     NOTEBOOKS,
     PINS,
+    PRUNE_EVENTS,
     RUNS,
     SESSIONS,
     CatalogTable,
@@ -68,7 +70,7 @@ class CatalogService:
         get_time: Callable[[], float] = time.time,
         confirm_records: Callable[[Snapshot], Awaitable[None]] | None = None,
     ) -> None:
-        """`confirm_records` is awaited before the answer to a commit that an earlier request has applied."""
+        """`confirm_records` is awaited before the answer to a repetition of a commit or a pin."""
         self._coordinator = coordinator
         self._store = store
         self._confirm_records = confirm_records
@@ -125,20 +127,24 @@ class CatalogService:
                 await self._store.put_blobs(request.blobs, request.session.epoch)
         if request.closes_session:
             writes[SESSIONS.make_key(request.session.session_id)] = None
+        own_import_keys = [IMPORTS.make_key(record.namespace)] if record else []
+        read_keys = dict.fromkeys([ref_key, run_key, *import_keys, *own_import_keys])
         while True:
-            snapshot = await self._read_with_session(request.session, ref_key, run_key, *import_keys)
+            snapshot = await self._read_with_session(request.session, *read_keys)
             owner = _authorize_change(snapshot, run.name, peer)
             previous = RUNS.get_record(snapshot, run_key)
-            if (
-                previous
-                and previous.client_id == run.client_id
-                and previous.commit_number >= run.commit_number
-            ):
+            if previous and _includes_commit(previous.commit_id, run):
                 if self._confirm_records:
                     await self._confirm_records(snapshot)
                 return  # The commit took effect, even if its session has expired since.
-            if _require_session(snapshot, request.session).request_number >= run.commit_number:
-                return
+            try:
+                if _require_session(snapshot, request.session).request_number >= run.commit_number:
+                    return
+            except SessionExpiredError:
+                # After this error the client commits again in a new session, which would undo a prune.
+                if await self._is_commit_dropped(run):
+                    return
+                raise
             if ref := NOTEBOOKS.get_record(snapshot, ref_key):
                 run = messages.order_run_after(ref.head, run)
             writes |= {run_key: encode(run), ref_key: encode(NotebookRef(owner, run))}
@@ -150,6 +156,15 @@ class CatalogService:
                 snapshot, request.session, [ref_key, *import_keys], writes, run.commit_number
             ):
                 return
+
+    async def _is_commit_dropped(self, run: Run) -> bool:
+        events = PRUNE_EVENTS.get_records(await self._coordinator.read(PRUNE_EVENTS.prefix)).values()
+        return any(
+            _includes_commit(commit_id, run)
+            for event in events
+            if event.name == run.name
+            for commit_id in event.dropped_commits
+        )
 
     async def _check_writable(self, name: str, peer: Connection) -> None:
         _authorize_change(await self._coordinator.read(NOTEBOOKS.make_key(name)), name, peer)
@@ -181,16 +196,19 @@ class CatalogService:
             if response := _require_session(snapshot, request.session).response:
                 return decode(response, type=int)
             _authorize_change(snapshot, request.name, peer)
-            run_keys = list(RUNS.get_records(snapshot))
+            runs = RUNS.get_records(snapshot)
             excess_keys = _select_excess_runs(snapshot, request.keep_count)
             keys = excess_keys[:_RUNS_PER_TRANSACTION]
             writes: dict[str, bytes | None] = {}
             if keys:
                 action = "prune" if request.keep_count else "delete"
-                writes = self._make_audit_write(peer, action, request.name, f"runs dropped: {len(keys)}")
+                detail, commit_ids = f"runs dropped: {len(keys)}", tuple(runs[key].commit_id for key in keys)
+                writes = make_audit_write(
+                    PruneEvent(self._get_time(), peer.identity.user, action, request.name, detail, commit_ids)
+                )
                 writes |= dict.fromkeys(keys)
                 # An unchanged ref is written again, which shows a CatalogCache that the runs have changed.
-                writes[ref_key] = None if keys == run_keys else snapshot.get_value(ref_key)
+                writes[ref_key] = None if keys == list(runs) else snapshot.get_value(ref_key)
             finished_number = _SINGLE_REQUEST_NUMBER if keys == excess_keys else None
             if await self._write_in_session(
                 snapshot, request.session, [ref_key], writes, finished_number, dropped_count + len(keys)
@@ -204,6 +222,8 @@ class CatalogService:
         while True:
             snapshot = await self._read_with_session(request.session, pin_key, RUNS.make_key(request.name))
             if response := _require_session(snapshot, request.session).response:
+                if self._confirm_records and (record := snapshot.records.get(pin_key)):
+                    await self._confirm_records(Snapshot(snapshot.revision, {pin_key: record}))
                 return decode(response, type=Pin)
             if replaced_pin := PINS.get_record(snapshot, pin_key):
                 _authorize_pin_change(replaced_pin, peer)
@@ -295,6 +315,12 @@ class CatalogService:
         self, peer: Connection, action: str, name: str, detail: str
     ) -> dict[str, bytes | None]:
         return make_audit_write(AuditEvent(self._get_time(), peer.identity.user, action, name, detail))
+
+
+def _includes_commit(commit_id: tuple[str, int], run: Run) -> bool:
+    """Return whether `commit_id` is that of `run`, or of a later commit of its client."""
+    client_id, commit_number = commit_id
+    return client_id == run.client_id and commit_number >= run.commit_number
 
 
 def _select_excess_runs(snapshot: Snapshot, keep_count: int) -> list[str]:

@@ -5,7 +5,15 @@ from urllib.parse import quote
 
 import msgspec
 
-from recell.cluster.catalog_messages import AuditEvent, ImportRecord, NotebookRef, Pin, Run, SessionRecord
+from recell.cluster.catalog_messages import (
+    AuditEvent,
+    ImportRecord,
+    NotebookRef,
+    Pin,
+    PruneEvent,
+    Run,
+    SessionRecord,
+)
 from recell.cluster.coordinator import Snapshot
 from recell.formats.digest import hash_parts
 
@@ -39,6 +47,7 @@ RUNS = CatalogTable("runs", Run)
 PINS = CatalogTable("pins", Pin)
 IMPORTS = CatalogTable("imports", ImportRecord)
 AUDIT_EVENTS = CatalogTable("audit", AuditEvent)
+PRUNE_EVENTS = CatalogTable("audit", PruneEvent)
 # A restore writes this key with each run that it adds, so that no concurrent one acts on an outdated order.
 MERGE_KEY = "cluster/merge"
 

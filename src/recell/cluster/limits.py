@@ -34,6 +34,12 @@ class Limits(msgspec.Struct, frozen=True):
         return self.quotas.get(user, self.default_quota)
 
 
+class LimitsRecord(Limits, frozen=True):
+    """The value of LIMITS_KEY. A restore keeps the highest `version`, which each change raises."""
+
+    version: int = 0
+
+
 class LimitsUpdate(msgspec.Struct):
     """Unset fields stay as they are. The users in `reset_users` return to the default quota."""
 
@@ -50,6 +56,10 @@ UPDATE_LIMITS = Method("limits.update", LimitsUpdate, Limits)
 def decode_limits(snapshot: Snapshot) -> Limits:
     value = snapshot.get_value(LIMITS_KEY)
     return Limits() if value is None else msgspec.msgpack.decode(value, type=Limits)
+
+
+def decode_limits_record(value: bytes | None) -> LimitsRecord:
+    return LimitsRecord() if value is None else msgspec.msgpack.decode(value, type=LimitsRecord)
 
 
 def decode_amounts(value: bytes | None) -> dict[str, float]:

@@ -2,7 +2,8 @@
 
 import itertools
 import operator
-from collections.abc import Mapping
+from collections import Counter
+from collections.abc import Callable, Mapping
 
 from msgspec.msgpack import decode, encode
 from msgspec.structs import replace
@@ -10,7 +11,7 @@ from msgspec.structs import replace
 from recell.cluster.catalog_messages import NotebookRef, Pin, Run, order_run_after
 from recell.cluster.catalog_tables import AUDIT_EVENTS, IMPORTS, MERGE_KEY, NOTEBOOKS, PINS, RUNS
 from recell.cluster.coordinator import MAX_OPERATIONS, Coordinator
-from recell.cluster.limits import CORE_TIME_PREFIX, LIMITS_KEY
+from recell.cluster.limits import CORE_TIME_PREFIX, LIMITS_KEY, decode_amounts, decode_limits_record
 from recell.server.coordinator_guard import REVOCATION_PREFIX
 
 _INDEPENDENT_PREFIXES = (REVOCATION_PREFIX, AUDIT_EVENTS.prefix, IMPORTS.prefix, LIMITS_KEY, CORE_TIME_PREFIX)
@@ -24,8 +25,8 @@ async def merge_records(
 ) -> int:
     """Add the missing `records`, and return the number of notebooks added.
 
-    Existing notebooks receive their missing or later runs, and existing pins their missing checkpoints,
-    only if `extends_histories` is set.
+    Existing notebooks receive their missing or later runs, existing pins their missing checkpoints, and the
+    limits and core times their later values, only if `extends_histories` is set.
     """
     snapshot = await coordinator.read(*(records if len(records) < MAX_OPERATIONS // 2 else CATALOG_PREFIXES))
     runs_by_ref: dict[str, list[Run]] = {}
@@ -35,7 +36,11 @@ async def merge_records(
             runs_by_ref.setdefault(NOTEBOOKS.make_key(run.name), []).append(run)
         elif key.startswith(PINS.prefix):
             if extends_histories or key not in snapshot.records:
-                await _merge_pin(coordinator, key, decode(value, type=Pin))
+                await _merge_value(coordinator, key, value, _merge_pins)
+        elif key == LIMITS_KEY and extends_histories:
+            await _merge_value(coordinator, key, value, _select_later_limits)
+        elif key.startswith(CORE_TIME_PREFIX) and extends_histories:
+            await _merge_value(coordinator, key, value, _merge_core_times)
         elif key.startswith(_INDEPENDENT_PREFIXES) and key not in snapshot.records:
             await coordinator.transact({key: 0}, {key: value})
     for key, runs in runs_by_ref.items():
@@ -46,20 +51,37 @@ async def merge_records(
     return len(runs_by_ref.keys() - snapshot.records.keys())
 
 
-async def _merge_pin(coordinator: Coordinator, key: str, pin: Pin) -> None:
-    """Keep the checkpoints of every version of a pin, because `created_at` comes from several clocks."""
+async def _merge_value(
+    coordinator: Coordinator, key: str, value: bytes, merge: Callable[[bytes, bytes], bytes]
+) -> None:
+    """`merge` receives `value` and the current value of `key`, or `value` twice if `key` is absent."""
     while True:
         snapshot = await coordinator.read(key)
-        current = PINS.get_record(snapshot, key) or pin
-        older, newer = sorted([pin, current], key=operator.attrgetter("created_at"))
-        checkpoints = dict.fromkeys(
-            [*newer.other_checkpoints, older.run.checkpoint, *older.other_checkpoints]
-        )
-        merged = replace(
-            newer, run=replace(newer.run, is_restored=True), other_checkpoints=tuple(checkpoints)
-        )
-        if await coordinator.transact({key: snapshot.get_revision(key)}, {key: encode(merged)}):
+        merged = merge(value, snapshot.get_value(key) or value)
+        if merged == snapshot.get_value(key) or await coordinator.transact(
+            {key: snapshot.get_revision(key)}, {key: merged}
+        ):
             return
+
+
+def _merge_pins(*values: bytes) -> bytes:
+    """Keep the checkpoints of every version of a pin, because `created_at` comes from several clocks."""
+    older, newer = sorted((decode(value, type=Pin) for value in values), key=lambda pin: pin.created_at)
+    checkpoints = dict.fromkeys([*newer.other_checkpoints, older.run.checkpoint, *older.other_checkpoints])
+    return encode(
+        replace(newer, run=replace(newer.run, is_restored=True), other_checkpoints=tuple(checkpoints))
+    )
+
+
+def _select_later_limits(*values: bytes) -> bytes:
+    """Records of releases up to 0.3.0 have no version. Of those, the longer retention deletes less."""
+    get_order = operator.attrgetter("version", "min_retention")
+    return max(reversed(values), key=lambda value: get_order(decode_limits_record(value)))
+
+
+def _merge_core_times(first: bytes, second: bytes) -> bytes:
+    """A user's total only grows."""
+    return encode(Counter(decode_amounts(second)) | Counter(decode_amounts(first)))
 
 
 async def _merge_history(coordinator: Coordinator, owner: str, runs: list[Run]) -> None:

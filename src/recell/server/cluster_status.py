@@ -9,7 +9,6 @@ from recell.cluster.config import ClusterConfig, NodeConfig
 from recell.cluster.deployment.directory import ClusterDirectory
 from recell.cluster.deployment.processes import get_node_pid
 from recell.cluster.placement import Placement
-from recell.cluster.replication.grace import MAX_GRACE_PERIOD
 from recell.cluster.store_messages import GET_PLACEMENT, WATCH_ROUTES, WatchRequest
 from recell.formats.errors import ClusterUnavailableError
 from recell.rpc.errors import raise_if_all_foreign
@@ -94,12 +93,6 @@ def describe_replication(placement: Placement) -> list[str]:
             f"{count} of {partition_count} partitions have data with fewer than {placement.replica_count} "
             "available copies, until their recovery ends."
         )
-        holder_ids = {node_id for partition in placement.partitions for node_id in partition.holders}
-        if absent_ids := sorted(holder_ids & placement.down_versions.keys() - placement.probations.keys()):
-            lines.append(
-                f"Copying may wait up to {MAX_GRACE_PERIOD / 60:g} minutes for {', '.join(absent_ids)}. "
-                "If a node is lost, `recell cluster drain NODE --force` ends the wait."
-            )
     return lines
 
 

@@ -15,15 +15,20 @@ from pathlib import Path
 
 import msgspec
 
-from recell.cluster.catalog_messages import Pin, PinKind
-from recell.cluster.catalog_tables import NOTEBOOKS, PINS
+from recell.cluster.catalog_tables import NOTEBOOKS
 from recell.cluster.config import ClusterConfig
 from recell.cluster.coordinator import Coordinator, Snapshot
 from recell.cluster.gc.guard import GC_STATE_KEY, GcState, decode_gc_state
 from recell.cluster.placement import Placement, create_placement
 from recell.cluster.private_files import write_private_file
 from recell.cluster.replication.tracker import PLACEMENT_KEY
-from recell.formats.errors import ClusterError, ClusterUnavailableError, FormatVersionError, InvalidInputError
+from recell.formats.errors import (
+    ClusterError,
+    ClusterUnavailableError,
+    FormatVersionError,
+    InvalidInputError,
+    StorageFullError,
+)
 from recell.server.catalog_merge import CATALOG_PREFIXES, merge_records
 from recell.server.coordinator_guard import (
     INSTANCE_KEY,
@@ -34,8 +39,9 @@ from recell.server.coordinator_guard import (
     CatalogChange,
     GuardedCoordinator,
     get_restore_number,
+    is_export_pin,
 )
-from recell.storage.durability import create_directory
+from recell.storage.durability import create_directory, is_disk_full
 
 BACKUP_VERSION = 1
 BACKUP_FILE_NAME = "coordinator-backup.json"
@@ -111,14 +117,10 @@ async def save_backup(coordinator: Coordinator, cluster_id: str, path: Path) -> 
 async def _write_backup(
     path: Path, cluster_id: str, records: dict[str, bytes], vector: _VersionVector
 ) -> None:
-    records = {key: value for key, value in records.items() if not _is_export_pin(key, value)}
+    records = {key: value for key, value in records.items() if not is_export_pin(key, value)}
     records[_VECTOR_KEY] = msgspec.msgpack.encode(vector)
     backup = Backup(BACKUP_VERSION, cluster_id, records, _compute_checksum(records))
     await asyncio.to_thread(write_private_file, path, msgspec.json.encode(backup).decode())
-
-
-def _is_export_pin(key: str, value: bytes) -> bool:
-    return key.startswith(PINS.prefix) and msgspec.msgpack.decode(value, type=Pin).kind is PinKind.EXPORT
 
 
 def _compute_vector(snapshot: Snapshot) -> _VersionVector:
@@ -240,6 +242,8 @@ class BackupService:
             await _write_backup(path, self._cluster_id, records, vector)
         except OSError as error:
             _logger.warning("cannot write %s: %s", path, error)
+            error_type = StorageFullError if is_disk_full(error) else ClusterUnavailableError
+            raise error_type(f"{self._node_id} cannot write {path}: {error.strerror}") from error
 
     async def reconcile_backup(self, records: dict[str, bytes]) -> None:
         """Preserve what the `records` of this node's backup have in addition to a restored older backup."""

@@ -3,8 +3,6 @@
 Such a coordinator lacks notebook refs, so garbage collection would delete the contents of their checkpoints.
 """
 
-import asyncio
-import contextlib
 import os
 from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
 from pathlib import Path
@@ -13,9 +11,11 @@ import msgspec
 from msgspec.structs import replace
 
 from recell.cluster.catalog_cache import CatalogCache
+from recell.cluster.catalog_messages import Pin, PinKind
 from recell.cluster.catalog_tables import PINS, RUNS
 from recell.cluster.coordinator import Coordinator, Snapshot
-from recell.formats.errors import ClusterError, ClusterUnavailableError, StorageFullError
+from recell.cluster.limits import LIMITS_KEY
+from recell.formats.errors import ClusterError, ClusterUnavailableError
 from recell.storage.node_storage import AsyncStorage
 
 # A random value, written once, that distinguishes a coordinator from a recreated one.
@@ -30,8 +30,7 @@ MARKER_PREFIX = "cluster/markers/"
 _EMPTY_NODE_PREFIX = "cluster/empty_nodes/"
 _METADATA_NAME = "coordinator"
 _PEER_METADATA_NAME = "coordinator_peers"
-# A full or stalled disk must not block commits, or the deletions that free it.
-_SYNC_TIMEOUT = 1.0
+_MARKED_PREFIXES = (RUNS.prefix, PINS.prefix, REVOCATION_PREFIX, LIMITS_KEY)
 
 
 class _Position(msgspec.Struct, frozen=True):
@@ -48,6 +47,19 @@ class CatalogChange(msgspec.Struct, frozen=True):
     revision: int
     records: dict[str, bytes]
 
+    @property
+    def needs_copy(self) -> bool:
+        """False for a deletion, whose loss loses no data, and which must succeed on a full disk."""
+        return any(
+            key.startswith(_MARKED_PREFIXES) and not is_export_pin(key, value)
+            for key, value in self.records.items()
+        )
+
+
+def is_export_pin(key: str, value: bytes) -> bool:
+    """No backup has such a pin, because an export starts again after a restore."""
+    return key.startswith(PINS.prefix) and msgspec.msgpack.decode(value, type=Pin).kind is PinKind.EXPORT
+
 
 def get_restore_number(value: bytes | None) -> int:
     return int(value or 0)
@@ -56,8 +68,8 @@ def get_restore_number(value: bytes | None) -> int:
 class GuardedCoordinator(Coordinator):
     """Compares every read with what the node's disk records about the coordinator.
 
-    Each change of runs, pins or revocations also writes a marker key that only this node writes, so its
-    revision reveals a lost change however far the other nodes have advanced the coordinator since.
+    Each change of runs, pins, revocations or limits also writes a marker key that only this node writes, so
+    its revision reveals a lost change however far the other nodes have advanced the coordinator since.
     The markers of the changes passed to `expect_change` are checked too.
     After a mismatch, the coordinator is unavailable and `verify_coordinator` raises ClusterError.
     """
@@ -84,10 +96,10 @@ class GuardedCoordinator(Coordinator):
         saved = storage.engine.get_metadata(_PEER_METADATA_NAME)
         self._peer_positions = msgspec.msgpack.decode(saved, type=dict[str, _Position]) if saved else {}
         self._failure = ""
-        self.replicate_change: Callable[[CatalogChange], Awaitable[None]] = lambda change: storage.sync()
-        """Makes a change durable on store nodes, including this node's position."""
+        self.replicate_change: Callable[[CatalogChange], Awaitable[None]] | None = None
+        """Makes a change durable on store nodes. Until it is set, the node only merges its own files."""
         self.has_new_changes = False
-        """Whether this node has changed a run, a pin or a revocation since its last periodic backup."""
+        """Whether this node has made a marked change since its last periodic backup."""
 
     @property
     def knows_instance(self) -> bool:
@@ -148,7 +160,7 @@ class GuardedCoordinator(Coordinator):
             raise ClusterUnavailableError(self._failure)
         position = self._position  # A concurrent transaction may advance it past this one's snapshot.
         peer_positions = self._peer_positions
-        is_marked = any(key.startswith((RUNS.prefix, PINS.prefix, REVOCATION_PREFIX)) for key in writes)
+        is_marked = any(key.startswith(_MARKED_PREFIXES) for key in writes)
         if is_marked:
             writes = {**writes, self._marker_key: b""}
         guard_prefixes = (
@@ -170,10 +182,9 @@ class GuardedCoordinator(Coordinator):
 
     async def _record_change(self, position: _Position, revision: int, records: dict[str, bytes]) -> None:
         self._advance_position(replace(position, marker_revision=revision))
-        change = CatalogChange(self._marker_key, position.restore_number, revision, records)
-        with contextlib.suppress(StorageFullError, TimeoutError):
-            async with asyncio.timeout(_SYNC_TIMEOUT):
-                await self.replicate_change(change)
+        if self.replicate_change:
+            change = CatalogChange(self._marker_key, position.restore_number, revision, records)
+            await self.replicate_change(change)
 
     async def _check_snapshot(
         self, snapshot: Snapshot, expected: _Position, peer_positions: Mapping[str, _Position]

@@ -23,6 +23,7 @@ from recell.rpc.address import join_address, split_address
 from recell.rpc.credential import Credential, create_tls_context
 from recell.server.etcd_formation import FORMATION_PATH, Formation, serve_formation
 
+_OWNER_NAME = "owner"
 _REQUEST_TIMEOUT = 2.0
 _POLL_INTERVAL = 0.1
 _REPORT_INTERVAL = 5.0
@@ -61,6 +62,7 @@ def prepare_member(
         "key": credential.private_key,
         "trusted-ca": credential.authority,
     }
+    _claim_directory(config, node)
     for name, text in pem_files.items():
         write_private_file(data_directory / f"{name}.pem", text)
     for prefix in ("", "peer-"):
@@ -74,6 +76,24 @@ def prepare_member(
     if not any(data_directory.glob("etcd/member/wal/*.wal")):
         options |= _wait_for_identity(config, node, listen_host, on_waiting)
     return [executable, *(f"--{name}={value}" for name, value in options.items())]
+
+
+def _claim_directory(config: ClusterConfig, node: NodeConfig) -> None:
+    """Raise InvalidInputError if the data directory belongs to another member, which may be running."""
+    owner, path = f"node {node.id} of cluster {config.cluster_id}", Path(node.data_dir, _OWNER_NAME)
+    try:
+        recorded_owner = path.read_text(errors="replace")
+    except FileNotFoundError:
+        # Releases up to 0.3.0 recorded no owner, but each cluster has its own CA.
+        authority_path = path.with_name("trusted-ca.pem")
+        if authority_path.exists() and authority_path.read_text() != _get_credential(config).authority:
+            recorded_owner = "another cluster"
+        else:
+            write_private_file(path, recorded_owner := owner)
+    if recorded_owner != owner:
+        raise InvalidInputError(
+            f"{node.data_dir} belongs to {recorded_owner}, not to {owner}; correct its data_dir"
+        )
 
 
 def exec_member(command: list[str]) -> NoReturn:

@@ -19,7 +19,14 @@ from recell.cluster.exchanges import RUN_EXCHANGE, Exchange
 from recell.cluster.forwarding import FORWARD_REQUEST
 from recell.cluster.gc.client import COLLECTOR_NAME, call_collector
 from recell.cluster.gc.messages import MEASURE_USAGE
-from recell.cluster.limits import LIMITS_KEY, STORED_BYTES_KEY, Limits, LimitsUpdate, QuotaExceededError
+from recell.cluster.limits import (
+    LIMITS_KEY,
+    STORED_BYTES_KEY,
+    Limits,
+    LimitsRecord,
+    LimitsUpdate,
+    QuotaExceededError,
+)
 from recell.cluster.replication.primary import SMALL_UPLOAD_SIZE
 from recell.cluster.store_messages import PUT_BLOBS
 from recell.cluster.store_service import StoreService
@@ -123,12 +130,15 @@ class QuotaService:
         while True:
             snapshot = await self._coordinator.read(LIMITS_KEY)
             previous = messages.decode_limits(snapshot)
-            if (limits := _apply_update(previous, update)) == previous:
-                return limits
-            event = AuditEvent(
-                time.time(), peer.identity.user, "limits", "", msgspec.json.encode(update).decode()
-            )
-            writes = {LIMITS_KEY: msgspec.msgpack.encode(limits), **make_audit_write(event)}
+            limits = _apply_update(previous, update)
+            # The clock orders this change after those that a restored coordinator has not received yet.
+            version = messages.decode_limits_record(snapshot.get_value(LIMITS_KEY)).version
+            record = LimitsRecord(**msgspec.structs.asdict(limits), version=max(version + 1, time.time_ns()))
+            # Unchanged limits are written too, because the request that set them may have saved no copy.
+            writes: dict[str, bytes | None] = {LIMITS_KEY: msgspec.msgpack.encode(record)}
+            if limits != previous:
+                detail = msgspec.json.encode(update).decode()
+                writes |= make_audit_write(AuditEvent(time.time(), peer.identity.user, "limits", "", detail))
             if not previous.has_quotas:
                 writes[STORED_BYTES_KEY] = None  # It has not been updated since quotas were last set.
             if await self._coordinator.transact({LIMITS_KEY: snapshot.get_revision(LIMITS_KEY)}, writes):

@@ -82,7 +82,8 @@ class RevocationService:
         return serials
 
     async def _revoke_serials(self, serials: list[str], peer: Connection) -> None:
-        for serial in sorted(set(serials) - set(await self.load_serials())):
+        # A serial that is already revoked is written again, because its change may have no copy.
+        for serial in sorted(set(serials)):
             await self._coordinator.transact({}, {REVOCATION_PREFIX + serial: peer.identity.user.encode()})
         await self.load_serials()
         await self._update_backup()

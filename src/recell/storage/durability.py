@@ -1,6 +1,7 @@
 """File operations that are atomic, or durable when they return."""
 
 import contextlib
+import errno
 import fcntl
 import functools
 import os
@@ -11,6 +12,10 @@ from recell.formats.digest import Buffer
 
 # Each system call releases the GIL, and retaking it from a busy event loop costs more than a copy.
 WRITE_BUFFER_SIZE = 1024 * 1024
+
+
+def is_disk_full(error: OSError) -> bool:
+    return error.errno in (errno.ENOSPC, errno.EDQUOT)
 
 
 def sync_file(descriptor: int) -> None:

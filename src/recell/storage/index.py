@@ -3,12 +3,17 @@
 from collections.abc import Callable, Generator, Iterable, Sequence
 from typing import Protocol, TypeAlias
 
+from recell.formats.errors import CorruptDataError
 from recell.storage.log import Changes
 
 # A long operation in short steps. The driver runs each yielded callable, which blocks on the disk.
 Steps: TypeAlias = Generator[Callable[[], object] | None, None, None]
 # Ascending keys and their values. A value of None is a tombstone, which deletes the row.
 SortedRows: TypeAlias = tuple[list[bytes], list[bytes | None]]
+
+
+class MissingIndexFileError(CorruptDataError):
+    """A file of the index is absent. Unlike damaged bytes, it can be put back."""
 
 
 class UncachedReadError(Exception):

@@ -2,10 +2,10 @@
 
 import asyncio
 import contextlib
-import errno
 import logging
 from collections.abc import Awaitable, Callable
 
+from recell.storage.durability import is_disk_full
 from recell.storage.engine import StorageEngine
 from recell.storage.index import Steps
 from recell.storage.pacing import Pacer
@@ -144,6 +144,6 @@ class IndexUpdater:
 
 
 def raise_unless_disk_full(error: OSError) -> None:
-    if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+    if not is_disk_full(error):
         raise error
     _logger.warning("Disk is full; the write will be retried: %s", error)

@@ -7,10 +7,10 @@ import sys
 from typing import NamedTuple, TypeAlias
 
 from recell.formats.digest import Digest
-from recell.formats.errors import CorruptDataError, FormatVersionError
+from recell.formats.errors import CorruptDataError, FormatVersionError, InvalidInputError
 from recell.formats.pack import PACK_HEADER, check_pack_header, parse_record
 from recell.storage.files import PackFiles
-from recell.storage.index import Index, run_steps
+from recell.storage.index import Index, MissingIndexFileError, run_steps
 from recell.storage.log import Changes, Group, LogPosition, read_groups
 from recell.storage.rows import (
     BLOB_PREFIX,
@@ -87,9 +87,24 @@ def _load_table(files: PackFiles, pack_sizes: PackSizes, index: Index) -> tuple[
         index.mark_suspect()
         raise OSError(errno.EIO, str(error)) from error
     except CorruptDataError as error:
+        if isinstance(error, MissingIndexFileError) and not _is_log_complete(files, pack_sizes):
+            raise InvalidInputError(
+                f"{error}, and the log cannot rebuild the index. Put the file back. To give up this node's "
+                "entries instead, delete that file's directory; its blobs stay"
+            ) from error
         _logger.error("Rebuilding the index from the log: %s", error)
         index.clear()
         return _replay_log(files, pack_sizes, index)
+
+
+def _is_log_complete(files: PackFiles, pack_sizes: PackSizes) -> bool:
+    """Return whether the log has groups, each of which follows its predecessor since the first write."""
+    end = LogPosition(0, 0)
+    for group in read_groups(files, pack_sizes, end):
+        if group.changes[LOG_POSITION_KEY] != LOG_POSITION.pack(*end):
+            return False
+        end = group.end
+    return end != LogPosition(0, 0)
 
 
 def _replay_log(files: PackFiles, pack_sizes: PackSizes, index: Index) -> tuple[Table, PackCheck]:

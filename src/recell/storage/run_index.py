@@ -8,6 +8,7 @@ import contextlib
 import errno
 import functools
 import itertools
+import os
 import sys
 import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -18,8 +19,8 @@ import msgspec
 
 from recell.formats.errors import CorruptDataError, FormatVersionError
 from recell.storage import run_merging
-from recell.storage.durability import create_directory, sync_directory, write_file_durably
-from recell.storage.index import SortedRows, Steps, UncachedReadError, run_steps
+from recell.storage.durability import create_directory, stage_replacement, sync_directory, write_file_durably
+from recell.storage.index import MissingIndexFileError, SortedRows, Steps, UncachedReadError, run_steps
 from recell.storage.lmdb_reader import check_file_readable, read_lmdb_index
 from recell.storage.log import Changes
 from recell.storage.run_format import CRC_SIZE, RunInfo
@@ -38,11 +39,15 @@ MIN_SAVED_SIZE = 64 * 1024
 SAMPLED_BLOCKS_PER_RUN = 256
 
 _MANIFEST_NAME = "manifest"
+# Exists from `clear` or the first flush until there is a manifest. Run files are then leftovers of a crash.
+_EMPTY_NAME = "empty"
 # Exists after a read has failed, until a start has verified every block.
 _SUSPECT_NAME = "suspect"
 # The index of releases up to 0.3.0, and their marker of damage in it.
 _LMDB_NAME = "data.mdb"
 _LMDB_CORRUPT_NAME = "corrupt"
+# An empty directory, to which a link replaces the converted LMDB file.
+_LMDB_TARGET_NAME = "converted"
 
 
 class RunIndex:
@@ -71,7 +76,10 @@ class RunIndex:
         create_directory(self._directory)
         if (self._directory / _LMDB_NAME).is_file():
             self._migrate_lmdb()
-        is_suspect = (self._directory / _SUSPECT_NAME).exists()
+        names = os.listdir(self._directory)
+        if {_MANIFEST_NAME, _EMPTY_NAME}.isdisjoint(names) and any(name.endswith(".run") for name in names):
+            raise MissingIndexFileError(f"Index file {self._directory / _MANIFEST_NAME} is missing")
+        is_suspect = _SUSPECT_NAME in names
         try:
             self._runs = tuple(SortedRun(self._directory, info) for info in self._read_manifest())
             self._verify_newest_runs(sys.maxsize if is_suspect else VERIFIED_SIZE_AT_START)
@@ -109,7 +117,9 @@ class RunIndex:
         return rows
 
     def add_rows(self, batches: Iterable[SortedRows], row_count: int) -> Steps:
-        return self._write_run(batches, row_count, ())
+        if not self._runs:
+            yield self._mark_if_empty
+        yield from self._write_run(batches, row_count, ())
 
     def plan_merge(self, free_bytes: int) -> Steps | None:
         idle_runs = list(itertools.takewhile(lambda run: run not in self._merging_runs, reversed(self._runs)))
@@ -146,10 +156,15 @@ class RunIndex:
 
     def clear(self) -> None:
         self.close()
-        for name in (_MANIFEST_NAME, _LMDB_NAME):
-            if (self._directory / name).is_file():
-                (self._directory / name).unlink()
+        with contextlib.suppress(FileNotFoundError):
+            (self._directory / _MANIFEST_NAME).replace(self._directory / _EMPTY_NAME)
+        self._mark_if_empty()
         self._remove_unlisted_files()
+
+    def _mark_if_empty(self) -> None:
+        if not (self._directory / _MANIFEST_NAME).exists():
+            (self._directory / _EMPTY_NAME).touch()
+            sync_directory(self._directory)
 
     def _save_scan(self, start: bytes, stop: bytes, limit: int) -> None:
         """Scan on any thread. The repeated scan reports an error, unless a merge removed the file."""
@@ -174,7 +189,7 @@ class RunIndex:
                 raise
 
     def _migrate_lmdb(self) -> None:
-        """The LMDB file stays valid until it is unlinked, so an interrupted migration begins again."""
+        """The LMDB file stays valid until it is replaced, so an interrupted migration begins again."""
         if (self._directory / _LMDB_CORRUPT_NAME).exists():
             raise CorruptDataError(f"An earlier release marked index {self._directory} as corrupt")
         for path in [self._directory / _MANIFEST_NAME, *self._directory.glob("*.run")]:
@@ -185,17 +200,22 @@ class RunIndex:
             # A failed read of a mapped page crashes the reader as damage does, but may not repeat.
             check_file_readable(self._directory / _LMDB_NAME)
             self._copy_lmdb_rows()
-        (self._directory / _LMDB_NAME).unlink()
+        # An earlier release must never find the name absent. A link can replace a file, unlike a directory.
+        create_directory(self._directory / _LMDB_TARGET_NAME)
+        with stage_replacement(self._directory / _LMDB_NAME) as link_path:
+            os.symlink(_LMDB_TARGET_NAME, link_path)
         sync_directory(self._directory)
 
     def _copy_lmdb_rows(self) -> None:
         with read_lmdb_index(self._directory) as (batches, row_count):
-            run_steps(self.add_rows(batches, row_count))
+            run_steps(self._write_run(batches, row_count, ()))
 
     def _remove_unlisted_files(self) -> None:
         # The last change of the manifest may not be durable yet, and its predecessor lists other runs.
         sync_directory(self._directory)
         listed_paths = {self._directory / _MANIFEST_NAME, *(run.path for run in self._runs)}
+        if not (self._directory / _MANIFEST_NAME).exists():
+            listed_paths.add(self._directory / _EMPTY_NAME)
         for path in self._directory.iterdir():
             if path not in listed_paths and path.is_file():
                 path.unlink()
@@ -252,6 +272,7 @@ class RunIndex:
             parts = [crc32(data).to_bytes(CRC_SIZE, "little"), data]
             write_file_durably(self._directory / _MANIFEST_NAME, parts, 0o600)
             self._runs, self._saved_scans = runs, {}
+            (self._directory / _EMPTY_NAME).unlink(missing_ok=True)
 
     def _read_manifest(self) -> list[RunInfo]:
         path = self._directory / _MANIFEST_NAME

@@ -20,6 +20,7 @@ from recell.formats.memory import allocate_buffer, allocate_uninitialized
 from recell.formats.system_calls import read_page_cache
 from recell.storage import row_directory, run_format
 from recell.storage.files import read_fully
+from recell.storage.index import MissingIndexFileError
 from recell.storage.log import Changes
 from recell.storage.run_format import WORD_SIZE, RunInfo
 
@@ -56,7 +57,7 @@ class SortedRun:
         try:
             self._descriptor = os.open(self.path, os.O_RDONLY)
         except FileNotFoundError:
-            raise CorruptDataError(f"Index file {self.path} is missing") from None
+            raise MissingIndexFileError(f"Index file {self.path} is missing") from None
         # A thread may still be loading blocks when the index drops the run.
         weakref.finalize(self, os.close, self._descriptor)
         # Huge pages spare each probe of the filter a TLB miss.

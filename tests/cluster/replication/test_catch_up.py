@@ -27,6 +27,7 @@ from tests.support.simulation.store_workload import (
     simulate_large_store,
 )
 
+DEFAULT_GRACE_PERIOD = grace.MAX_GRACE_PERIOD
 OUTAGES = {
     "pause": lambda node: node.process.pause(),
     "crash": lambda node: node.crash(),
@@ -104,6 +105,46 @@ async def test_substitute_receives_old_data_after_the_grace_period():
             await wait_until(lambda: cluster.placement.is_clean, timeout=5)
         check_replicas_equal(cluster)
         await data.verify()
+
+
+@pytest.mark.parametrize("outage", OUTAGES)
+@simulated
+async def test_disks_that_fail_20_seconds_apart_lose_nothing(outage):
+    with simulate_large_store(grace_period=DEFAULT_GRACE_PERIOD):
+        async with SimulatedCluster(store_count=4) as cluster:
+            client = await cluster.connect_client()
+            data = await write_old_data(cluster, client)
+            nodes = cluster.get_replicas(KEY)
+            OUTAGES[outage](nodes[0])
+            for _ in range(200):
+                if outage == "eviction":
+                    nodes[0].storage.engine.set_metadata("probe", b"1")
+                await asyncio.sleep(0.1)
+            for node in nodes:
+                node.crash()
+            await asyncio.sleep(5)
+            for node in nodes:
+                await client.change_member(node.id, "remove")
+            await data.verify()
+
+
+@simulated
+async def test_return_of_a_node_stops_the_copying_to_its_substitute():
+    with simulate_large_store(grace_period=DEFAULT_GRACE_PERIOD):
+        async with SimulatedCluster(partition_count=64) as cluster:
+            data = await write_old_data(cluster, await cluster.connect_client())
+            node = cluster.nodes["store-1"]
+            missed_count = sum(node in cluster.get_replicas(blob.digest) for blob in data.blobs)
+            for other in cluster.nodes.values():
+                other.disk_delay = 0.05
+            node.process.pause()
+            while not sum_metric(cluster, "store_recovered_blobs_total"):
+                await asyncio.sleep(0.01)
+            node.process.resume()
+            await cluster.wait_until_stable()
+            assert sum_metric(cluster, "store_recovered_blobs_total") < missed_count / 2
+            check_replicas_equal(cluster)
+            await data.verify()
 
 
 @pytest.mark.parametrize("change", ["removal", "empty disk", "old disk"])

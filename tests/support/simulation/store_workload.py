@@ -202,10 +202,11 @@ class StoreWorkload:
 
 
 @contextlib.contextmanager
-def simulate_large_store(max_log_bytes: int = recent_writes.MAX_LOG_BYTES):
-    """Give substitutes the longest grace period, so that returning nodes catch up from the logs."""
+def simulate_large_store(max_log_bytes: int = recent_writes.MAX_LOG_BYTES, grace_period: float = 600.0):
+    """Delay the filling of substitutes, as a long copy does, so that returning nodes use the logs."""
     with (
         mock.patch.object(grace, "BYTES_PER_GRACE_SECOND", 1),
+        mock.patch.object(grace, "MAX_GRACE_PERIOD", grace_period),
         mock.patch.object(recent_writes, "MAX_LOG_BYTES", max_log_bytes),
     ):
         yield

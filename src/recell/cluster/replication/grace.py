@@ -9,7 +9,8 @@ from recell.storage.engine import StorageEngine
 
 # The period is a second for this many stored bytes, so a small store soon has all of its copies again.
 BYTES_PER_GRACE_SECOND = 2_000_000
-MAX_GRACE_PERIOD = 600.0
+# Old data has one live copy meanwhile, so this covers only a restart or a short pause (journal/catch-up.md).
+MAX_GRACE_PERIOD = 5.0
 # Records wait for this fraction of the period while GC, fsck or usage accounting needs them.
 TRAVERSAL_FRACTION = 0.05
 

@@ -6,8 +6,7 @@ Symptom: `recell cluster up` with a mistyped `--dir` fails, as it should. It has
   `cluster status` shows all members down, and a store node that restarts cannot return. `cluster up` does not repair it;
   `cluster down` and then `up` do, and no data is lost.
 Trigger: a host list with `data=`, as in docs/cluster.md, and one `cluster up` of that list under another `--dir`.
-Cause (verified by comparing the files): server/etcd_member.py, `prepare_member`, writes the three files and starts etcd
-  without a check of the directory's owner. Store nodes have `claim_disk`; etcd members have nothing like it.
+Cause: an etcd member wrote the three files without a check of its directory's owner.
 --control gives the second cluster its own `data=`.
 """
 

@@ -5,8 +5,7 @@ Symptom: the administrator sets `--min-retention 3d` after the last off-site bac
   is 0 again, without a message. Restoring the nodes' newer file does not bring it back either. A user's
   `gc --keep-unused 0s` then deletes a colleague's saved task results, and random ones return with other values.
 Trigger: the restored backup has any earlier limit, such as a default quota. If it has none, the nodes do add the later limits.
-Cause (read from the code): server/catalog_merge.py, `merge_records`, adds LIMITS_KEY only if it is absent, so the first
-  backup that is merged wins. The record has no version by which to choose the later one.
+Cause: the record of the limits had no version, so the first backup that was merged won.
 --control takes the backup after the change.
 """
 

@@ -8,9 +8,8 @@ value. With --delete, a name that `recell delete` removed returns instead.
 Trigger: `prune` or `delete` between a run's last commit and its repetition. --control leaves that command out. The
 repetition then has no effect, and the later run stays the head.
 
-Cause (read from the code): with `closes_session`, `_commit_checkpoint` in cluster/catalog_service.py deletes the session
-in the commit's transaction, so only the run's record shows that the commit was applied. Without that record, the repetition
-raises SessionExpiredError, and `commit_checkpoint` in client/registration.py opens a session and commits again.
+Cause: the last commit closes its session, so only the run's record showed that it was applied. Without that record, the
+repetition raised SessionExpiredError, and the client committed again in a new session.
 """
 
 # cases: default --delete

@@ -3,8 +3,7 @@
 Symptom: `recell run` prints its checkpoint and exits with 0. The nodes then crash, and the coordinator's database is lost. After the
   documented restore the notebook is absent, no message says so, and `gc` deletes its results.
 Trigger: three faults together: renames on the store nodes stall, the nodes crash within that stall, and the coordinator's disk is lost.
-Cause (read from the code; the control confirms the trigger): server/coordinator_guard.py, `GuardedCoordinator._record_change`,
-  suppresses the TimeoutError of `replicate_change`.
+Cause: a commit waited 1 s for its copies, and was then confirmed in any case.
 --control leaves the stall out, and keeps the other two faults.
 """
 
@@ -26,11 +25,10 @@ def check_commit(cluster):
     cluster.start_cluster("--stores", len(STORE_NODES), "--workers", 1)
     cluster.commit_notebook("first")
     cluster.require_command("cluster", "backup", cluster.root / "backup.json")
-    time.sleep(4)
     tracers = [
         cluster.start_process(
             *("strace", "-f", "-qq", "-o", os.devnull, "-p", cluster.get_node_pid(node)),
-            *("-e", f"trace={RENAME_CALLS}", "-e", f"inject={RENAME_CALLS}:delay_enter=20000000"),
+            *("-e", f"trace={RENAME_CALLS}", "-e", f"inject={RENAME_CALLS}:delay_enter=4000000"),
         )
         for node in (() if IS_CONTROL else STORE_NODES)
     ]

@@ -355,4 +355,5 @@ def test_put_value_that_only_recell_serializes_is_no_task(project):
     source = (
         "import os, recell\nrefs = [recell.put(os.urandom(2000))]\nrecell.task(len).submit(refs).result()"
     )
-    assert project.run([source]).report["cells"][0]["tasks"]["submitted"] == 1
+    project.run([source + "\nimport copy\ncopies = copy.deepcopy(refs)"])
+    assert run_json(project, "export", project.name, project.root / "bundle", "--dry-run")["task_count"] == 1

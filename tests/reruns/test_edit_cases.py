@@ -18,6 +18,7 @@ directory of the first run, and `ROOT_DIRECTORY` for its parent. The keys of a c
     known_defect why the case is expected to fail
 """
 
+import functools
 import importlib.util
 import os
 import re
@@ -48,10 +49,14 @@ def load_cases():
             yield pytest.param(case, id=f"{path.stem}-{name}", marks=marks)
 
 
-def check_version(project, case, is_edited):
-    def expand_text(text):
-        text = text.replace("AUTHOR_DIRECTORY", "ROOT_DIRECTORY/project")
-        return EDIT.sub(lambda match: match[1 + is_edited], text).replace("ROOT_DIRECTORY", str(project.root))
+def expand_version(project, is_edited, text):
+    text = text.replace("AUTHOR_DIRECTORY", "ROOT_DIRECTORY/project")
+    return EDIT.sub(lambda match: match[1 + is_edited], text).replace("ROOT_DIRECTORY", str(project.root))
+
+
+def prepare_version(project, case, is_edited):
+    """Write the files and set the environment variables of `case`, and return its cells."""
+    expand_text = functools.partial(expand_version, project, is_edited)
 
     def needs_applying(text):
         return text is not None and (not is_edited or EDIT.search(text))
@@ -65,13 +70,17 @@ def check_version(project, case, is_edited):
             project.write_file(path, expand_text(text))
     if needs_applying(case.get("prepare")):
         project.run_python("-c", expand_text(case["prepare"]))
-    cells = list(map(expand_text, case["cells"]))
+    return list(map(expand_text, case["cells"]))
+
+
+def check_version(project, case, is_edited):
+    cells = prepare_version(project, case, is_edited)
     # The fresh run's copy must have the same sibling directories.
     root, project.root = project.root, project.directory.parent
     result = project.check(cells, case.get("executed") if is_edited else None, case.get("replayed", ()))
     project.root = root
     if "verify" in case:
-        project.run_python("-c", expand_text(case["verify"]))
+        project.run_python("-c", expand_version(project, is_edited, case["verify"]))
     return result
 
 

@@ -46,6 +46,7 @@ from recell.formats.content import Content, get_digest, is_stored
 from recell.formats.digest import Digest
 from recell.formats.entry import DIGEST_ONLY, SHARED_NAMESPACE, Entry, EntryKind, make_key
 from recell.formats.errors import ContentMissingError, InvalidInputError
+from recell.formats.task_tree import PICKLED_TABLE_NAMES
 from recell.formats.trace import EffectKind, FileEffect, Observation, ObservationKind, View
 from recell.formats.volatility import VolatileKind
 from recell.notebook.assumption_selector import SITE_KINDS, AssumptionSelector, get_observed_directory
@@ -90,7 +91,8 @@ class Selection:
         self.earlier_outputs: list[FileEffect] = []
         self._editable_subjects: set[str] = set()
         self._import_inputs: set[str] = set()
-        self._editable_results: set[Content] = set()
+        # The task results that a thin bundle includes, although no variable links them.
+        self._required_results: set[Content] = set()
         self._run = run
         self._options = options
         self._view = view
@@ -201,6 +203,9 @@ class Selection:
             summaries = {
                 task for table in tables if table.name == SUMMARY_TABLE_NAME for task in table.iterate_rows()
             }
+            self._required_results.update(
+                result for table in tables if table.name in PICKLED_TABLE_NAMES for result in table.results
+            )
             while task_batch := list(itertools.islice(tasks, ENTRY_BATCH_SIZE)):
                 found = await self._find_entries(task_batch)
                 if set(task_batch).difference(found, summaries):
@@ -332,7 +337,7 @@ class Selection:
         for cell in cells[first_cell - 1 :]:
             tables = await load_task_tables(contents, [cell.tasks])
             entries = await self._find_entries([row for table in tables for row in table.iterate_rows()])
-            self._editable_results.update(entry.result for entry in entries.values())
+            self._required_results.update(entry.result for entry in entries.values())
             summarized = await find_summarized_tasks(contents, tables, earlier_blobs)
             upstream = await self._list_read_files(
                 entry for task, entry in entries.items() if task[:2] in summarized
@@ -457,7 +462,7 @@ class Selection:
     def _is_omitted(self, result: Content) -> bool:
         if not is_stored(result) or (digest := get_digest(result)) in self.blob_sizes:
             return False
-        is_thin = self._options.is_thin and result not in self._editable_results
+        is_thin = self._options.is_thin and result not in self._required_results
         return is_thin or digest in self._excluded_digests
 
 

@@ -22,6 +22,15 @@ class _Quantity(click.ParamType):  # type: ignore[type-arg]  # Older click relea
         return self._result_type(amount)
 
 
+class _Retention(_Quantity):
+    def convert(self, value: object, param: click.Parameter | None, ctx: click.Context | None) -> float:
+        if str(value).rstrip().endswith("M"):
+            self.fail(
+                f"{value!r} is ambiguous; write m for minutes, or give months in days, as 180d", param, ctx
+            )
+        return super().convert(value, param, ctx)
+
+
 class _NamedResource(click.ParamType):  # type: ignore[type-arg]
     name = "name=amount"
 
@@ -40,6 +49,9 @@ RESOURCE = _NamedResource()
 
 DURATION = _Quantity("duration", DURATION_FACTORS, "30s, 5m, 12h or 14d", float)
 """Converts to seconds."""
+
+RETENTION = _Retention("duration", DURATION_FACTORS, "30s, 5m, 12h or 14d", float)
+"""As DURATION, for a value whose misreading deletes data."""
 
 SIZE = _Quantity("size", SIZE_FACTORS, "512M or 64G", int)
 """Converts to bytes. Prefixes are binary, as in batch systems."""

@@ -8,6 +8,7 @@ import itertools
 from collections.abc import Iterable, Iterator
 from typing import Any
 
+from recell.client.pickled_refs import confirm_unpickled_values
 from recell.client.result_source import ResultSource, current
 from recell.cluster.blocking_store import EventLoopStore
 from recell.cluster.process_store import get_process_store
@@ -36,6 +37,7 @@ def fetch_values(blocks: Iterable[list[Content]]) -> list[Any]:
     values: list[Any] = []
     blocks = iter(blocks)
     try:
+        confirm_unpickled_values()
         for contents in blocks:
             if not get_roots(contents):
                 values += deserialize_inline(contents)
@@ -56,6 +58,7 @@ def load_value(frames: list[Buffer]) -> Any:
     """As `fetch_values`, for one result whose `frames` are already here."""
     from recell.fingerprint.values import deserialize
 
+    confirm_unpickled_values()
     if source := current.source:
         source.print_task_output()
     return deserialize(frames)

@@ -12,10 +12,10 @@ import msgspec
 
 from recell.client.file_cache import FileCache
 from recell.client.live_references import add_holder
-from recell.client.refs import is_pickling_in_work
+from recell.client.pickled_refs import add_unpickled_holder, confirm_unpickled_values, retain_pickled_values
 from recell.client.result_source import current
 from recell.cluster.process_store import get_process_store
-from recell.formats.content import NO_CONTENT, Content, Links, get_size, is_stored, pack_links
+from recell.formats.content import NO_CONTENT, Content, Links, get_size, pack_links
 from recell.formats.digest import hash_parts
 from recell.formats.errors import ContentMissingError, SerializationError
 from recell.formats.merkle import hash_stream
@@ -44,6 +44,7 @@ class File(os.PathLike[str]):
     """
 
     __recell_immutable__ = True
+    is_unpickled = False
 
     def __init__(self, path: str | os.PathLike[str]) -> None:
         self._given_path = os.fspath(path)
@@ -68,6 +69,7 @@ class File(os.PathLike[str]):
         with suspend_tracing():
             if self._copy_path is None or not os.path.exists(self._copy_path):
                 try:
+                    confirm_unpickled_values()
                     self._copy_path = _materialize_members(self._members)
                 except Exception as error:
                     mark_volatile("could not create the local copy of a recell.File")
@@ -85,10 +87,7 @@ class File(os.PathLike[str]):
         self._capture_members()
         if not self._members:
             raise SerializationError(f"recell.File({self._given_path!r}) does not exist")
-        contents = list(filter(is_stored, self.list_references()))
-        # A restored File stays with the work that created it.
-        if contents and self._source_path and is_pickling_in_work():
-            current.get_or_start().retain_values("recell.File", contents)
+        retain_pickled_values([self], self.list_references())
         links = Links(pack_links(member.content for member in self._members))
         return restore_file, (msgspec.msgpack.encode(self._members), links)
 
@@ -129,6 +128,8 @@ def restore_file(packed_members: bytes, links: Links) -> File:
     file._source_path = file._copy_path = None
     file._members = msgspec.msgpack.decode(packed_members, type=list[_Member])
     add_holder(file)
+    if links.digests:  # recell's own serializer moves them to the payload.
+        add_unpickled_holder(file)
     return file
 
 

@@ -1,28 +1,72 @@
-"""Keeps a `put` value or a File that another pickler wrote where no reference is visible, as in a file.
+"""Keeps the values of the Refs and Files that pass through another pickler than recell's own.
 
-The value becomes the result of a task of the running work. GC keeps it with that work, and an export includes
-or excludes it with the work's other tasks (journal/bugs/ref-in-pickled-bytes.md).
+No reference to such a value is visible in a file or in compressed bytes. A cell or task that pickles it
+therefore lists it as a task result, which GC keeps and an export includes or excludes with that work.
+A process that unpickles it confirms it, which counts as a use (journal/bugs/ref-in-pickled-bytes.md).
 """
 
-from recell.client.batch import Batch, TaskDefinition
-from recell.client.file_view import FileView
-from recell.execution.messages import TaskGroup
-from recell.formats.content import NO_CONTENT, Content
+import weakref
+from collections.abc import Collection, Iterable
+from typing import Protocol
+
+from recell.client.result_source import current
+from recell.cluster.blocking_store import EventLoopStore
+from recell.cluster.process_store import get_process_store
+from recell.formats.content import Content, is_stored, serialized_links
 from recell.formats.digest import hash_parts
 from recell.formats.entry import Entry, EntryKind, make_key
-from recell.tracing.scope import suspend_tracing
+from recell.formats.task_tree import PICKLED_TABLE_NAME, TaskTable
+from recell.tracing.scope import is_recording, mark_volatile, state, suspend_tracing
+
+MISSING_VALUE_REASON = "pickled a Ref or recell.File whose value the store lacks"
 
 
-def publish_as_results(file_view: FileView, name: str, contents: list[Content]) -> Batch:
-    """Return a finished batch of tasks called `name`, whose indexed results are `contents`."""
-    fingerprints = [hash_parts(b"pickled value", content) for content in contents]
-    group = TaskGroup(name, NO_CONTENT, file_view.get_task_view())
+class ContentHolder(Protocol):
+    """`is_unpickled` is True if another unpickler than recell's own has restored the object."""
+
+    is_unpickled: bool
+
+    def list_references(self) -> Iterable[Content]: ...
+
+
+_unconfirmed_holders: weakref.WeakValueDictionary[int, ContentHolder] = weakref.WeakValueDictionary()
+
+
+def retain_pickled_values(holders: Iterable[ContentHolder], contents: Iterable[Content]) -> None:
+    """Keep the `contents` of `holders` with the running work, unless recell's serializer links them."""
+    if serialized_links.get() is not None or not is_recording():
+        return
+    if not (contents := list(filter(is_stored, contents))):
+        return
+    if not state.is_forked_from_work:
+        current.get_or_start().retain_values(contents)
+    elif not all(holder.is_unpickled for holder in holders):  # The sender of a pool's argument retains it.
+        mark_volatile("pickled a Ref or recell.File in a forked process")
+
+
+def publish_pickled_values(store: EventLoopStore, contents: Collection[Content]) -> TaskTable:
+    """Index those `contents` that are complete as task results, and return their table."""
     with suspend_tracing():
-        keys = (make_key(EntryKind.TASK, fingerprint) for fingerprint in fingerprints)
-        file_view.store.publish(
-            [(key, Entry(b"", content)) for key, content in zip(keys, contents, strict=True)]
-        )
-    batch = Batch(TaskDefinition(b"", group, {}), len(contents), [], {}, [], file_view.namespace)
-    batch.fingerprints = fingerprints
-    batch.set_results(range(len(contents)), contents)
-    return batch
+        missing = set(store.find_missing(list(contents)))
+        results = sorted(content for content in contents if content not in missing)
+        fingerprints = [hash_parts(b"pickled value", content) for content in results]
+        pairs = zip(fingerprints, results, strict=True)
+        store.publish([(make_key(EntryKind.TASK, item), Entry(b"", content)) for item, content in pairs])
+    return TaskTable(PICKLED_TABLE_NAME, fingerprints, [b""] * len(results), results)
+
+
+def add_unpickled_holder(holder: ContentHolder) -> None:
+    """Unpickling needs no cluster, so the confirmation waits for `confirm_unpickled_values`."""
+    holder.is_unpickled = True
+    _unconfirmed_holders[id(holder)] = holder
+
+
+def confirm_unpickled_values() -> None:
+    """Record a use of all live values that were unpickled since the last call. A read reports a lost one."""
+    if not _unconfirmed_holders:
+        return
+    holders = [item for reference in _unconfirmed_holders.valuerefs() if (item := reference()) is not None]
+    contents = dict.fromkeys(content for holder in holders for content in holder.list_references())
+    get_process_store().find_missing(list(contents))
+    for holder in holders:
+        _unconfirmed_holders.pop(id(holder), None)

@@ -10,28 +10,19 @@ import msgspec
 
 from recell.client.failures import DeferredFailure, TaskError
 from recell.client.fetching import fetch_values, load_value
+from recell.client.pickled_refs import add_unpickled_holder, confirm_unpickled_values, retain_pickled_values
 from recell.client.polls import record_poll
 from recell.client.read_ahead import record_read
 from recell.client.result_source import current
 from recell.client.results import ResultColumn, Segment, wait_for_segments
 from recell.cluster.process_store import get_process_store
 from recell.fingerprint.input_binding import bind_inputs, get_binding
-from recell.formats.content import (
-    STORED_TAG,
-    Content,
-    Links,
-    get_digest,
-    get_size,
-    pack_links,
-    serialized_links,
-)
+from recell.formats.content import Content, Links, get_digest, get_size, pack_links
 from recell.formats.errors import SerializationError
-from recell.tracing.scope import is_recording, mark_volatile, state
+from recell.tracing.scope import mark_volatile
 
 # `RefList.result` fetches each block of results while later tasks still run.
 FETCH_BLOCK_LENGTH = 1024
-# The name of the ResultColumn of a value that this process has saved with `recell.put`.
-PUT_NAME = "recell.put"
 TIMEOUT_REASON = "stopped waiting for a task after a timeout"
 
 ErrorPolicy: TypeAlias = Literal["raise", "return"]
@@ -81,6 +72,7 @@ class Ref:
 
     def split(self, count: int) -> list["Ref"]:
         """Return at once the Refs in this result, which must be a sequence of `count` Refs."""
+        confirm_unpickled_values()
         return list(
             RefList.from_column(current.get_or_start().evaluator.split_result(self.column, self.index, count))
         )
@@ -94,6 +86,13 @@ class Ref:
     def __hash__(self) -> int:
         # Hashing by content would block, which silently serializes `{f.submit(x): x for x in xs}`.
         raise TypeError("A Ref is not hashable; make it the dictionary value, or use ref.digest as the key")
+
+    def __copy__(self) -> "Ref":
+        """A copy writes the reference nowhere, so it must not retain the value as a pickle does."""
+        return self
+
+    def __deepcopy__(self, memo: dict[int, object]) -> "Ref":
+        return self
 
     def __reduce__(self) -> tuple[Any, ...]:
         (content,) = _get_contents_to_serialize(RefList([self]))
@@ -218,6 +217,12 @@ class RefList(Sequence[Ref]):
     def __eq__(self, other: object) -> bool:
         return self.get_contents() == other.get_contents() if isinstance(other, RefList) else NotImplemented
 
+    def __copy__(self) -> "RefList":
+        return self
+
+    def __deepcopy__(self, memo: dict[int, object]) -> "RefList":
+        return self
+
     def __reduce__(self) -> tuple[Any, ...]:
         contents = _get_contents_to_serialize(self)
         return restore_ref_list, (msgspec.msgpack.encode(contents), Links(pack_links(contents)))
@@ -252,16 +257,19 @@ def _create_exception(ref: Ref) -> BaseException:
 
 
 def restore_ref(content: Content, links: Links) -> Ref:
-    return Ref(_restore_column([content]), 0)
+    return Ref(_restore_column([content], links), 0)
 
 
 def restore_ref_list(packed_contents: bytes, links: Links) -> RefList:
-    return RefList.from_column(_restore_column(msgspec.msgpack.decode(packed_contents, type=list[Content])))
+    contents = msgspec.msgpack.decode(packed_contents, type=list[Content])
+    return RefList.from_column(_restore_column(contents, links))
 
 
-def _restore_column(contents: list[Content]) -> ResultColumn:
+def _restore_column(contents: list[Content], links: Links) -> ResultColumn:
     column = ResultColumn("", contents)
     column.binding = get_binding()
+    if links.digests:  # recell's own serializer moves them to the payload.
+        add_unpickled_holder(column)
     return column
 
 
@@ -271,25 +279,13 @@ def _require_done(refs: RefList, timeout: float | None) -> None:
         raise TimeoutError(f"Tasks are still running after timeout={timeout} seconds")
 
 
-def is_pickling_in_work() -> bool:
-    """Return whether a reduction is for another pickler than recell's own, in a recorded cell or task."""
-    return serialized_links.get() is None and is_recording() and not state.is_forked_from_work
-
-
-def _retain_put_values(refs: RefList) -> None:
-    """recell's own serializer links the values, and a task's result stays with the work that submitted it."""
-    if is_pickling_in_work():
-        segments = [segment for segment in refs.segments if segment[0].name == PUT_NAME]
-        if contents := [item for item in RefList(segments=segments).get_contents() if item[:1] == STORED_TAG]:
-            current.get_or_start().retain_values(PUT_NAME, contents)
-
-
 def _get_contents_to_serialize(refs: RefList) -> list[Content]:
     wait_for_segments(refs.segments, None)
-    _retain_put_values(refs)
     try:
-        return refs.get_contents(reads_failure=False)
+        contents = refs.get_contents(reads_failure=False)
     except Exception as error:
         if isinstance(error.__context__, SerializationError):  # Later readers of `refs` get the same `error`.
             error.__context__ = None
         raise SerializationError(f"Cannot serialize the Ref of a failed task: {error!r}") from error
+    retain_pickled_values((column for column, _ in refs.segments), contents)
+    return contents

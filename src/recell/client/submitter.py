@@ -1,5 +1,6 @@
 """Submits tasks, and records them for the cell or the task that is running."""
 
+import asyncio
 import contextlib
 import os
 import sys
@@ -13,6 +14,7 @@ from recell.client.failures import describe_unread_failures
 from recell.client.file_view import FileView
 from recell.client.library_notices import LibraryNotices
 from recell.client.nested_summary import merge_nested_tasks
+from recell.client.pickled_refs import confirm_unpickled_values
 from recell.client.programs import HANDOVER_VARIABLE, Program, create_debug_source, describe_script
 from recell.client.random_notices import RandomNotices
 from recell.client.task_log import TaskLog
@@ -92,9 +94,10 @@ class Submitter:
             if "definitions" in vars(self):
                 self.definitions.clear()  # Each holds a copy of its function's globals.
 
-    def add_batch(self, batch: "Batch", *, may_execute: bool = True) -> None:
-        """`may_execute` is false if `batch` has all its results, so that no task needs the staged files."""
+    def add_batch(self, batch: "Batch") -> None:
         self._resume()
+        if asyncio._get_running_loop() is not self.store.loop:  # A callback on the I/O thread cannot wait.
+            confirm_unpickled_values()
         batch.source, batch.describe_program = get_task_source() or self.source, self.describe_program
         if self._is_repeated_run and not get_task_source():  # It must not replace the run's own records.
             batch.source, batch.describe_program = create_debug_source(self.source), None
@@ -108,8 +111,7 @@ class Submitter:
         else:
             self._prepare_submission()
         if self._log:
-            if may_execute:
-                share_staged_writes()
+            share_staged_writes()
             self._log.batches.append(batch)
             batch.is_logged, batch.written_files = True, self._log.written_files
             batch.discard_results, batch.force_id = self._log.discard_results, self._log.force_id
@@ -125,11 +127,13 @@ class Submitter:
             listener.add_batch(batch)
         self.evaluator.add_batch(batch)
 
-    def retain_values(self, name: str, contents: list[bytes]) -> None:
-        """Add `contents` to the task results of the running cell or task, under `name`."""
-        from recell.client.pickled_refs import publish_as_results
-
-        self.add_batch(publish_as_results(self._file_view, name, contents), may_execute=False)
+    def retain_values(self, contents: list[bytes]) -> None:
+        """Add `contents` to the task results of the running cell or task."""
+        self._resume()
+        if self._log is None and (context := get_task_context()):
+            self._record_nested_tasks(context)
+        if log := self._log:
+            log.pickled_contents.update(contents)
 
     def has_pending_tasks(self) -> bool:
         return "evaluator" in vars(self) and bool(self.evaluator.pending_batches)

@@ -10,7 +10,7 @@ from typing import Any, Generic, ParamSpec, TypeVar, cast, overload
 from recell.client.batch import Batch
 from recell.client.capture import Capture, CapturedArgument
 from recell.client.local_calls import run_calls_locally
-from recell.client.refs import PUT_NAME, Ref, RefList
+from recell.client.refs import Ref, RefList
 from recell.client.session import get_session
 from recell.cluster.process_store import get_process_store
 from recell.execution.task_context import get_task_context
@@ -170,9 +170,7 @@ def task(function: Any = None, /, **options: Any) -> Any:
 
 def put(value: object) -> Ref:
     """Save `value` and return its Ref."""
-    (ref,) = put_many([value])
-    ref.column.name = PUT_NAME
-    return ref
+    return put_many([value])[0]
 
 
 def put_many(values: Iterable[object]) -> list[Ref]:

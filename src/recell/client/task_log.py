@@ -9,6 +9,7 @@ import msgspec
 from recell.client.failures import DeferredFailure, describe_unread_failures
 from recell.client.file_view import FileView
 from recell.client.lost_results import was_result_discarded
+from recell.client.pickled_refs import MISSING_VALUE_REASON, publish_pickled_values
 from recell.client.polls import UNFINISHED_POLL_REASON
 from recell.client.results import Segment, wait_for_segments
 from recell.client.written_files import WrittenFiles
@@ -58,6 +59,8 @@ class TaskLog:
         self.batches: list[Batch] = []
         # Index entries that the work used, other than those of its tasks.
         self.tables: list[TaskTable] = []
+        self.pickled_contents: set[Content] = set()
+        self._pickled_table: TaskTable | None = None
         self.written_files = WrittenFiles()
         # Is set for a forced cell, whose tasks must not be reused.
         self.discard_results: ResultDiscarder | None = None
@@ -132,8 +135,11 @@ class TaskLog:
             effects += [file for index in indices for file in batch.effects[index].files]
         reasons += self.list_task_reasons()
         observations.update(observe_versions(versions))
+        tree = self.store_tree(unsaved_trees)
+        if self._pickled_table and len(self._pickled_table.results) < len(self.pickled_contents):
+            reasons.append(VolatileReason(MISSING_VALUE_REASON))
         return TaskSummary(
-            self.store_tree(unsaved_trees),
+            tree,
             list(observations),
             effects,
             list(dict.fromkeys(reasons)),
@@ -162,6 +168,9 @@ class TaskLog:
         for batch in self.batches:
             batches_by_name.setdefault(batch.name, []).append(batch)
         tables = [_build_table(name, batches) for name, batches in batches_by_name.items()] + self.tables
+        if self.pickled_contents:
+            self._pickled_table = publish_pickled_values(self._file_view.store, self.pickled_contents.copy())
+            tables.append(self._pickled_table)
         if not tables:
             return NO_CONTENT
         tree = build_tree(encode_task_tree(tables))

@@ -81,6 +81,14 @@ def make_proof_key(cell: Entry, namespace: str = SHARED_NAMESPACE) -> Key:
     return make_key(EntryKind.PROOF, digest, namespace if cell.tasks else SHARED_NAMESPACE)
 
 
+def make_verdict_key(cell: Entry) -> Key:
+    """Return the key of the race verdicts on the CELL entry `cell` (notebook/race_verdicts.py).
+
+    GC derives it from the entry alone, and sweeps task entries after it has marked from the surviving cells.
+    """
+    return make_key(EntryKind.TASK, hash_parts(b"verdict", msgspec.msgpack.encode(cell)))
+
+
 def make_proof_variant(position: bytes, namespace: str) -> bytes:
     """The variant names `namespace` for GC, because a key does not show it."""
     return b"%s%s\0%s" % (_PROOF_PREFIX, namespace.encode(), position) if namespace else position

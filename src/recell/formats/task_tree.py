@@ -13,6 +13,11 @@ from recell.formats.content import Content, Payload
 from recell.formats.digest import Digest
 from recell.formats.records import decode_record, encode_record
 
+# The table of the values whose Refs or Files the work gave to another pickler (client/pickled_refs.py).
+PICKLED_TABLE_NAME = "recell:pickled"
+# Earlier releases named that table after the origin of the value.
+PICKLED_TABLE_NAMES = frozenset([PICKLED_TABLE_NAME, "recell.put", "recell.File"])
+
 # The size of the length that follows each MessagePack marker of bytes, strings and arrays.
 _LENGTH_SIZES = {0xC4: 1, 0xC5: 2, 0xC6: 4, 0xD9: 1, 0xDA: 2, 0xDB: 4, 0xDC: 2, 0xDD: 4}
 _SHORT_ARRAY_MARKER = 0x90

@@ -429,7 +429,7 @@ class CellRecorder:
             record_existing_files(record, cell.log, cell.tasks, cell.view)
             if cell.forced_execution:
                 cell.forced_execution.finish_execution(record.has_volatile_kind(VolatileKind.EXCEPTION))
-        if cell is not None and cell.tasks.batches:
+        if cell is not None and (cell.tasks.batches or cell.tasks.pickled_contents):
             summary = cell.tasks.summarize(trees)
             observations = merge_observations(capture.trace, summary.observations, summary.effects, cell.view)
             if recreated := cell.tasks.written_files.list_recreated_inputs():

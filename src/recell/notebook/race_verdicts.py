@@ -1,23 +1,22 @@
 """Decides between executions of one cell that read different variables, and so have different keys.
 
 The earlier read set has precedence. But an execution under a later one may be in use before its rival
-arrives, so the first verdict that anyone publishes about it says whether it has won.
+arrives, so the first verdict that anyone publishes about it says whether it has won. GC keeps the verdicts
+on a cell entry for as long as that entry.
 """
-
-import msgspec
 
 from recell.client.session import Session
 from recell.formats.checkpoint import IndexedEntry
-from recell.formats.digest import hash_parts
-from recell.formats.entry import Entry, EntryKind, Key, make_key
+from recell.formats.entry import Entry, Key, make_verdict_key
+from recell.formats.history import find_variant
 from recell.formats.merkle import build_tree
 from recell.formats.records import encode_record, load_record
 
 
 def build_verdict(session: Session, cell: IndexedEntry, has_won: bool) -> tuple[Key, Entry]:
-    fingerprint = hash_parts(b"verdict", cell.fingerprint, msgspec.msgpack.encode(cell.entry))
-    key = make_key(EntryKind.CELL, fingerprint, session.namespace)
-    return key, Entry(b"", build_tree(encode_record(has_won)).content)
+    """Each namespace has its own rivals, and so its own variant."""
+    verdict = Entry(session.namespace.encode(), build_tree(encode_record(has_won)).content)
+    return make_verdict_key(cell.entry), verdict
 
 
 def propose_verdict(session: Session, cell: IndexedEntry, has_won: bool, is_new: bool = False) -> bool:
@@ -27,5 +26,7 @@ def propose_verdict(session: Session, cell: IndexedEntry, has_won: bool, is_new:
     """
     store = session.store
     key, proposal = build_verdict(session, cell, has_won)
-    entries = ([] if is_new else store.lookup([key])[0]) or store.publish([(key, proposal)])[0]
-    return load_record(store, entries[0].result, bool)
+    verdict = None if is_new else find_variant(store.lookup([key])[0], proposal.variant)
+    verdict = verdict or find_variant(store.publish([(key, proposal)])[0], proposal.variant)
+    assert verdict is not None
+    return load_record(store, verdict.result, bool)

@@ -6,7 +6,7 @@ from rich.filesize import decimal as format_size
 from recell.cli.options import cluster_option, json_option
 from recell.cli.output import print_json
 from recell.cli.store_access import run_with_store
-from recell.cli.units import DURATION
+from recell.cli.units import RETENTION
 from recell.cluster.gc.client import call_collector
 from recell.cluster.gc.messages import COLLECT, DEFAULT_KEEP_UNUSED, GcMode, GcRequest
 
@@ -14,7 +14,7 @@ from recell.cluster.gc.messages import COLLECT, DEFAULT_KEEP_UNUSED, GcMode, GcR
 @click.command("gc")
 @click.option(
     "--keep-unused",
-    type=DURATION,
+    type=RETENTION,
     default=f"{DEFAULT_KEEP_UNUSED / 86400:g}d",
     show_default=True,
     help="Keep unreferenced data that was used within this time.",

@@ -7,13 +7,13 @@ from rich.filesize import decimal as format_size
 from recell.cli.options import cluster_option, json_option
 from recell.cli.output import print_json, print_table
 from recell.cli.store_access import run_with_store
-from recell.cli.units import DURATION, SIZE
+from recell.cli.units import RETENTION, SIZE
 from recell.cluster.limits import GET_LIMITS, UPDATE_LIMITS, LimitsUpdate
 
 
 @click.command("limits")
 @click.option(
-    "--min-retention", type=DURATION, help="Only an administrator's `gc` deletes data used within this time."
+    "--min-retention", type=RETENTION, help="Only an administrator's `gc` deletes data used within this time."
 )
 @click.option("--default-quota", metavar="SIZE|none", help="The quota of users who have none of their own.")
 @click.option("--quota", "assignments", metavar="USER=SIZE|none|default", multiple=True, help="Repeatable.")

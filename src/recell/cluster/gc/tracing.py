@@ -32,6 +32,7 @@ from recell.formats.entry import (
     Key,
     make_key,
     make_proof_key,
+    make_verdict_key,
 )
 from recell.formats.errors import ContentMissingError
 from recell.formats.history import get_link_key, has_selectors, make_variant_key
@@ -106,6 +107,9 @@ class Tracer:
             if not entries and key[0] not in _OPTIONAL_KINDS:
                 # An invalidation is remembered while a record names the entry, so nothing republishes it.
                 new_marks.append(marks.ENTRY + make_retired_key(key))
+            if key[0] == EntryKind.CELL:
+                cells = (entry for entry in entries if not entry.flags & (SELECTOR | LINK))
+                new_marks += (marks.ENTRY + make_verdict_key(cell) for cell in cells)
             for entry in entries:
                 if entry.tasks or entry.flags & (DIGEST_ONLY | LINK):
                     new_marks += make_reference_marks(entry, blob_tag)

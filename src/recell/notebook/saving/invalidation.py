@@ -21,7 +21,7 @@ from recell.formats.entry import (
 )
 from recell.formats.errors import ContentMissingError
 from recell.formats.records import load_record
-from recell.formats.task_tree import TaskTable
+from recell.formats.task_tree import PICKLED_TABLE_NAMES, TaskTable
 from recell.formats.trace import EffectKind, Effects
 from recell.notebook.cell_index import CellIndex, SavedCell
 from recell.notebook.checkpoints import StoredCheckpoint
@@ -121,6 +121,8 @@ def _invalidate_logged_writers(
 
 
 def _list_tasks(tables: Iterable[TaskTable]) -> set[tuple[Digest, bytes]]:
+    """A pickled value is no computation, and other cells may have pickled it too."""
+    tables = (table for table in tables if table.name not in PICKLED_TABLE_NAMES)
     return {(fingerprint, variant) for table in tables for fingerprint, variant, _ in table.iterate_rows()}
 
 

@@ -1,14 +1,7 @@
-"""After `gc`, an unchanged notebook fails on a nearly full store if one of its cells has ever read other variables.
+"""`gc` deleted a race verdict, and an unchanged run failed when it published that again on a nearly full store.
 
-Symptom: the store has 200 MiB free. `recell run` of an unchanged, committed notebook works. The user follows the advice
-  of the error message and runs `recell gc --keep-unused 0s`. From then on, that run fails with StorageFullError.
-Trigger: an ordinary fault. An earlier run had another value of a switch, so that one cell has two sets of reads. Without
-  `--keep-unused 0s`, the automatic cycle of a nearly full disk does the same to a notebook that has not run for a day.
-Cause (read from the code): notebook/cell_index.py, `_match_winner`, needs a verdict for each hit under a later read set.
-  notebook/race_verdicts.py keeps it under an index key that no checkpoint lists, so GC deletes it. `propose_verdict` then
-  publishes it again, which `Primary.publish` refuses below the reserve.
+An earlier run had another value of a switch, so that one cell has two sets of reads.
 --control leaves out the earlier run.
-Needs `unshare` and permission to mount a tmpfs of 400 MiB in a private mount namespace.
 """
 
 # requires: mounts

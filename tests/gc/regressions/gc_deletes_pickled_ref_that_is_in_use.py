@@ -1,14 +1,8 @@
-"""`gc` deletes the value of a pickled Ref or File that a script read a moment before.
+"""`gc` deleted the value of a pickled Ref or File that a script had read a moment before.
 
-Symptom: a script saves a task's Ref, a `put` value and a `recell.File` with `pickle.dump`. Another script loads and reads
-  them on day 7, on day 13 and again on day 15. A plain `recell gc` on day 15 deletes all three, and the next read
-  raises ContentMissingError. The scheduled cycle does the same.
-  With --running, `gc --keep-unused 0s` deletes them under a running script that has already read them once.
-Trigger: plain use. The store nodes' clock is advanced only to let the days pass.
-Cause (read from the code): `restore_ref`, `restore_ref_list` (client/refs.py) and `restore_file` (client/file.py) confirm
-  nothing, and a read is `Primary.get_blobs`, which neither stamps a blob nor calls `_persist_uses`. The retention therefore
-  counts from the write, and not from the last use.
---control runs the producing script again on day 13, which does count as a use; with --running, after the reader has begun.
+A script pickles a task's Ref, a `put` value and a File. Another one reads them on days 7, 13 and 15 of the store nodes' clock,
+and a plain `gc` follows. With --running, `gc --keep-unused 0s` runs between two reads of one script.
+--control runs the producing script again on day 13; with --running, after the reader has begun.
 """
 
 # cases: default --running

@@ -1,12 +1,6 @@
-"""`gc` makes an unchanged, committed notebook restore a colleague's result of a random cell in place of its own.
+"""`gc` deleted a race verdict, so an unchanged, committed notebook restored a colleague's result of a random cell.
 
-Symptom: Alice's notebook prints the same sample in each run, also after Bob's run. After `gc`, with nothing pruned or edited,
-  her next run "restores" Bob's sample, and commits it as her checkpoint.
-Trigger: plain use of a rare kind of cell, which reads one of two variables at random. A file in an ignored directory stands for
-  the random choice. The script passes `--keep-unused 0s` instead of leaving the notebook unused for 14 days.
-Cause (read from the code): if executions under two read sets both hold, notebook/cell_index.py, `_match_winner`, keeps the
-  later one only by its verdict. notebook/race_verdicts.py stores that under an index key that no checkpoint lists, so GC
-  deletes it while both executions stay. The next lookup publishes the opposite verdict.
+The cell reads one of two variables at random. A file in an ignored directory stands for that choice.
 --control leaves out `gc`.
 """
 

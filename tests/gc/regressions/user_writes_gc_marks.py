@@ -1,14 +1,7 @@
-"""An ordinary user can publish GC's mark records, and the administrator's next `gc` deletes a colleague's committed checkpoint.
+"""An ordinary user could publish GC's mark records, and the next `gc` deleted a colleague's committed checkpoint.
 
-Symptom: Bob may not delete Alice's notebook. With recell's client library and his own credential, he publishes mark records which
-  say that her checkpoint "is traced". `gc` does not follow it, exits with 0, and deletes her cells and task results.
-  With --malformed, he publishes one record whose key has an unknown purpose, and every later `gc` and `fsck` fails.
-Trigger: `StoreClient.publish` with keys of the kind GC_MARKS. No documented interface does that, so it takes a faulty or hostile client.
-  The data must be older than the retention, here 0 s. docs/known-issues.md lists the write, but not the loss.
-Cause (read from the code; the control confirms the trigger): cluster/store_service.py, `StoreService.register`, serves PUBLISH, SWAP
-  and ARCHIVE for every role and key kind, and cluster/gc/traversal.py, `Traversal._load_chunk`, trusts each record of its generation.
-  Generations are consecutive epochs, so the next one is known.
---control publishes nothing. The client program has to use the internal record format.
+The records say that the checkpoint is traced. With --malformed, one record has an unknown purpose, which failed every later
+`gc` and `fsck`. --control publishes nothing.
 """
 
 # cases: default --malformed

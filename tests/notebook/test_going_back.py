@@ -171,6 +171,53 @@ for name in ['restored', 'target', 'b']:
     assert len(list(home.glob("backups/rewritten-*"))) == 1 and not list(home.glob("unfinished-runs/*/*"))
 
 
+@pytest.mark.parametrize(
+    "source",
+    [
+        "update_number()",
+        "run_task(update_number)",
+        "os.rename('data/a', 'data/moved'), Path('data/moved').write_text('new')",
+        "os.utime('data/a'), prepend_digit()",
+        "prepend_digit(), prepend_digit()",
+    ],
+)
+def test_stopped_run_keeps_an_input_that_it_updated_moved_or_touched(project, source):
+    os.utime(project.directory / "data/a", (2**32, 2**32))
+    stderr = run_after_unrepeatable_cell(project, [source, CONSUMER], exit_code=1).process.stderr
+    assert read_kept_inputs(project, stderr) == {"a": "1"}
+
+
+def test_stopped_run_keeps_none_of_its_intermediate_files(project):
+    sources = [
+        "Path('data/d').write_text('4'), run_task(lambda: Path('data/e').write_text('5'))",
+        "[Path('data', name).read_text() and os.remove(f'data/{name}') for name in 'ade']",
+    ]
+    stderr = run_after_unrepeatable_cell(project, [*sources, CONSUMER], exit_code=1).process.stderr
+    assert read_kept_inputs(project, stderr) == {"a": "1"}
+
+
+def test_stopped_run_keeps_an_input_that_its_previous_process_rewrote(project):
+    project.write_file("helpers.py", "")
+    second_object = UNREPEATABLE.replace("items", "others").replace("sample", "other_sample")
+    project.run([IMPORTS, UNREPEATABLE, second_object])
+    sources = ["import helpers\nhelpers.value = 1", CONSUMER.replace("'ite' + 'MS'", "'oth' + 'ERS'")]
+    cells = [
+        IMPORTS,
+        UNREPEATABLE,
+        "text = Path('data/a').read_text()",
+        "Path('data/a').write_text('new')",
+    ]
+    stderr = project.run([*cells, second_object, *sources, CONSUMER], exit_code=1).process.stderr
+    assert CONTINUATION in stderr and read_kept_inputs(project, stderr) == {"a": "1"}
+
+
+def test_stopped_run_names_the_changed_files_that_have_no_copy(project):
+    os.truncate(project.directory / "data/b", MAX_PRECAUTIONARY_SIZE + 1)
+    source = "append_row(), append_row()\nwith open('data/b', 'r+') as file:\n    file.write('3')\ndel file"
+    stderr = run_after_unrepeatable_cell(project, [source, CONSUMER], exit_code=1).process.stderr
+    assert "data/a had 1 bytes" in stderr and f"was not kept of {project.directory}/data/b" in stderr
+
+
 LARGE_SIZE = MAX_PRECAUTIONARY_SIZE + 1
 LARGE_FILE_CHANGES = {
     "removed": "os.remove('data/removed')",

@@ -15,9 +15,10 @@ from recell.formats.errors import ContentMissingError
 from recell.formats.history import has_selectors
 from recell.formats.records import load_available_records
 from recell.formats.trace import EffectKind, Effects, Observation, ObservationKind, View
-from recell.tracing.locations.paths import is_covered, iterate_ancestors, strip_selector
+from recell.tracing.locations.paths import PathMapper, is_covered, iterate_ancestors, strip_selector
 from recell.tracing.observations.validation import Validator
 from recell.tracing.outputs.errors import OutputConflictError
+from recell.tracing.scope import suspend_tracing
 
 _TASK_PREFIX = make_key(EntryKind.TASK, b"")
 
@@ -239,6 +240,13 @@ def _publish_group(
 ) -> None:
     try:
         effects = [records[item.match.effects] for item in group if item.match]
+        if reused := [pair for pair in zip(group, effects, strict=True) if not pair[0].submission_time]:
+            from recell.tracing.outputs.aliases import LinkResolver, check_aliases
+
+            with suspend_tracing():
+                resolver = LinkResolver(PathMapper(view))
+                for item, record in reused:
+                    check_aliases(record.files, item.observations.copy, resolver)
         if files := [file for record in effects for file in record.files]:
             file_view.install_effects(files, view, min(item.submission_time for item in group))
     except (KeyError, ContentMissingError, OutputConflictError) as error:

@@ -12,6 +12,7 @@ its readers too.
 """
 
 import math
+import os
 import time
 from collections.abc import Collection, Iterable, Iterator
 
@@ -20,8 +21,10 @@ from recell.formats.trace import EffectKind, FileEffect, Observation, Observatio
 from recell.formats.volatility import VolatileKind, VolatileReason
 from recell.tracing.files.states import ABSENT, ABSENT_OR_FILE
 from recell.tracing.locations.paths import PathMapper, iterate_ancestors
+from recell.tracing.outputs.aliases import LinkResolver, iterate_components
 from recell.tracing.outputs.input_backups import InputBackups
 from recell.tracing.recording.access_log import AccessLog
+from recell.tracing.scope import suspend_tracing
 
 MAX_DESCRIBED_PATHS = 3
 
@@ -86,7 +89,8 @@ class WrittenFiles:
             from recell.tracing.outputs.close_watch import find_overwritten_paths
 
             paths += find_overwritten_paths(log, [*self._published, *self._deletion_times])
-        return _describe_paths(paths)
+        link_reasons = self._describe_changed_links(log.link_change_times) + self._describe_aliases(log, view)
+        return _describe_paths(paths) + link_reasons
 
     def select_inputs(
         self, log: AccessLog | None, observations: list[Observation], view: View
@@ -117,6 +121,45 @@ class WrittenFiles:
             if (path := self._get_mapper(view).to_path(item.subject))
             and any(times.get(tree, -math.inf) > read_time for tree in (path, *iterate_ancestors(path)))
         ]
+
+    def _describe_changed_links(self, change_times: dict[str, float]) -> list[VolatileReason]:
+        """The saved paths of the tasks' outputs lead elsewhere once the cell has changed a link in them."""
+        times: dict[str, float] = {}
+        for path in self.list_changed_paths() if change_times else ():
+            when = min(
+                item.get(path, math.inf) for item in (self._first_publication_times, self._deletion_times)
+            )
+            parent = os.path.dirname(path)
+            times[parent] = min(when, times.get(parent, math.inf))
+        with suspend_tracing():
+            links = {
+                link
+                for directory, when in times.items()
+                for link, _ in iterate_components(directory)
+                if change_times.get(link, -math.inf) > when
+            }
+        return [
+            VolatileReason(f"changed the link {link} after its tasks had written through it")
+            for link in sorted(links)[:MAX_DESCRIBED_PATHS]
+        ]
+
+    def _describe_aliases(self, log: AccessLog, view: View) -> list[VolatileReason]:
+        """No input says that an output of a task is one of the cell's, if the two have different paths."""
+        own_paths = [item.path for item in log.writes if item.kind is not EffectKind.MAKE_DIRECTORY]
+        if not (own_paths and (task_paths := self.list_changed_paths())):
+            return []
+        with suspend_tracing():
+            resolve_entry = LinkResolver(self._get_mapper(view)).resolve_entry
+            entries = list(map(resolve_entry, own_paths + task_paths))
+        if all(path == physical_path for path, physical_path in entries):
+            return []
+        paths = {physical_path: path for path, physical_path in entries[: len(own_paths)]}
+        return [
+            VolatileReason(f"changed {path} under two paths, in the cell and in a task")
+            for path, physical_path in entries[len(own_paths) :]
+            for tree in paths.keys() & (physical_path, *iterate_ancestors(physical_path))
+            if paths[tree] + physical_path.removeprefix(tree) != path
+        ][:1]
 
     def _find_mismatches(
         self, observations: Iterable[Observation], view: View

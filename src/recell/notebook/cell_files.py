@@ -14,8 +14,10 @@ import stat
 from collections.abc import Iterable
 from typing import Any
 
+from msgspec.structs import replace
+
 from recell.client.session import Session
-from recell.formats.content import get_digest
+from recell.formats.content import Content, get_digest
 from recell.formats.errors import ContentMissingError
 from recell.formats.records import load_record
 from recell.formats.trace import EffectKind, Effects, FileEffect, Observation, ObservationKind
@@ -33,6 +35,8 @@ class CellFiles:
         self.postpones_deletions = False
         self._session = session
         self._obsolete_paths: set[str] = set()
+        # By a cell's code and effects, where the subjects that passed through links were at its turn.
+        self._physical_paths: dict[tuple[bytes, Content], dict[str, str]] = {}
 
     def install_effects(self, cells: Iterable[SavedCell]) -> None:
         """Bring the files to the state after `cells`, with nothing postponed."""
@@ -40,13 +44,44 @@ class CellFiles:
         if effects := self.load_effects(cells):
             self._session.file_view.install_effects(effects)
 
+    def locate_outputs(self, cell: SavedCell) -> None:
+        """Note where the outputs of the last `cell` are. A later one may retarget a link that leads there."""
+        if cell.entry.effects:
+            from recell.tracing.outputs.aliases import LinkResolver
+
+            resolver = LinkResolver(self._create_mapper())
+            with contextlib.suppress(ContentMissingError):  # `reinstall_effects` would raise it too.
+                paths = (
+                    (item.path, *resolver.resolve_entry(item.path)) for item in self.load_effects([cell])
+                )
+                self._physical_paths[cell.record.code, cell.entry.effects] = {
+                    subject: physical_path for subject, path, physical_path in paths if path != physical_path
+                }
+
+    def check_aliases(self, cell: SavedCell) -> None:
+        """Raise OutputConflictError if links now lead an output of `cell` to another path that it used."""
+        if cell.entry.effects:
+            from recell.tracing.outputs.aliases import LinkResolver, check_aliases
+
+            check_aliases(
+                self.load_effects([cell]),
+                lambda: load_record(self._session.store, cell.entry.observations, list[Observation]),
+                LinkResolver(self._create_mapper()),
+            )
+
     def reinstall_effects(self, cells: list[SavedCell]) -> None:
         """As `install_effects`, for `cells` of this run. Their log files keep their content."""
         self.apply_deletions()
         mapper = self._create_mapper()
         subjects = {subject for cell in cells for subject in cell.record.logged_texts}
         paths = {resolve_log_path(mapper.require_path(subject)) for subject in subjects}
-        if effects := self.load_effects(cells):
+        effects = []
+        for cell in cells:
+            locations = self._physical_paths.get((cell.record.code, cell.entry.effects), {})
+            effects += [
+                replace(item, path=locations.get(item.path, item.path)) for item in self.load_effects([cell])
+            ]
+        if effects:
             self._session.file_view.install_effects([*effects, *self._save_files(paths)])
 
     def save_updated_outputs(

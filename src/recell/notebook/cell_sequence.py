@@ -226,13 +226,15 @@ class CellSequence:
         if not self.files.can_restore_logs(outcome):
             return Miss(reason="its log file is not open")
         try:
+            self.files.check_aliases(outcome)
             step = self.adopt_cell(index, source.text, outcome)
         except ContentMissingError:
             self.index.discard_cell(outcome)
             return Miss(reason=LOST_RESULTS)
         except OutputConflictError as error:
             return self._reject_cell(
-                outcome, f"its output {error.args[0]} has another type or is not writable, or has hard links"
+                outcome,
+                f"its output {error.args[0]} has another type or is not writable, or has other links to it",
             )
         self.files.restore_logs(outcome)
         if outcome.record.cell_version < CELL_VERSION and not self._has_legacy_cells:

@@ -6,6 +6,7 @@ import os
 import shutil
 import stat
 import tempfile
+from pathlib import Path
 
 import msgspec
 
@@ -16,64 +17,103 @@ from recell.formats.errors import ContentMissingError
 from recell.formats.trace import EffectKind, View
 from recell.notebook.cell_index import SavedCell
 from recell.notebook.cell_sequence import CellSequence, Step
-from recell.tracing.files.states import TEMPORARY_PREFIX, get_status
+from recell.notebook.dependencies import join_phrases
+from recell.tracing.files.states import TEMPORARY_PREFIX, get_status, list_directory
 from recell.tracing.outputs.input_backups import (
+    COMPLETE_NAME,
     LOG_NAME,
     VIEW_NAME,
     InputBackups,
     get_runs_directory,
+    open_input_backups,
 )
 from recell.tracing.outputs.kept_files import (
     COPIES_NAME,
     OUTPUTS_NAME,
+    create_private_directory,
     find_writable_ancestor,
     list_linked_trees,
     remove_run_directory,
 )
 
+MAX_LISTED_FILES = 20
+# Follows the shared directory's path, for the runs that RECELL_HOME has no space for.
+_RUNS_SUFFIX = "-runs"
+
 
 class RewrittenInputs:
-    """A run holds a lock on its log. The next run removes the directories that killed runs have left."""
+    """A run holds a lock on its log. The next run removes the directories that killed runs have left.
 
-    def __init__(self, sequence: CellSequence) -> None:
+    `directory` is that of the run's previous process, or "".
+    """
+
+    def __init__(self, sequence: CellSequence, directory: str) -> None:
         self._session = sequence.session
         self._home = get_home_directory()
         self._files = sequence.files
         self._restored_cells: list[SavedCell] = []
         self._logged_cell_count = 0
+        self._failure = ""
+        for backups in open_input_backups(filter(None, [directory])):
+            _lock_log(backups)
+            InputBackups.current = backups
+        if directory and not InputBackups.current:
+            self._failure = f"another run removed {directory}"
 
     def add_restored_step(self, step: Step) -> None:
         self._restored_cells.append(step.cell)
 
-    def prepare_execution(self) -> None:
-        """Log the inputs of the restored cells. The supervisor and the resolver log all others."""
-        with contextlib.suppress(OSError, ContentMissingError):
-            backups = InputBackups.current = InputBackups.current or self._create_backups()
-            cells = self._restored_cells[self._logged_cell_count :]
-            self._logged_cell_count += len(cells)
+    def prepare_execution(self) -> str:
+        """Log the inputs of the restored cells, and return the run's directory, or "" if it has none.
+
+        The supervisor and the resolver log all other inputs.
+        """
+        if (backups := InputBackups.current or self._create_backups()) is None:
+            return ""
+        InputBackups.current, cells = backups, self._restored_cells[self._logged_cell_count :]
+        self._logged_cell_count += len(cells)
+        try:
+            if cells and any(cell.record.may_be_replayed() for cell in self._restored_cells):
+                self._write_outputs(backups.directory)
             contents = [cell.entry.observations for cell in cells if cell.entry.observations]
             for table in self._session.file_view.files.tables.load_tables(self._session.store, contents):
                 backups.add_record(table.frame)
-            if cells and any(cell.record.may_be_replayed() for cell in self._restored_cells):
-                self._write_outputs(backups.directory)
+        except (OSError, ContentMissingError):
+            backups.mark_incomplete()
+        return backups.directory
 
     def keep_copies(self) -> None:
         """Move the copies to the backup directory, or to a visible one on their file system, and say so."""
-        if (backups := InputBackups.current) is None:
+        backups = InputBackups.current
+        if backups and not backups.is_complete():
+            self._failure = f"{backups.directory} could not be written"
+        if self._failure:
+            self._session.notify(
+                f"Some inputs that this run replaced or removed may have no copy: {self._failure}"
+            )
+        if backups is None:
             return
         name = f"rewritten-{os.urandom(4).hex()}"
-        destinations = {f"{backups.directory}/{COPIES_NAME}": str(self._home / "backups" / name)}
+        parent = os.path.dirname(backups.shared_directory)
+        is_in_home = backups.directory.startswith(f"{self._home}/")
+        destination = (
+            f"{self._home}/backups/{name}" if is_in_home else f"{self._session.directory}/recell-{name}"
+        )
+        destinations = {f"{backups.directory}/{COPIES_NAME}": destination}
         for tree in list_linked_trees(backups.directory):
-            destinations[tree] = os.path.join(os.path.dirname(tree), f"recell-{name}")
+            destinations[tree] = os.path.join(os.path.dirname(tree), f"recell-{name}-linked")
         if _is_own_directory(shared := backups.shared_directory):
-            destinations[f"{shared}/{COPIES_NAME}"] = os.path.join(
-                os.path.dirname(shared), f"recell-{name}-tasks"
-            )
+            destinations[f"{shared}/{COPIES_NAME}"] = f"{parent}/recell-{name}-tasks"
             for tree in list_linked_trees(shared):
-                destinations[tree] = os.path.join(os.path.dirname(tree), f"recell-{name}-tasks")
+                destinations[tree] = os.path.join(os.path.dirname(tree), f"recell-{name}-tasks-linked")
+        self._report_unkept_files(backups.list_unkept_files())
         for source in filter(os.path.isdir, destinations):
-            os.makedirs(os.path.dirname(directory := destinations[source]), 0o700, exist_ok=True)
-            os.chmod(shutil.move(source, directory), 0o700)
+            try:
+                os.makedirs(os.path.dirname(directory := destinations[source]), 0o700, exist_ok=True)
+                os.chmod(shutil.move(source, directory), 0o700)
+            except OSError:  # Without its log, the directory is not taken for that of a killed run.
+                InputBackups.current, directory = None, source
+                Path(backups.directory, LOG_NAME).unlink(missing_ok=True)
             self._session.notify(
                 f"The previous content of the inputs that this run replaced or removed is in {directory}, "
                 "under their absolute paths"
@@ -84,7 +124,21 @@ class RewrittenInputs:
             InputBackups.current = None
             backups.log.close()
             remove_run_directory(backups.directory)
-            _remove_unused_copies(backups.shared_directory, os.path.dirname(backups.directory))
+            _remove_unused_copies(backups.shared_directory, self._get_runs_directory())
+
+    def _report_unkept_files(self, sizes: dict[str, int | None]) -> None:
+        if appends := [f"{path} had {size:,} bytes" for path, size in sizes.items() if size is not None]:
+            self._session.notify(
+                f"Before this run appended to it, {join_phrases(appends, limit=MAX_LISTED_FILES)}"
+            )
+        if paths := [path for path, size in sizes.items() if size is None]:
+            self._session.notify(
+                "For lack of space, or beyond the limit on copies, the previous content was not kept of "
+                + join_phrases(paths, limit=MAX_LISTED_FILES)
+            )
+
+    def _get_runs_directory(self) -> str:
+        return get_runs_directory(str(self._home), self._session.directory)
 
     def _write_outputs(self, directory: str) -> None:
         """The store has the outputs of the restored cells, so large ones are not kept."""
@@ -94,30 +148,55 @@ class RewrittenInputs:
             file.write(msgspec.msgpack.encode(outputs))
         os.rename(partial_path, f"{directory}/{OUTPUTS_NAME}")
 
-    def _create_backups(self) -> InputBackups:
-        view = self._session.file_view.get_last_view()
-        parent = get_runs_directory(str(self._home), view.directory)
-        os.makedirs(parent, 0o700, exist_ok=True)
-        for name in os.listdir(parent):
-            with contextlib.suppress(OSError), open(f"{parent}/{name}/{LOG_NAME}", "rb+") as log:
-                if os.fstat(log.fileno()).st_size:  # A run locks its log before it writes to it.
-                    fcntl.flock(log, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                    remove_run_directory(f"{parent}/{name}")
-        # Tasks share the notebook's file system. The path is constant, so that runs share task groups.
-        ancestor = find_writable_ancestor(f"{view.directory}/{VIEW_NAME}", os.stat(view.directory).st_dev)
-        digest = hash_parts(os.fsencode(parent), b"%d" % os.geteuid())
-        shared_directory = os.path.join(ancestor, f"{TEMPORARY_PREFIX}inputs-{digest[:8].hex()}")
-        _remove_unused_copies(shared_directory, parent)
-        directory = tempfile.mkdtemp(dir=parent)
-        roots = View(view.directory, "", view.roots, environ={"HOME": view.environ.get("HOME", "/")})
-        with open(f"{directory}/{VIEW_NAME}", "wb") as file:
-            file.write(msgspec.msgpack.encode(roots))
-        backups = InputBackups(directory)
-        backups.shared_directory = shared_directory
-        with contextlib.suppress(OSError):
-            fcntl.flock(backups.log, fcntl.LOCK_EX)
-        backups.add_record(b"")
-        return backups
+    def _create_backups(self) -> InputBackups | None:
+        """The run's directory is in RECELL_HOME, or else on the notebook's file system."""
+        view, parent = self._session.file_view.get_last_view(), self._get_runs_directory()
+        try:
+            # Tasks share the notebook's file system. The path is constant, so that runs share task groups.
+            ancestor = find_writable_ancestor(f"{view.directory}/{VIEW_NAME}", os.stat(view.directory).st_dev)
+            digest = hash_parts(os.fsencode(parent), b"%d" % os.geteuid())
+            shared_directory = os.path.join(ancestor, f"{TEMPORARY_PREFIX}inputs-{digest[:8].hex()}")
+            for directory in (parent, shared_directory + _RUNS_SUFFIX):
+                _remove_killed_runs(directory)
+            _remove_unused_copies(shared_directory, parent)
+            environ = {"HOME": view.environ.get("HOME", "/")}
+            roots = View(
+                view.directory, "", view.roots, environ=environ, kept_files_directory=shared_directory
+            )
+            with contextlib.suppress(OSError):
+                os.makedirs(parent, 0o700, exist_ok=True)
+                return _create_run_directory(parent, roots)
+            create_private_directory(shared_directory + _RUNS_SUFFIX)
+            return _create_run_directory(shared_directory + _RUNS_SUFFIX, roots)
+        except OSError as error:
+            self._failure = str(error)
+            return None
+
+
+def _create_run_directory(parent: str, roots: View) -> InputBackups:
+    directory = tempfile.mkdtemp(dir=parent)
+    try:
+        Path(directory, VIEW_NAME).write_bytes(msgspec.msgpack.encode(roots))
+        Path(directory, COMPLETE_NAME).touch()
+        _lock_log(backups := InputBackups(directory))
+    except OSError:
+        remove_run_directory(directory)
+        raise
+    backups.add_record(b"")
+    return backups
+
+
+def _lock_log(backups: InputBackups) -> None:
+    with contextlib.suppress(OSError):  # On a file system without locks, no other run gets one either.
+        fcntl.flock(backups.log, fcntl.LOCK_SH)
+
+
+def _remove_killed_runs(parent: str) -> None:
+    for name in os.listdir(parent) if _is_own_directory(parent) else ():
+        with contextlib.suppress(OSError), open(f"{parent}/{name}/{LOG_NAME}", "rb+") as log:
+            if os.fstat(log.fileno()).st_size:  # A run locks its log before it writes to it.
+                fcntl.flock(log, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                remove_run_directory(f"{parent}/{name}")
 
 
 def _is_own_directory(path: str) -> bool:
@@ -128,5 +207,7 @@ def _is_own_directory(path: str) -> bool:
 def _remove_unused_copies(shared_directory: str, runs_directory: str) -> None:
     """Concurrent runs in one directory have the same `shared_directory`."""
     with contextlib.suppress(OSError):
-        if _is_own_directory(shared_directory) and not os.listdir(runs_directory):
+        with contextlib.suppress(FileNotFoundError):
+            os.rmdir(shared_directory + _RUNS_SUFFIX)
+        if _is_own_directory(shared_directory) and not list_directory(runs_directory):
             remove_run_directory(shared_directory)

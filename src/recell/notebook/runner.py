@@ -106,7 +106,7 @@ class NotebookRunner:
         self._sequence.required_executions = self.progress.required_executions
         self._sequence.completed_work = self.progress.completed_work
         self._writer = CheckpointWriter(session, name)
-        self._rewritten_inputs = RewrittenInputs(self._sequence)
+        self._rewritten_inputs = RewrittenInputs(self._sequence, self.progress.input_backup_directory)
         if request.assumes_missing_inputs:
             from recell.notebook.missing_inputs import assume_missing_inputs
 
@@ -213,6 +213,8 @@ class NotebookRunner:
     def _run_next_cell(self) -> bool:
         """Return whether the run continues."""
         index, start_time = len(self._sequence.steps) + 1, time.monotonic()
+        for last_step in self._sequence.steps[-1:]:
+            self._sequence.files.locate_outputs(last_step.cell)
         self._emit(events.LookupStarted(index))
         self._poller.start_phase(index)
         source = self._sources[index - 1] = self._sequence.identify_source(self._sources[index - 1])
@@ -281,7 +283,7 @@ class NotebookRunner:
         recorder = self._recorder
         self._sequence.index.discard_prefetched_cells()
         self._sequence.completed_work.prepare_execution(report.index)
-        self._rewritten_inputs.prepare_execution()
+        self.progress.input_backup_directory = self._rewritten_inputs.prepare_execution()
         cell, error = self._run_source(report.index)
         messages = self._shell.output_recorder.get_messages()
         self._emit(events.OutputsRecorded(report.index, messages))
@@ -418,7 +420,6 @@ class NotebookRunner:
                 sequence.session.store.put_trees(step.cell.unsaved_trees)
                 sequence.completed_work.add_cell(step.origin.index, step.cell)
             self._writer.finish_commits()
-            self._rewritten_inputs.discard_copies()
             close_session()
             self._restart_process(self.progress.encode())
         sequence.files.reinstall_effects([step.cell for step in sequence.steps])

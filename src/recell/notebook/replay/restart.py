@@ -18,6 +18,7 @@ class RunProgress(msgspec.Struct):
     shown_count: int = 0
     continued_checkpoint: str | None = None
     assumed_checkpoint: str | None = None
+    input_backup_directory: str = ""
 
     @classmethod
     def decode(cls, data: bytes) -> "RunProgress":

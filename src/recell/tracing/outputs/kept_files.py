@@ -2,6 +2,7 @@
 
 import contextlib
 import enum
+import errno
 import functools
 import glob
 import os
@@ -32,6 +33,11 @@ class Change(enum.Enum):
     UNLINK = enum.auto()  # A removal, or a rename onto the path.
     TRUNCATION = enum.auto()  # By an open that has yet to resolve the path.
     OVERWRITE = enum.auto()  # The path must keep its inode.
+    UPDATE = enum.auto()  # By an open that keeps the content, and may only read it.
+    APPEND = enum.auto()
+
+
+_REPLACEMENTS = (Change.UNLINK, Change.TRUNCATION)
 
 
 def get_publication_change(path: str, status: os.stat_result) -> Change:
@@ -45,48 +51,53 @@ class KeptFiles:
         self._directory = directory
 
     def keep_file(
-        self, path: str, subject: str, status: os.stat_result, change: Change, is_required: bool = False
-    ) -> None:
-        """Keep the regular file `path`, to which `change` is about to happen. Raises OSError.
+        self, path: str, name: str, status: os.stat_result, change: Change, is_required: bool
+    ) -> bool:
+        """Keep the regular file at the physical `path`, which is about to undergo `change`, as `name`.
 
-        If it `is_required`, only the free space limits its size.
+        Return False if it is beyond MAX_PRECAUTIONARY_SIZE, unless it `is_required`. Raises OSError.
         """
+        root = f"{self._directory}/{COPIES_NAME}"
+        if kept_status := get_status(root + name):
+            if change is Change.UNLINK or not os.path.samestat(kept_status, status):
+                return True
+            os.unlink(root + name)  # The removal for which it was linked has failed.
         usage = get_status(usage_path := f"{self._directory}/{USAGE_NAME}")
         total_size = (usage.st_size if usage else 0) * BLOCK_SIZE + max(status.st_size, 1)
         if (is_large := total_size > MAX_PRECAUTIONARY_SIZE) and (
-            not (is_required or self._may_need_file(subject, status.st_size))
+            not is_required
+            or change is Change.UPDATE  # Each query of a large database would copy it.
             or total_size > shutil.disk_usage(path).free  # The run's own files must still fit.
         ):
-            return
-        if change is Change.UNLINK and os.path.islink(path):
-            return
-        path, root = os.path.realpath(path), f"{self._directory}/{COPIES_NAME}"
-        if kept_status := get_status(root + path):
-            if change is Change.UNLINK or not os.path.samestat(kept_status, status):
-                return
-            os.unlink(root + path)  # The removal for which it was linked has failed.
-        if not self._link_file(path, status, change, is_large):
-            self._copy_file(path, root + path, status.st_size)
+            return False
+        if not self._link_file(path, name, status, change, is_large):
+            self._copy_file(path, root + name, status.st_size)
         with open(usage_path, "ab") as file:
             file.write(bytes(-(-status.st_size // BLOCK_SIZE) or 1))
+        return True
 
-    def _may_need_file(self, subject: str, size: int) -> bool:
-        has_outputs = os.path.exists(f"{self._directory}/{OUTPUTS_NAME}")
-        return has_outputs and (subject, size) not in self._restored_outputs
+    def may_be_replayed(self) -> bool:
+        """Return whether the run has restored a cell that it may have to replay."""
+        return os.path.exists(f"{self._directory}/{OUTPUTS_NAME}")
+
+    def is_restored_output(self, subject: str, size: int) -> bool:
+        return self.may_be_replayed() and (subject, size) in self._restored_outputs
 
     @cached_property
     def _restored_outputs(self) -> set[tuple[str, int]]:
         data = Path(self._directory, OUTPUTS_NAME).read_bytes()
         return msgspec.msgpack.decode(data, type=set[tuple[str, int]])
 
-    def _link_file(self, path: str, status: os.stat_result, change: Change, is_large: bool) -> bool:
+    def _link_file(
+        self, path: str, name: str, status: os.stat_result, change: Change, is_large: bool
+    ) -> bool:
         """Only if the total `is_large` is it worth another tree, or a new inode for a truncated file."""
         is_local = status.st_dev == os.stat(self._directory).st_dev
-        if change is Change.OVERWRITE or not (is_large or (is_local and change is Change.UNLINK)):
+        if not (change is Change.UNLINK and is_local) and not (is_large and change in _REPLACEMENTS):
             return False
         with contextlib.suppress(OSError):
             root = f"{self._directory}/{COPIES_NAME}" if is_local else self._create_tree(path, status.st_dev)
-            if os.path.lexists(destination := root + path):
+            if os.path.lexists(destination := root + name):
                 return True
             os.makedirs(os.path.dirname(destination), exist_ok=True)
             if change is Change.TRUNCATION:
@@ -102,19 +113,18 @@ class KeptFiles:
         root = os.path.join(parent, f"{TEMPORARY_PREFIX}inputs-{name}")
         with contextlib.suppress(FileExistsError):
             os.symlink(root, f"{self._directory}/{COPIES_NAME}-{name}")
-        os.makedirs(root, 0o700, exist_ok=True)
-        if os.lstat(root).st_uid != os.geteuid():
-            raise PermissionError(f"{root} belongs to another user")
+        create_private_directory(root)
         return root
 
     def _copy_file(self, path: str, destination: str, size: int) -> None:
-        if 2 * size < shutil.disk_usage(self._directory).free:
-            os.makedirs(os.path.dirname(destination), exist_ok=True)
-            partial_path = f"{self._directory}/{os.urandom(8).hex()}"
-            try:
-                os.rename(copy_file(path, partial_path), destination)
-            except OSError:
-                os.unlink(partial_path)
+        if 2 * size >= shutil.disk_usage(self._directory).free:
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), destination)
+        os.makedirs(os.path.dirname(destination), exist_ok=True)
+        partial_path = Path(self._directory, os.urandom(8).hex())
+        try:
+            os.rename(copy_file(path, str(partial_path)), destination)
+        finally:
+            partial_path.unlink(missing_ok=True)
 
 
 def find_writable_ancestor(path: str, device: int) -> str:
@@ -159,3 +169,11 @@ def _count_kept_links(directory: str, usage_signature: bytes) -> Counter[tuple[i
 def remove_run_directory(directory: str) -> None:
     for path in [*list_linked_trees(directory), directory]:
         shutil.rmtree(path, ignore_errors=True)
+
+
+def create_private_directory(path: str) -> None:
+    """Create the directory `path` unless this user has it already. Raises OSError."""
+    with contextlib.suppress(FileExistsError):
+        os.mkdir(path, 0o700)
+    if os.lstat(path).st_uid != os.geteuid():
+        raise PermissionError(f"{path} belongs to another user")

@@ -10,8 +10,9 @@ from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from recell.formats.trace import EffectKind
-from recell.tracing.files.states import get_status
-from recell.tracing.locations.paths import is_utf8, iterate_ancestors
+from recell.tracing.files.states import get_status, read_link
+from recell.tracing.locations.paths import is_covered, is_utf8, iterate_ancestors
+from recell.tracing.outputs.aliases import iterate_components
 from recell.tracing.outputs.free_space import may_be_truncated
 from recell.tracing.outputs.overlay import Overlay
 from recell.tracing.outputs.permissions import (
@@ -34,6 +35,11 @@ class _Output(NamedTuple):
 class OutputSet:
     """Outputs are keyed by physical path, so that aliases through linked directories agree.
 
+    An output is saved under the path that the work used, unless two of its accesses meet through a link, or
+    it changes a link that it has followed. Then all outputs are saved under their physical paths, and
+    `on_link_use` is called with each path whose links must be inputs, and with its physical path.
+    `link_change_times` has the monotonic time at which each link was last replaced or removed.
+
     `change_times` has the monotonic time of the last change of each, by the path that the work used.
     `creation_times` has that of the first change of those that did not exist.
     `copy_destinations` says where to copy a physical path before it first becomes an output.
@@ -50,6 +56,8 @@ class OutputSet:
         self.change_times: dict[str, float] = {}
         self.creation_times: dict[str, float] = {}
         self.on_change: Callable[[str], None] = lambda path: None
+        self.on_link_use: Callable[[str, str], None] = lambda path, physical_path: None
+        self.link_change_times: dict[str, float] = {}
         self.directories_by_device: dict[int, str] = {}
         self.suspect_directories: dict[int, str] = {}
         self.copy_destinations: dict[str, str] = {}
@@ -64,6 +72,9 @@ class OutputSet:
         self._cleared_trees: set[str] = set()
         self._untraced_removals: set[str] = set()
         self._physical_directories: dict[str, str] = {}
+        self._link_targets: dict[str, str] = {}  # Of the links that lead to the resolved directories.
+        self._parent_paths: dict[str, set[str]] = {}  # How the work named each parent of an output.
+        self._uses_physical_paths = False
         # The paths that were removed, or were the destination of a rename or link, with the types they had.
         self._replaced_types: dict[str, set[int]] = {}
 
@@ -78,7 +89,8 @@ class OutputSet:
         if path not in self._physical_directories:
             physical_path = self.resolve_parents(path) if path.strip("/") else path
             if os.path.islink(self._overlay.locate(physical_path)):
-                physical_path = os.path.realpath(path)
+                links = {link: target for link, target in iterate_components(physical_path) if target}
+                self._link_targets, physical_path = links | self._link_targets, os.path.realpath(path)
             if not os.path.isdir(self._overlay.locate(physical_path)):
                 return physical_path
             self._physical_directories[path] = physical_path
@@ -95,6 +107,8 @@ class OutputSet:
 
     def add_untraced_removal(self, path: str) -> None:
         """Capture the entries below `path`, which are about to be removed by calls that are not observed."""
+        for link in [link for link in self._link_targets if is_covered(link, {self.resolve_parents(path)})]:
+            self._prepare_link_change(link)
         if self._previous_entries:
             from recell.tracing.outputs.trees import list_removals, map_requests
 
@@ -144,13 +158,21 @@ class OutputSet:
         return not all(self.is_temporary(item.path) for item in self._outputs.values())
 
     def is_determined(self, path: str) -> bool:
-        return bool(self._outputs) and (self.resolve_parents(path) in self._outputs or self.is_cleared(path))
+        if not self._outputs:
+            return False
+        output = self._outputs.get(physical_path := self.resolve_parents(path))
+        if output and output.path != path:
+            self._add_alias(path, physical_path)
+        return self.is_cleared(path) or output is not None
 
     def is_cleared(self, path: str) -> bool:
         if not self._cleared_trees:
             return False
-        path = self.resolve_parents(path)
-        return path in self._cleared_trees or not self._cleared_trees.isdisjoint(iterate_ancestors(path))
+        physical_path = self.resolve_parents(path)
+        trees = self._cleared_trees.intersection((physical_path, *iterate_ancestors(physical_path)))
+        if any(self._outputs[tree].path + physical_path.removeprefix(tree) != path for tree in trees):
+            self._add_alias(path, physical_path)
+        return bool(trees)
 
     def is_temporary(self, path: str) -> bool:
         """Return whether `path` is in a tree that the work created in TMPDIR and removed again."""
@@ -176,15 +198,28 @@ class OutputSet:
     def list_hard_links(self) -> dict[str, os.stat_result]:
         """If the work made hard links, return its files that have several names. No effect describes that."""
         return {
-            output.path: status
-            for path, output in (self._outputs.items() if self.has_made_hard_links else ())
+            self._get_saved_path(path): status
+            for path in (self._outputs if self.has_made_hard_links else ())
             if (status := get_status(self._overlay.locate(path), follow_symlinks=False))
             if stat.S_ISREG(status.st_mode) and status.st_nlink > 1
         }
 
     def get_names(self, directory: str) -> set[str]:
         """Return the names of the outputs in `directory`."""
-        return self._names.get(self.resolve_directory(directory), set()) if self._outputs else set()
+        if not self._outputs:
+            return set()
+        physical_path = self.resolve_directory(directory)
+        if self._parent_paths.get(physical_path, set()) - {directory}:
+            self._add_alias(directory + "/", physical_path + "/")
+        return self._names.get(physical_path, set())
+
+    def list_retargeted_links(self) -> list[str]:
+        """Return the links that other processes have changed since the work followed them."""
+        return [
+            link
+            for link, target in self._link_targets.items()
+            if read_link(self._overlay.locate(link)) != os.fsencode(target)
+        ]
 
     def list_writes(self, consumed_paths: Sequence[str] = ()) -> list[Write]:
         """Return the changes that lead to the present state, parents first.
@@ -192,8 +227,13 @@ class OutputSet:
         The files at the physical `consumed_paths`, which replace inputs, come last and in that order.
         """
         replacements: dict[str, Write | None] = dict.fromkeys(consumed_paths)
-        writes = []
-        for physical_path, (path, is_new) in sorted(self._outputs.items()):
+        writes, links = [], set[str]()
+        for output in self._outputs.values() if self._link_targets and not self._uses_physical_paths else ():
+            self.is_cleared(output.path)  # Its tree may have been removed under another path since.
+        for physical_path, (_, is_new) in sorted(self._outputs.items()):
+            if links and is_covered(physical_path, links):  # A link has replaced its directory.
+                continue
+            path = self._get_saved_path(physical_path)
             location = self._overlay.locate(physical_path)
             status = get_status(location, follow_symlinks=False)
             types = self._replaced_types.get(physical_path, set())
@@ -208,6 +248,7 @@ class OutputSet:
                 is_default = not (is_new or mode & EXACT_MODE) or mode == 0o777
                 writes.append(Write(EffectKind.MAKE_DIRECTORY, path, mode=0 if is_default else mode))
             elif status and stat.S_ISLNK(status.st_mode):
+                links.add(physical_path)
                 writes.append(Write(EffectKind.SYMLINK, path, os.readlink(location)))
             elif status and stat.S_ISREG(status.st_mode):
                 mode = self._get_mode(status, location != physical_path)
@@ -237,11 +278,38 @@ class OutputSet:
         if status := get_status(self.locate(path), follow_symlinks=False):
             types.add(stat.S_IFMT(status.st_mode))
             if stat.S_ISLNK(status.st_mode):
-                self._physical_directories.clear()
+                self._prepare_link_change(self.resolve_parents(path))
         return status is not None
+
+    def _prepare_link_change(self, link: str) -> None:
+        self.link_change_times[link] = time.monotonic()
+        if link in self._link_targets and any(path != item.path for path, item in self._outputs.items()):
+            self._use_physical_paths()
+        self._link_targets.pop(link, None)
+        self._physical_directories.clear()
+
+    def _add_alias(self, path: str, physical_path: str) -> None:
+        """Record that `path` leads to an output which the work has named by another path."""
+        self._use_physical_paths()
+        if path != physical_path:
+            self.on_link_use(path, physical_path)
+
+    def _use_physical_paths(self) -> None:
+        if not self._uses_physical_paths:
+            self._uses_physical_paths = True
+            for physical_path, output in list(self._outputs.items()):
+                self._add_alias(output.path, physical_path)
+
+    def _get_saved_path(self, physical_path: str) -> str:
+        is_physical = self._uses_physical_paths and is_utf8(physical_path)
+        return physical_path if is_physical else self._outputs[physical_path].path
 
     def _add_output(self, path: str, is_new: bool) -> None:
         physical_path = self.resolve_parents(path)
+        if self._uses_physical_paths:
+            self._add_alias(path, physical_path)
+        elif self._link_targets:
+            self.is_determined(path)  # It may be an alias.
         if self._previous_entries:
             self._previous_entries.capture_entry(physical_path)
         if destination := self.copy_destinations.pop(physical_path, ""):
@@ -254,6 +322,7 @@ class OutputSet:
         self._outputs.setdefault(physical_path, _Output(path, is_new))
         directory, name = os.path.split(physical_path)
         self._names.setdefault(directory, set()).add(name)
+        self._parent_paths.setdefault(directory, set()).add(os.path.dirname(path))
 
 
 def _is_physical(directory: str) -> bool:

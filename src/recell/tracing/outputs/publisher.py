@@ -13,6 +13,7 @@ at any step leaves the source or its copy. Of two files that are exchanged, the 
 """
 
 import contextlib
+import functools
 import os
 import posix
 import stat
@@ -174,6 +175,11 @@ class Publisher:
                     if status:
                         is_read = bool(effects[path].mode & REPLACES_INPUT)
                         input_backups.save_file(path, status, get_publication_change(path, status), is_read)
+                resolve_directory = functools.cache(os.path.realpath)
+                input_backups.add_outputs(
+                    os.path.join(resolve_directory(parent), name)
+                    for parent, name in map(os.path.split, replaced)
+                )
             directories = {path.rpartition("/")[0] or "/" for path in replaced}
             map_requests(_sweep_directory, list(directories - self._new_directories - _swept_directories))
             _swept_directories.update(directories)

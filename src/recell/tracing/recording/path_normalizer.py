@@ -2,7 +2,7 @@
 
 import os
 import re
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 
 from recell.tracing.files.states import read_link
 from recell.tracing.locations.paths import (
@@ -14,12 +14,11 @@ from recell.tracing.locations.paths import (
 )
 from recell.tracing.observations.identity import DIRECTORY_NAME
 from recell.tracing.outputs.accounts import UNREACHABLE_ROOT_NAME
+from recell.tracing.outputs.aliases import MAX_LINK_COUNT, iterate_components
 from recell.tracing.outputs.output_set import OutputSet
 from recell.tracing.recording.access_log import AccessLog, Note, NoteKind
 from recell.tracing.recording.policy import PathPolicy
 
-_MAX_LINK_DEPTH = 8
-_MAX_LINK_COUNT = 40  # MAXSYMLINKS of Linux
 _INSTALLED_MODULE = re.compile(r"/(?:site|dist)-packages/(?!recell/)([A-Za-z]\w*)(?:/__init__)?\.py$")
 
 
@@ -45,6 +44,7 @@ class PathNormalizer:
         self._policy, self._outputs, self._log = policy, outputs, log
         self._absolute_paths: set[str] = set()
         self._relative_paths: set[str] = set()
+        self._absolute_links: dict[tuple[str, bool], bool] = {}
         self._latest_literal = ""
         self._literal_inputs: set[str] = set()
         self._natively_opened_paths: set[str] = set()
@@ -72,7 +72,7 @@ class PathNormalizer:
 
     def follow_own_links(self, path: str, follows_last: bool = True) -> str:
         """Replace the symbolic links in `path` that the work made. They may not exist before its next run."""
-        for _ in range(_MAX_LINK_DEPTH * self.has_made_symlinks):
+        for _ in range(MAX_LINK_COUNT * self.has_made_symlinks):
             own_paths = filter(
                 self._outputs.is_determined, (*[path] * follows_last, *iterate_ancestors(path))
             )
@@ -92,6 +92,22 @@ class PathNormalizer:
             physical_path = os.path.realpath(os.path.join(working_directory, path))
             if f"{physical_path}/".startswith(self._policy.notebook_prefix):
                 self._log.notes.add(Note(NoteKind.LOCATION))
+
+    def add_followed_links(self, path: str, physical_path: str) -> None:
+        """Report the components of the parent of `path`, through which it names `physical_path`."""
+        directory, working_directory = os.path.dirname(path), self._policy.notebook_prefix[:-1]
+        key = directory, is_relative = directory, path in self._relative_paths
+        if key not in self._absolute_links:
+            self._absolute_links[key] = False  # Reporting a component may lead here again.
+            self._absolute_links[key] = self._report_components(
+                os.path.relpath(directory, working_directory or "/") if is_relative else directory,
+                working_directory,
+            )
+        if self._absolute_links[key] or (not is_relative and path in self._absolute_paths):
+            self._absolute_paths.add(physical_path)
+        elif is_relative:
+            self._relative_paths.add(physical_path)
+            self._anchor_path(physical_path, working_directory)
 
     def add_input(self, path: str) -> None:
         """Record that `path`, which was just normalized, may be an input under that spelling."""
@@ -169,13 +185,14 @@ class PathNormalizer:
                 self._log.notes.add(Note(NoteKind.IDENTITY, DIRECTORY_NAME + ancestor))
 
     def _add_components(self, path: str, working_directory: str) -> bool:
+        return not self.is_suspended and self._report_components(path, working_directory)
+
+    def _report_components(self, path: str, working_directory: str) -> bool:
         """Report the components that resolving `path` traverses. Return whether a link is absolute."""
-        if self.is_suspended:
-            return False
         is_literal = path.startswith("/") or self._is_literal_directory(working_directory)
         has_absolute_link = False
         # After `chdir` through a link, `working_directory` has that link.
-        for component, target in _iterate_components(os.path.join(working_directory or "/", path)):
+        for component, target in iterate_components(os.path.join(working_directory or "/", path)):
             is_input = target or not f"{working_directory}/".startswith(f"{component}/")
             is_real = is_utf8(component) and UNREACHABLE_ROOT_NAME not in component
             if is_input and is_real and self._policy.is_tracked(component):
@@ -188,22 +205,3 @@ class PathNormalizer:
                 self._on_component(component)
             has_absolute_link |= target.startswith("/")
         return has_absolute_link
-
-
-def _iterate_components(path: str) -> Iterator[tuple[str, str]]:
-    """Yield each entry that the kernel looks up for the absolute `path`, with its link target or ""."""
-    names, directory, link_count = path.split("/")[::-1], "/", 0
-    while names and link_count <= _MAX_LINK_COUNT:
-        name = names.pop()
-        if name == "..":
-            directory = os.path.dirname(directory)
-        elif name not in ("", "."):
-            component = os.path.join(directory, name)
-            target = os.fsdecode(read_link(component))
-            yield component, target
-            if target:
-                link_count += 1
-                names += target.split("/")[::-1]
-                directory = "/" if target.startswith("/") else directory
-            else:
-                directory = component

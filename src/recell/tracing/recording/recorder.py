@@ -111,6 +111,7 @@ class Recorder:
         self.log = AccessLog()
         self.paths = PathNormalizer(policy, self.outputs, self.log, self.record_link_read)
         self.inputs = InputSet(policy, self.overlay, self.outputs, self.log)
+        self.outputs.on_link_use = self._record_followed_links
         self.paths.on_library_file = self.inputs.add_library_file
         if policy.input_backup_directory and not staging_directory:
             self.inputs.on_read = self._log_input
@@ -183,7 +184,7 @@ class Recorder:
                 if note.kind == NoteKind.OPTIONAL_TREE_REMOVAL and is_absent:
                     self.outputs.clear_tree(path)
             elif note.kind == NoteKind.EXCLUSIVE_DIRECTORY:
-                self.inputs.exclusive_directories.add(path)
+                self.inputs.exclusive_directories |= {path, self.outputs.resolve_parents(path)}
             elif note.kind == NoteKind.BEGIN_REPLACEMENT:
                 self._replaced_paths.add(path)
             elif note.kind == NoteKind.END_REPLACEMENT:
@@ -257,6 +258,8 @@ class Recorder:
                 self.update_listener.prepare_linked_truncation(path, flags)
             if flags & os.O_TRUNC:  # This may replace the inode, which the watch must not take for a write.
                 self._prepare_replacement(path, status, Change.TRUNCATION)
+            if flags & os.O_TRUNC or not status:
+                self._log_output(path)
             if self._close_watch and flags & os.O_ACCMODE:
                 self._space.add_write(self.outputs.resolve_parents(path))
                 self._close_watch.add_open(self.outputs.resolve_parents(path))
@@ -271,7 +274,7 @@ class Recorder:
                 self.inputs.weaken_probe(path, Tolerance.FILE, ABSENT_OR_FILE)
                 self.signatures_before_update.pop(path, None)
                 if not (is_exclusive or self.outputs.is_determined(path)):
-                    self._written_through_paths.add(path)
+                    self._written_through_paths |= {path, self.outputs.resolve_parents(path)}
                 self.outputs.add_entry(path, is_new=status is None)
                 return path
             if not flags & os.O_APPEND or flags & os.O_ACCMODE != os.O_WRONLY:
@@ -291,6 +294,7 @@ class Recorder:
             if self._last_request is None or self._last_request < request:
                 self.request_permission(request)
             if status and path not in self.log.versions_before_update and not self.is_created_in_place(path):
+                self.back_up_input(path, status, Change.APPEND if flags & os.O_APPEND else Change.UPDATE)
                 self.log.versions_before_update[path] = (
                     get_signature(status),
                     b"" if self.overlay.directory else hash_before_update(path, status),
@@ -370,6 +374,9 @@ class Recorder:
             self.log.mark_volatile(f"moved {source}, which has a name that is not valid UTF-8")
             tree = {suffix: kind for suffix, kind in tree.items() if is_utf8(suffix)}
         is_source_tracked = self.policy.is_tracked(source)
+        links = [item for item in tree if os.path.islink(self.overlay.locate(physical_source + item))]
+        for suffix in links if is_source_tracked else ():
+            self.record_link_read(source + suffix)
         if is_source_tracked:
             self.record_read(source)
             for suffix, is_directory in tree.items():
@@ -388,6 +395,10 @@ class Recorder:
                 self.inputs.weaken_probe(destination, Tolerance.FILE, ABSENT_OR_FILE)
             for suffix in tree:
                 self.outputs.add_entry(destination + suffix)
+            for backups in self._input_backups if self._writes_in_place() else ():
+                suffixes = [suffix for suffix, is_directory in tree.items() if not is_directory]
+                backups.add_move(physical_source, self.outputs.resolve_parents(destination), suffixes)
+        self.paths.has_made_symlinks |= bool(links)
         for suffix in tree if is_source_tracked else ():
             self.outputs.add_removal(source + suffix)
             self._space.add_removal(physical_source + suffix)
@@ -431,9 +442,14 @@ class Recorder:
             self.log.modified_in_place.append(path)
 
     def back_up_input(self, path: str, status: os.stat_result | None, change: Change) -> None:
-        """The real file `path` is about to be replaced or removed."""
+        """The real file `path` is about to undergo `change`."""
         for backups in self._input_backups if status else ():
             backups.save_file(path, status, change, self.inputs.has_read(path))
+
+    def log_applied_changes(self) -> None:
+        """The staged files have become real ones."""
+        for backups in self._input_backups:
+            backups.add_outputs(map(self.outputs.resolve_parents, self.outputs.change_times))
 
     def record_transient_removal(self, path: str) -> None:
         """Record the unlink of a file that `is_created_in_place`. It is no output."""
@@ -508,6 +524,8 @@ class Recorder:
             else write
             for write in self.outputs.list_writes(self.list_consumed_paths())
         ]
+        for link in self.outputs.list_retargeted_links() if log.writes else ():
+            log.mark_volatile(f"followed the link {link!a}, which another process then changed")
         for path, status in self.outputs.list_hard_links().items():
             state = get_metadata_state(status, LINKED_INODE_FIELD)
             self.inputs.add_input(ObservationKind.METADATA, path, state)
@@ -521,9 +539,8 @@ class Recorder:
         if self.overlay.directory and log.transient_paths:
             # Such a deletion could only remove a lock that another process has taken since.
             created_paths = self.outputs.list_created_paths()
-            paths = {
-                path for path in log.transient_paths if self.outputs.resolve_parents(path) in created_paths
-            }
+            pairs = ((path, self.outputs.resolve_parents(path)) for path in log.transient_paths)
+            paths = {path for pair in pairs if pair[1] in created_paths for path in pair}
             log.writes = [
                 item for item in log.writes if item.kind != EffectKind.DELETE or item.path not in paths
             ]
@@ -557,6 +574,12 @@ class Recorder:
                 return backups
         return list(map(UnloggedBackups, filter(None, [self.policy.kept_files_directory])))
 
+    def _record_followed_links(self, path: str, physical_path: str) -> None:
+        """The links decide where an output is, so they are inputs also while reads are ignored."""
+        depth, self.inputs.ignore_depth = self.inputs.ignore_depth, 0
+        self.paths.add_followed_links(path, physical_path)
+        self.inputs.ignore_depth = depth
+
     def _log_input(self, observation: Observation) -> None:
         for backups in self._input_backups:
             backups.add_inputs([observation])
@@ -568,8 +591,15 @@ class Recorder:
         return has_other_names(status, (backups.directory for backups in self._input_backups))
 
     def _prepare_replacement(self, path: str, status: os.stat_result | None, change: Change) -> None:
-        if self.log.is_unstaged or not self.overlay.directory:
+        if self._writes_in_place():
             self.back_up_input(path, status, change)
+
+    def _log_output(self, path: str) -> None:
+        for backups in self._input_backups if self._writes_in_place() else ():
+            backups.add_outputs([self.outputs.resolve_parents(path)])
+
+    def _writes_in_place(self) -> bool:
+        return self.log.is_unstaged or not self.overlay.directory
 
     def _is_covered_by_search(self, path: str) -> bool:
         """Return whether the PROGRAM input of its name checks `path`, though the work may have set PATH."""
@@ -634,6 +664,9 @@ class Recorder:
         log = self.log
         add_cell_outputs(log)
         log.change_times = self.outputs.change_times
+        log.link_change_times = {
+            path: when for path, when in self.outputs.link_change_times.items() if is_utf8(path)
+        }
         log.previous_entries = self.outputs.get_previous_entries()
         if close_watch := vars(self).get("_close_watch"):
             log.overwritten_paths, log.closed_versions = close_watch.close()

@@ -356,6 +356,7 @@ class StagingBoundary:
         )
         self.is_staging, self._log.is_unstaged = bool(kept_paths), not kept_paths
         recorder.outputs.discard_tree_removals()
+        recorder.log_applied_changes()
 
     def _has_unguarded_input(self) -> bool:
         """Return whether an input has changed, or the client would change one without holding the lock."""

@@ -100,7 +100,7 @@ class Batch(ResultColumn):
         self.file_effects: dict[int, Digest] = {}
         self.volatile_reasons: dict[int, list[VolatileReason]] = {}
         self.updated_files: list[UpdatedFile] = []
-        self.volatile_inputs: list[Observation] = []
+        self.volatile_observations: list[Observation] = []
         self.withdrawn_indices: set[int] = set()
         self.legacy_indices: set[int] = set()
         self.repeated_calls: dict[int, list[tuple[ResultColumn, int]]] = {}
@@ -116,6 +116,10 @@ class Batch(ResultColumn):
     @property
     def has_legacy_fingerprints(self) -> bool:
         return bool(self.namespace and self.definition.legacy_identity)
+
+    @property
+    def volatile_inputs(self) -> list[Observation]:
+        return [item for item in self.volatile_observations if item.kind is ObservationKind.FILE]
 
     def get_label(self, index: int) -> str:
         """Return the `Call.label` of the task at `index`."""

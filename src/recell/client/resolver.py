@@ -331,7 +331,7 @@ class Resolver:
             index = indices[volatile.index]
             batch.volatile_reasons[index] = volatile.reasons
             batch.updated_files += volatile.updated_files
-            batch.volatile_inputs += volatile.read_files
+            batch.volatile_observations += volatile.read_files
             batch.subtrees.add(volatile.entry.tasks)
             if volatile.entry.effects or volatile.searches:
                 entry = msgspec.structs.replace(volatile.entry, flags=0)

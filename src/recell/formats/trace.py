@@ -138,6 +138,12 @@ class ObservationKind(enum.IntEnum):
     SUMMARY = 32  # the version of a summary of Dask layers, which is never validated
 
 
+# The inputs that are data, as opposed to code, libraries and settings.
+DATA_KINDS = frozenset(
+    ObservationKind[name] for name in ("FILE", "PROBE", "LISTING", "LINK", "METADATA", "URL", "URL_LISTING")
+)
+
+
 class Observation(msgspec.Struct, array_like=True, frozen=True, order=True, gc=False):
     """The `state` in which work found `subject`, a root-relative path, a name or a URL.
 

@@ -33,6 +33,7 @@ from recell.formats.entry import USES_IMPORT, Entry, make_alternate_variant
 from recell.formats.merkle import build_tree
 from recell.formats.records import encode_record
 from recell.formats.trace import (
+    DATA_KINDS,
     EffectKind,
     Effects,
     Observation,
@@ -246,7 +247,7 @@ class ResultWriter:
                 )
                 for path in set(log.modified_in_place).intersection(log.opened_for_update)
             ]
-            read_files = [item for item in inputs if item.kind is ObservationKind.FILE]
+            read_files = [item for item in inputs if item.kind in DATA_KINDS]
             return VolatileResult(
                 task_id, entry, reasons, has_modified_in_place, updated_files, searches, read_files=read_files
             )

@@ -4,16 +4,12 @@ A fault occurs while the file "fault" exists. Its directory is ignored, so it is
 """
 
 import contextlib
-import platform
-import subprocess
-import sys
 
 import pytest
 
+from recell.tracing.hooks.caught_errors import memory_errors
 from tests.fuzzing.campaign import create_project
 from tests.notebook.test_jupyter_kernel import open_kernel, run_cells
-from tests.support.cluster import RECELL_COMMAND, LocalCluster
-from tests.support.kernel_restrictions import get_command_prefix
 from tests.support.kernels import start_kernel
 from tests.support.serialization import install_library
 
@@ -65,12 +61,12 @@ def open_faulty_kernel(project, target, statement):
     return start_kernel(project.directory, project.environment | names, launcher=launcher)
 
 
-def check_killed_program(project, statement):
+def check_killed_program(project, statement, signal_name="SIGKILL"):
     inject_fault(project)
     result = project.run([IMPORTS, f"{statement};", "print(open('rows.txt').read().split())"])
     assert result.texts[2] == "['1']\n"
     assert project.run().texts[2] == "['1', '2']\n"
-    assert "killed by SIGKILL" in result.get_reason(2)
+    assert f"killed by {signal_name}" in result.get_reason(2)
     assert project.run().executed == []
 
 
@@ -87,20 +83,10 @@ def test_task_whose_program_was_killed_executes_again(project, launch):
     )
 
 
-@pytest.fixture(params=["pidfd", "ptrace", "linux-6.1"])
-def exit_observer(request, project, monkeypatch):
-    """Each way in which the supervisor learns of an exit. The last has notifications, but no pidfd status."""
-    if request.param == "ptrace":
-        project.environment["RECELL_TRACER"] = "ptrace"
-    elif request.param == "linux-6.1":
-        if platform.machine() != "x86_64":
-            pytest.skip("the restrictions are filters for x86-64")
-        run_python, (_, *prefix) = project.run_python, get_command_prefix(request.param)
-        monkeypatch.setattr(
-            project,
-            "run_python",
-            lambda *arguments, **options: run_python(*prefix, sys.executable, "-P", *arguments, **options),
-        )
+@pytest.fixture(params=["seccomp", "ptrace"])
+def exit_observer(request, project):
+    """With notifications, ptrace is attached only for a program's signals and its exit."""
+    project.environment["RECELL_TRACER"] = request.param
 
 
 @pytest.mark.parametrize("command", ["sh model.sh; true", "sh model.sh | cat"])
@@ -108,17 +94,80 @@ def test_killed_program_whose_status_the_shell_discards(project, command, exit_o
     check_killed_program(project, f"os.system({command!r})")
 
 
-@pytest.mark.parametrize("restriction", ["none", "linux-6.1"])
-def test_task_whose_shell_discards_the_status_executes_again(project, restriction, tmp_path):
+def test_task_whose_shell_discards_the_status_executes_again(project):
     del project.environment["PYTHONPATH"]
-    with contextlib.ExitStack() as stack:
-        if restriction != "none":
-            stack.callback((cluster := LocalCluster(tmp_path / "cluster")).destroy)
-            options = ["cluster", "up", "--dir", cluster.path, "--stores", "1", "--workers", "1"]
-            subprocess.run([*get_command_prefix(restriction), *RECELL_COMMAND, *options], check=True)
-            project.environment["RECELL_CLUSTER"] = str(cluster.cluster_file)
-        task = "recell.task(lambda: [COUNT('task'), os.system('sh model.sh; true')][0])"
-        check_killed_program(project, f"{task}.submit().result()")
+    task = "recell.task(lambda: [COUNT('task'), os.system('sh model.sh; true')][0])"
+    check_killed_program(project, f"{task}.submit().result()")
+
+
+@pytest.mark.parametrize("name", ["TERM", "HUP", "XCPU"])
+def test_program_that_stops_early_on_a_signal_and_succeeds_executes_again(project, name, exit_observer):
+    source = (project.directory / "model.sh").read_text().replace("kill -9", f"kill -{name}")
+    project.write_file("model.sh", f"trap 'exit 0' {name}; {source}")
+    check_killed_program(project, "subprocess.run(['sh', 'model.sh'], check=True)", f"SIG{name}")
+
+
+def test_cell_that_stops_early_on_sigterm_executes_again(project, exit_observer):
+    cell = (
+        "signals = []\nold = signal.signal(15, lambda *_: signals.append(1))\n"
+        "signal.siginterrupt(15, False)\n"
+        "if faults.trigger(): signal.raise_signal(15)\nsignal.signal(15, old); del old\nprint(len(signals))"
+    )
+    inject_fault(project)
+    assert project.run([f"{IMPORTS}, faults", cell]).texts[1] == "1\n"
+    assert project.run().texts[1] == "0\n"
+    assert project.run().executed == []
+
+
+# Each raises an error if `fails`, whatever the machine has.
+EXHAUSTIONS = {
+    "memory": "bytearray(2**60 * fails)",
+    "numpy": "np.zeros(2**57 * fails)",
+    "arrow": "pa.allocate_buffer(2**60 * fails)",
+    "mapping": "mmap.mmap(-1, 2**60 * fails or 1).close()",
+    "disk": "fails and pathlib.Path('/dev/full').write_text('a')",
+    "thread": "threading.stack_size(2**50 * fails); (t := threading.Thread()).start(); t.join()",
+}
+
+
+@pytest.mark.parametrize(
+    ("name", "call"),
+    [*((name, "compute()") for name in EXHAUSTIONS), ("memory", "recell.task(compute).submit().result()")],
+)
+def test_work_that_catches_the_exhaustion_of_a_resource_executes_again(project, name, call):
+    del project.environment["PYTHONPATH"]
+    function = f"""def compute():
+    COUNT('compute')
+    fails = os.path.exists({str(project.log_directory / "fault")!r})
+    try:
+        {EXHAUSTIONS[name]}
+    except Exception:
+        return 'skipped'
+    finally:
+        {"threading.stack_size(0)" if name == "thread" else "pass"}
+    return 'complete'"""
+    imports = f"{IMPORTS}, mmap, pathlib, threading, numpy as np, pyarrow as pa"
+    inject_fault(project)
+    result = project.run([imports, function, f"print({call})"])
+    assert result.texts[2] == "skipped\n" and "a resource ran out" in result.get_reason(3)
+    (project.log_directory / "fault").unlink()
+    assert project.run().texts[2] == "complete\n"
+    assert project.run().counts == {}
+
+
+def test_memory_error_counts_while_it_is_alive_and_after_its_release():
+    counts = [memory_errors.get_count(), memory_errors.get_count()]
+    errors = []
+    for _ in range(40):  # More than the free list holds.
+        with pytest.raises(MemoryError) as caught:
+            bytearray(2**60)
+        errors.append(caught.value)
+    counts += [memory_errors.get_count(), memory_errors.get_count()]
+    assert all(vars(error) == {} for error in errors)
+    with contextlib.suppress(MemoryError):
+        bytearray(2**60)
+    counts.append(memory_errors.get_count())
+    assert [count - counts[0] for count in counts] == [0, 0, 1, 1, 2]
 
 
 def test_signals_that_are_part_of_the_work_do_not_prevent_reuse(project, exit_observer):

@@ -16,9 +16,10 @@ from recell.formats.trace import View
 from recell.formats.volatility import VolatileReason
 from recell.libraries.core import set_self_test
 from recell.tracing.hooks.callers import get_library_prefixes
+from recell.tracing.hooks.caught_errors import install_error_hooks, memory_errors
 from recell.tracing.hooks.dates import install_date_hooks
 from recell.tracing.hooks.environ import install_environ_hooks
-from recell.tracing.hooks.faults import record_killed_programs
+from recell.tracing.hooks.faults import record_killed_programs, record_resource_error
 from recell.tracing.hooks.identity import install_identity_hooks
 from recell.tracing.hooks.imports import install_import_hooks
 from recell.tracing.hooks.installation import install_installation_hooks
@@ -40,7 +41,7 @@ from recell.tracing.recording.access_log import AccessLog, Note, NoteKind, Pause
 from recell.tracing.recording.early_threads import EarlyThreads
 from recell.tracing.recording.open_handles import OpenHandles
 from recell.tracing.recording.policy import ConcurrentWork, PathPolicy, create_policy
-from recell.tracing.scope import ThreadModes, state, suspend_tracing
+from recell.tracing.scope import ThreadModes, resume_tracing, state, suspend_tracing
 from recell.tracing.seccomp.backend import SeccompBackend
 from recell.tracing.seccomp.kernel import check_support
 from recell.tracing.seccomp.launcher import Supervisor
@@ -86,6 +87,7 @@ class Tracer:
         self._concurrent_work: ConcurrentWork | None = None
         self._open_handles = OpenHandles()
         self._early_threads = EarlyThreads()
+        self._memory_error_count = 0
 
     def observe(
         self, view: View, stage_writes: bool = False, concurrent_work: ConcurrentWork | None = None
@@ -135,11 +137,15 @@ class Tracer:
             state.path_origins = {}
         if self._early_threads.names:
             self._early_threads.record_activities()
+        self._memory_error_count = memory_errors.get_count()
         self._backend.begin_observation(number)
         state.view = self._view
         return self
 
     def __exit__(self, *exception_info: object) -> None:
+        if memory_errors.get_count() != self._memory_error_count:
+            with resume_tracing():
+                record_resource_error("memory")
         state.view = self.log = None
         log = self._backend.end_observation()
         if log is None or not log.writes:  # Searching for a staged file costs requests on a shared mount.
@@ -204,6 +210,7 @@ def install_hooks() -> None:
     install_network_hooks()
     install_numba_hooks()
     install_signal_hooks()
+    install_error_hooks()
     install_metadata_hooks()
     install_identity_hooks()
     install_date_hooks()

@@ -20,7 +20,6 @@ import msgspec
 
 from recell.execution.child import channel
 from recell.execution.child.descendants import kill_descendants, mark_task_process
-from recell.execution.child.device_errors import install_device_error_hook
 from recell.execution.child.distributed_locks import redirect_locks
 from recell.execution.child.hidden_distributions import hide_distributions
 from recell.execution.child.libraries import cache_library_states
@@ -70,7 +69,6 @@ class ForkServer:
             _prctl(_PR_SET_CHILD_SUBREAPER, 1)
         retain_freed_buffers()
         install_hooks()
-        install_device_error_hook()
         call_after_import("distributed", redirect_locks)
         cache_library_states()
         # Listing them in a task process would copy every page that holds one of the names.

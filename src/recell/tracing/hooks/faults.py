@@ -3,10 +3,13 @@
 A shell escape, `os.system` or an `except` clause hides them, so they are recorded where they occur.
 """
 
+import ctypes
 import os
 import signal
+import sys
 from typing import Any
 
+from recell.formats.system_calls import libc
 from recell.formats.volatility import VolatileKind, VolatileReason
 from recell.tracing.hooks.patching import Function, wrap_function, wrap_permanently
 from recell.tracing.recording.access_log import AccessLog
@@ -14,8 +17,14 @@ from recell.tracing.scope import is_recording, mark_volatile
 
 INTERRUPTED = VolatileReason(kind=VolatileKind.INTERRUPT)
 
+# Work that handles one of these may have stopped early, whatever its exit status.
+TERMINATING_SIGNALS = frozenset(
+    {signal.SIGHUP, signal.SIGINT, signal.SIGQUIT, signal.SIGTERM, signal.SIGXCPU}
+)
+
 # A shell exits with this plus the number of the signal that killed its command.
 _SHELL_SIGNAL_OFFSET = 128
+_SHELL_START_FAILURE = 127 << 8
 # SIGPIPE is the normal end of a pipeline's writer.
 _FAULT_SIGNALS = {item.value: item.name for item in signal.Signals if item != signal.SIGPIPE}
 
@@ -62,13 +71,43 @@ def _poll_process(original: Function, process: Any, /, *arguments: Any, **keywor
     return exit_code
 
 
-def _run_command(original: Function, /, *arguments: Any, **keywords: Any) -> int:
-    status: int = original(*arguments, **keywords)
-    if status == signal.SIGINT:  # system(3) ignores SIGINT in the caller, so only the status shows it.
-        record_fault(INTERRUPTED)
-    elif status > 0:
-        _check_exit_code(-1, os.waitstatus_to_exitcode(status))
-    return status
+def _run_command(original: Function, /, command: Any) -> int:
+    """As system(3), which ignores SIGINT in all threads of the caller and so would hide an interrupt."""
+    command = os.fsencode(command)
+    if b"\0" in command:
+        raise ValueError("embedded null byte")
+    sys.audit("os.system", command)
+    process_id, arguments = ctypes.c_int(), (ctypes.c_char_p * 4)(b"sh", b"-c", command)
+    variables = ctypes.c_void_p.in_dll(libc, "environ")  # Unlike `os.environ`, it has those of `os.putenv`.
+    if number := libc.posix_spawn(ctypes.byref(process_id), b"/bin/sh", None, None, arguments, variables):
+        record_resource_error(os.strerror(number))
+        return _SHELL_START_FAILURE
+    while True:
+        try:
+            status = os.waitpid(process_id.value, 0)[1]
+        except KeyboardInterrupt:
+            record_fault(INTERRUPTED)
+        except ChildProcessError:  # SIGCHLD is ignored.
+            return -1
+        else:
+            if status == signal.SIGINT:
+                record_fault(INTERRUPTED)
+            return status
+
+
+def record_resource_error(name: str) -> None:
+    """Record that memory, descriptors, processes or disk space ran out. Another machine may have enough."""
+    if is_recording():
+        record_fault(VolatileReason(f"continued after a resource ran out ({name})"))
+
+
+def record_handled_signal(number: int) -> None:
+    if number in TERMINATING_SIGNALS and number not in _sent_signals.get(os.getpid(), ()):
+        record_fault(describe_handled_signal(number))
+
+
+def describe_handled_signal(number: int) -> VolatileReason:
+    return VolatileReason(f"continued after it received {signal.Signals(number).name}")
 
 
 def record_killed_programs(log: AccessLog) -> None:

@@ -19,7 +19,7 @@ from types import FrameType
 from typing import Any
 
 from recell.formats.system_calls import libc
-from recell.tracing.hooks.faults import install_exit_status_hooks
+from recell.tracing.hooks.faults import install_exit_status_hooks, record_handled_signal
 from recell.tracing.hooks.interval_timers import RestartingTimers, ignore_signal
 from recell.tracing.hooks.patching import Function, wrap_function, wrap_permanently
 from recell.tracing.scope import mark_volatile, state
@@ -55,6 +55,7 @@ class _ObservedHandler:
             mark_volatile(
                 f"handled signal {signal_number} ({name}), which can fail a file operation of native code"
             )
+        record_handled_signal(signal_number)
         self.handler(signal_number, frame)
 
 

@@ -140,7 +140,7 @@ class AccessLog(msgspec.Struct, omit_defaults=True):
     are too many, the signatures of the inputs must not be checked before the monotonic `recheck_time`.
     `refusal` says why a call on a file of an abandoned task failed (outputs/orphaned_files.py).
     `has_denied_effect` says that a speculative task attempted one.
-    `killed_programs` has the process id, process group id and signal number of each that a signal ended.
+    `killed_programs` has the process id, process group id and number of each signal that may have ended one.
     `failure` is the error that prevented completing the log.
     """
 

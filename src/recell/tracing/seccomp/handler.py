@@ -4,6 +4,7 @@ import contextlib
 import errno
 import os
 import stat
+import time
 from collections.abc import Callable
 
 import msgspec
@@ -11,6 +12,7 @@ import msgspec
 from recell.formats.volatility import VolatileKind
 from recell.tracing.environment.programs import POOL_PROCESS, remove_inherited_arguments
 from recell.tracing.files.states import get_status
+from recell.tracing.hooks.faults import TERMINATING_SIGNALS
 from recell.tracing.locations.paths import is_utf8
 from recell.tracing.outputs.accounts import AccountError
 from recell.tracing.outputs.orphaned_files import AbandonedFileError
@@ -42,6 +44,9 @@ from recell.tracing.seccomp.syscalls import AT_FDCWD, AT_REMOVEDIR, RENAME_NOREP
 from recell.tracing.seccomp.tentative_opens import TentativeOpens
 from recell.tracing.seccomp.transport import Transport
 
+# In seconds. A process closes its pipes before it reports its exit.
+_EXIT_TIMEOUT = 2.0
+
 
 class SyscallHandler:
     """Handles the calls of one observation. `_handle_<operation>` serves each `Syscall.operation`."""
@@ -69,13 +74,18 @@ class SyscallHandler:
     def finish_observation(self) -> None:
         """Call this before `finish_log`. A running program is unobserved from now on."""
         self._boundary.finish_attempt()
-        self._transport.collect_exits()
         for name in self.list_running_programs():
             self.recorder.log.mark_volatile(f"left the program {name!a} running")
 
     def list_running_programs(self) -> list[str]:
-        programs = self._programs.items()
-        return [name for process_id, name in programs if _is_running(process_id)]
+        """Wait for the statuses of programs that are exiting. One that does not report in time counts."""
+        deadline = time.monotonic() + _EXIT_TIMEOUT
+        while True:
+            self._transport.collect_exits()
+            programs = {key: name for key, name in self._programs.items() if os.path.exists(f"/proc/{key}")}
+            if all(map(_is_running, programs)) or time.monotonic() > deadline:
+                return list(programs.values())
+            time.sleep(0.001)
 
     def handle_call(self, call: Call) -> int | None:
         """Return the call's result or negative errno, or None if the kernel is to run it."""
@@ -310,16 +320,23 @@ class SyscallHandler:
             directory = call.get_descriptor_path(AT_FDCWD)
             self._module_searches.add_execution(call.thread_id, path, arguments, directory)
             if not POOL_PROCESS.search(" ".join(arguments)):
-                self._programs[call.thread_id] = os.path.basename(path)
                 self._watch_program(call.thread_id)
+                self._programs[call.thread_id] = os.path.basename(path)
 
     def _watch_program(self, process_id: int) -> None:
-        """Record a death by signal, which a shell hides in `a; b` and `a | b`."""
+        """Record a death by signal, which a shell hides in `a | b`, and a handled terminating signal."""
         killed_programs, group_id = self.recorder.log.killed_programs, os.getpgid(process_id)
 
         def record_status(status: int) -> None:
+            if os.WIFSTOPPED(status):
+                if os.WSTOPSIG(status) in TERMINATING_SIGNALS:
+                    killed_programs.append((process_id, group_id, os.WSTOPSIG(status)))
+                return
             if os.WIFSIGNALED(status):
                 killed_programs.append((process_id, group_id, os.WTERMSIG(status)))
+            # An unrelated process may get the id.
+            self._programs.pop(process_id, None)
+            self._command_callers.pop(process_id, None)
 
         try:
             self._transport.watch_exit(process_id, record_status)

@@ -136,12 +136,17 @@ class PtraceTransport:
         self._exit_callbacks[process_id] = callback
 
     def collect_exits(self) -> None:
-        """A tracer receives an exit before the parent does, so only queued events can be outstanding."""
+        """A tracer receives an exit before the parent does, but work can also poll /proc or a pipe."""
+        self._receive_statuses()
+        self.announce_events()
         for event in self._events:
             self._report_exit(*event)
 
     def _receive_events(self) -> None:
         os.read(self.descriptor, _SIGNAL_INFO_SIZE)
+        self._receive_statuses()
+
+    def _receive_statuses(self) -> None:
         with contextlib.suppress(ChildProcessError):
             while (event := os.waitpid(-1, _WAIT_ALL | os.WNOHANG))[0]:
                 self._events.append(event)
@@ -170,6 +175,8 @@ class PtraceTransport:
                 self._observers[other_id] = self._observers[thread_id]
             invoke_ptrace(_CONT, thread_id)
         else:
+            if callback := self._exit_callbacks.get(thread_id):
+                callback(status)
             invoke_ptrace(_CONT, thread_id, 0, signal_number)
 
     def _answer_call(self, thread_id: int) -> None:

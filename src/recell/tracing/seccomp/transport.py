@@ -23,10 +23,10 @@ class Transport(Protocol):
         """Move `descriptor`, opened with `flags`, into the calling process, and return its number there."""
 
     def watch_exit(self, process_id: int, callback: Callable[[int], None]) -> None:
-        """Pass the wait status of `process_id` to `callback` after it ends, or raise OSError."""
+        """Pass `callback` a wait status at each signal to `process_id` and at its exit, or raise OSError."""
 
     def collect_exits(self) -> None:
-        """Call the callbacks of all watched processes that their parents have reaped."""
+        """Call the callbacks of all watched processes that have exited."""
 
     def seek_directory(self, notification_id: int, thread_id: int, descriptor: int, offset: int) -> None:
         """Set the `offset` of the caller's directory `descriptor`."""

@@ -7,7 +7,7 @@ program, and the next run executes it again. Without any set-up, a cell of 1,500
 Trigger: process ids wrap around during the cell, and another user's process or thread is alive at its end with
 such an id. Here `ns_last_pid` of a private PID namespace stands for that. The control does not wrap around.
 
-Cause (read from the code): `SyscallHandler._programs` (tracing/seccomp/handler.py) keeps the id of every program
+Former cause: `SyscallHandler._programs` (tracing/seccomp/handler.py) keeps the id of every program
 that the work started, and `list_running_programs` tests only whether /proc/ID/exe exists.
 """
 # requires: mounts

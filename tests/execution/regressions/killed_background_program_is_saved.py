@@ -10,9 +10,11 @@ orphans and leaves them unreaped. An init process that reaps after a second or t
 --nohup  `os.system("nohup model &")`, and the cell then waits for the process to end.
 --control keeps the shell alive with `wait`.
 
-Cause (read from the code): `_ExitWatch.report_exit` (tracing/seccomp/listener.py) gets a status from the pidfd
+Former cause: `_ExitWatch.report_exit` (tracing/seccomp/listener.py) gets a status from the pidfd
 only once the process has been reaped. A zombie counts as neither running nor killed.
 """
+
+# cases: --loop --nohup
 
 import ctypes
 

@@ -5,7 +5,7 @@ Trigger: Jupyter's interrupt, or with --run Ctrl-C in `recell run`, signals the 
 in the caller meanwhile. The program is an ordinary click command, which prints "Aborted!" and exits with 1. The
 cell does not check the status, as is usual with `os.system`. For --run, the program must take over 50 ms to exit:
 the controller then forwards the signal, and that is ignored too.
-Cause (read from the code): tracing/hooks/faults.py:_run_command recognizes an interrupt only by a death of SIGINT or by
+Former cause: tracing/hooks/faults.py:_run_command recognizes an interrupt only by a death of SIGINT or by
 the status 130. The launcher and the controller, which did receive the signal, do not tell the cell process.
 Control: the cell uses `subprocess.run`.
 """

@@ -12,7 +12,7 @@ in the same way. Only `invalidate` or a new `version` removes the result.
 
 Trigger: an ordinary limit on one worker or login node. The control starts the first worker without it.
 
-Cause (read from the code): only `open` is checked for EMFILE (tracing/recording/access_checks.py), and the hook of
+Former cause: only `open` is checked for EMFILE (tracing/recording/access_checks.py), and the hook of
 execution/child/device_errors.py sees only EIO and ESTALE. Nothing notices MemoryError, ENOMEM or EAGAIN.
 """
 # cases: default --descriptors --processes

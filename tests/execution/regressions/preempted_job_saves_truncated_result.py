@@ -6,7 +6,7 @@ Trigger: SLURM sends SIGTERM to every process of a job at a preemption, at `scan
 the time limit, and SIGKILL after KillWait. Here a job of a higher partition preempts it, or with --cancel that command
 ends it. The task's program handles SIGTERM as many models and solvers do: it stops after the present step, writes its
 output and exits with 0. With --exit-status, it exits with 1, and the task does not check that.
-Cause (read from the code): execution/child/termination.py keeps the task process alive, and
+Former cause: execution/child/termination.py keeps the task process alive, and
 `TerminationCheck.exit_if_affected` discards the attempt only if it failed or a program was killed by a signal.
 Control: the same preemption, with a program that has no handler.
 Needs root, slurmctld, slurmd, munged, unshare and ip.

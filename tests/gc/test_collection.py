@@ -131,14 +131,20 @@ async def test_use_on_a_full_disk_is_answered_and_retained():
 
 
 @pytest.mark.parametrize(
-    ("age", "free_bytes", "is_collected"), [(15, 1 << 40, True), (2, 1 << 40, False), (2, 1 << 20, True)]
+    ("age", "free_bytes", "has_default_limits", "is_collected"),
+    [
+        (15, 1 << 40, True, True),
+        (2, 1 << 40, False, False),
+        (2, 1 << 20, False, True),
+        (13, 1 << 20, True, False),
+    ],
 )
 @simulated
 async def test_scheduled_cycle_shortens_retention_only_on_a_full_disk(
-    age, free_bytes, is_collected, monkeypatch
+    age, free_bytes, has_default_limits, is_collected, monkeypatch
 ):
     monkeypatch.setattr(schedule, "CHECK_INTERVAL", 2)
-    async with create_gc_cluster() as cluster:
+    async with create_gc_cluster(has_default_limits=has_default_limits) as cluster:
         await create_garbage(cluster)
         await asyncio.sleep(5)
         cluster.clock_offset += age * DAY

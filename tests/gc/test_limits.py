@@ -10,11 +10,11 @@ import pytest
 
 from recell.client.session import Session
 from recell.cluster.config import load_config
-from recell.cluster.coordinator import Space
+from recell.cluster.coordinator import Record, Snapshot, Space
 from recell.cluster.coordinator_factory import open_coordinator
 from recell.cluster.exchanges import RUN_EXCHANGE, Exchange, Step
 from recell.cluster.forwarding import FORWARD_REQUEST
-from recell.cluster.limits import QuotaExceededError
+from recell.cluster.limits import LIMITS_KEY, QuotaExceededError, decode_limits
 from recell.cluster.replication.primary import SMALL_UPLOAD_SIZE
 from recell.cluster.store_messages import PUT_BLOBS, PutBlobsRequest
 from recell.formats.blob import encode_blob
@@ -105,6 +105,26 @@ def test_limits_bind_one_user_and_keep_saved_results(create_cluster, tmp_path, m
     cluster.start()
     core_seconds = {user["name"]: 3600 * user["core_hours"] for user in run_json("usage")["users"]}
     assert 0.5 < core_seconds["bob"] < core_seconds["alice"]
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected_days"),
+    [
+        ({"min_retention": 0.0}, 14),
+        ({"min_retention": 86400.0}, 1),
+        ({"min_retention": 0.0, "version": 1}, 0),
+    ],
+)
+def test_earlier_default_retention_becomes_the_present_one(fields, expected_days):
+    value = msgspec.msgpack.encode(fields | {"default_quota": 5, "quotas": {}})
+    limits = decode_limits(Snapshot(1, {LIMITS_KEY: Record(value, 1)}))
+    assert (limits.min_retention, limits.default_quota) == (expected_days * 86400, 5)
+
+
+@pytest.mark.parametrize("arguments", [("gc", "--keep-unused"), ("limits", "--min-retention")])
+def test_retention_in_months_is_refused(arguments):
+    result = run_recell(*arguments, "6M", check=False)
+    assert result.returncode == 2 and "is ambiguous" in result.stderr
 
 
 @pytest.mark.parametrize(

@@ -28,6 +28,7 @@ from tests.promises.inspection import inspect_directory
 from tests.promises.operations import find_commits, group_operations, is_topic_reclaimed
 from tests.promises.tasks import FIRST_LONG_TOPIC, VARIANTS
 from tests.promises.user import OPERATION_TIMEOUT, Result, User, format_cells, is_running_after
+from tests.support.cluster import run_recell
 from tests.support.preloading import find_cell_processes
 
 MAIN_SITE, PARTNER_SITE = "main", "partner"
@@ -61,6 +62,7 @@ class Workload:
     gc_lock: threading.Lock = dataclasses.field(default_factory=threading.Lock)
     start_time: float = dataclasses.field(default_factory=time.monotonic)
     cycle_numbers: Iterator[int] = dataclasses.field(default_factory=itertools.count)
+    has_zero_min_retention: bool = False
 
     @property
     def elapsed_time(self) -> float:
@@ -188,9 +190,20 @@ class Workload:
         if self.keep_unused != "0s" or not self.gc_lock.acquire(blocking=False):
             return None
         try:
-            return user.collect_garbage("0s", self._choose_gc_mode())
+            if not (self.has_zero_min_retention or self._remove_min_retention()):
+                return None
+            report = user.collect_garbage("0s", self._choose_gc_mode())
+            assert not report or report["keep_unused"] == 0
+            return report
         finally:
             self.gc_lock.release()
+
+    def _remove_min_retention(self) -> bool:
+        """Let users' cycles reclaim what administrators' do. Return False if a fault prevented that."""
+        cluster_file = self.cluster_directories[MAIN_SITE] / "cluster.toml"
+        arguments = ("limits", "--min-retention", "0s", "--cluster", cluster_file)
+        self.has_zero_min_retention = run_recell(*arguments, check=False).returncode == 0
+        return self.has_zero_min_retention
 
     def _choose_gc_mode(self) -> str:
         return self.gc_modes[next(self.cycle_numbers) % len(self.gc_modes)]

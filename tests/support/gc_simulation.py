@@ -3,6 +3,8 @@
 import itertools
 import random
 
+from msgspec.msgpack import encode
+
 from recell.cluster.catalog_cache import CatalogCache
 from recell.cluster.catalog_client import CatalogClient
 from recell.cluster.catalog_service import CatalogService
@@ -11,6 +13,7 @@ from recell.cluster.content_client import ContentClient
 from recell.cluster.gc import messages
 from recell.cluster.gc.client import call_collector
 from recell.cluster.gc.services import create_maintenance_services
+from recell.cluster.limits import LIMITS_KEY, LimitsRecord
 from recell.formats.checkpoint import Checkpoint, IndexedEntry, encode_checkpoint
 from recell.formats.content import NO_CONTENT, Content, Payload, get_roots, pack_links
 from recell.formats.digest import hash_parts, split_digests
@@ -33,7 +36,9 @@ class DataLost(AssertionError):
     """The store lacks something that GC had to keep."""
 
 
-def create_gc_cluster(seed: int = 0, **options) -> SimulatedCluster:
+def create_gc_cluster(seed: int = 0, has_default_limits: bool = False, **options) -> SimulatedCluster:
+    """Unless it `has_default_limits`, the cluster has no minimum retention."""
+
     def create_services(node: SimulatedNode) -> list[object]:
         node.storage.engine.get_time = read_wall_clock
         catalog = CatalogService(node.coordinator, node.store.client, read_wall_clock)
@@ -45,6 +50,10 @@ def create_gc_cluster(seed: int = 0, **options) -> SimulatedCluster:
 
     cluster = SimulatedCluster(seed, add_services=create_services, **options)
     cluster.clock_offset = 0.0
+    if not has_default_limits:
+        cluster.coordinator_state.apply_transaction(
+            {}, {LIMITS_KEY: encode(LimitsRecord(0.0, version=1))}, []
+        )
     return cluster
 
 

@@ -5,6 +5,7 @@ from collections import Counter
 import msgspec
 
 from recell.cluster.coordinator import Coordinator, Snapshot
+from recell.cluster.gc.messages import DEFAULT_KEEP_UNUSED
 from recell.formats.errors import ClusterError
 from recell.rpc.method import Method
 
@@ -22,7 +23,7 @@ class QuotaExceededError(ClusterError):
 class Limits(msgspec.Struct, frozen=True):
     """Quotas are in bytes. A user without one in `quotas` has `default_quota`, and None is no limit."""
 
-    min_retention: float = 0.0
+    min_retention: float = DEFAULT_KEEP_UNUSED
     default_quota: int | None = None
     quotas: dict[str, int | None] = {}
 
@@ -54,8 +55,10 @@ UPDATE_LIMITS = Method("limits.update", LimitsUpdate, Limits)
 
 
 def decode_limits(snapshot: Snapshot) -> Limits:
-    value = snapshot.get_value(LIMITS_KEY)
-    return Limits() if value is None else msgspec.msgpack.decode(value, type=Limits)
+    record = decode_limits_record(snapshot.get_value(LIMITS_KEY))
+    # Releases that wrote no version saved their default of 0 with every quota.
+    min_retention = record.min_retention if record.version or record.min_retention else DEFAULT_KEEP_UNUSED
+    return Limits(min_retention, record.default_quota, record.quotas)
 
 
 def decode_limits_record(value: bytes | None) -> LimitsRecord:

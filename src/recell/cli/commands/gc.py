@@ -33,7 +33,8 @@ from recell.cluster.gc.messages import COLLECT, DEFAULT_KEEP_UNUSED, GcMode, GcR
 def command(keep_unused: float, is_dry_run: bool, mode: str, as_json: bool) -> None:
     """Reclaim data that no checkpoint, export or running session references.
 
-    It is safe at any time, with any duration.
+    It is safe for those at any time, with any duration. The results of a finished script stay only for
+    --keep-unused.
     """
     if is_dry_run and GcMode(mode) is GcMode.ROUTINE:
         raise click.UsageError("--dry-run simulates a full cycle, so it cannot be used with --mode routine")
@@ -42,7 +43,7 @@ def command(keep_unused: float, is_dry_run: bool, mode: str, as_json: bool) -> N
     if report.keep_unused > keep_unused:
         click.echo(
             f"Data used within the cluster's minimum retention of {report.keep_unused / 86400:g} days "
-            "is kept. A shorter --keep-unused needs an admin credential.",
+            "is kept. A shorter --keep-unused needs an admin credential or `recell limits --min-retention`.",
             err=True,
         )
     if as_json:

@@ -4,13 +4,17 @@ import itertools
 import sqlite3
 from collections import defaultdict
 from collections.abc import Collection, Iterator, Sequence
+from typing import Any
 
 from recell.cluster.gc.marks import Mark, MarkValue, merge_values, subtract_value
 from recell.cluster.placement import ObjectName
+from recell.formats.batches import split_by_length
 from recell.formats.digest import DIGEST_SIZE, Digest
 from recell.formats.entry import Key
 
 CACHE_KIB = 32 * 1024
+# SQLite before 3.32 allows 999 parameters in a statement.
+MAX_PARAMETER_COUNT = 992
 
 
 def open_temporary_database(schema: str) -> sqlite3.Connection:
@@ -93,20 +97,26 @@ class MarkTable:
         query = "SELECT chunk FROM queue WHERE partition = ? AND min_epoch > ?"
         return itertools.chain.from_iterable(self._database.execute(query, (index, epoch)))
 
-    def _select_rows(self, digests: Collection[Digest]) -> sqlite3.Cursor:
-        parameters = _pad_parameters(digests)
-        query = f"SELECT digest, head, value FROM marks WHERE digest IN ({','.join('?' * len(parameters))})"
-        return self._database.execute(query, parameters)
+    def _select_rows(self, digests: Collection[Digest]) -> Iterator[Any]:
+        query = "SELECT digest, head, value FROM marks WHERE digest IN ({})"
+        return itertools.chain.from_iterable(
+            self._database.execute(query.format(",".join("?" * len(parameters))), parameters)
+            for parameters in _split_parameters(digests)
+        )
 
     def _insert_rows(self, value: MarkValue, marks: Sequence[Mark]) -> None:
-        """One statement, because `executemany` releases the GIL for each row."""
-        parameters = _pad_parameters(marks)
-        self._database.execute(
-            f"INSERT OR REPLACE INTO marks SELECT substr(column1, -{DIGEST_SIZE}), "
-            f"substr(column1, 1, length(column1) - {DIGEST_SIZE}), ? "
-            f"FROM (VALUES {','.join(['(?)'] * len(parameters))}) WHERE column1 NOT NULL",
-            [value, *parameters],
-        )
+        """Many rows in each statement, because `executemany` releases the GIL for each row."""
+        for parameters in _split_parameters(marks):
+            self._database.execute(
+                f"INSERT OR REPLACE INTO marks SELECT substr(column1, -{DIGEST_SIZE}), "
+                f"substr(column1, 1, length(column1) - {DIGEST_SIZE}), ? "
+                f"FROM (VALUES {','.join(['(?)'] * len(parameters))}) WHERE column1 NOT NULL",
+                [value, *parameters],
+            )
+
+
+def _split_parameters(values: Collection[bytes]) -> Iterator[list[bytes | None]]:
+    return map(_pad_parameters, split_by_length(list(values), MAX_PARAMETER_COUNT))
 
 
 def _pad_parameters(values: Collection[bytes]) -> list[bytes | None]:

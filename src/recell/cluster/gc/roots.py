@@ -111,7 +111,7 @@ async def remove_expired_records(coordinator: Coordinator, now: float) -> None:
         key for key, item in IMPORTS.get_records(snapshot).items() if item.namespace not in used_namespaces
     ]
     keys += list(AUDIT_EVENTS.get_records(snapshot))[:-MAX_AUDIT_EVENTS]
-    for batch in split_by_length(keys, MAX_OPERATIONS):
+    for batch in split_by_length(keys, MAX_OPERATIONS - 1):  # A store node adds its marker to a pin's.
         conditions = {key: snapshot.get_revision(key) for key in batch}
         await coordinator.transact(conditions, dict.fromkeys(conditions))
 

@@ -1,12 +1,6 @@
-"""An ordinary user's `gc --keep-unused 0s` deletes the results that a colleague's script saved seconds before.
+"""An ordinary user's `gc --keep-unused 0s` deleted the results that a colleague's script had saved seconds before.
 
-Symptom: Alice's script saves 60 random results. Bob, who has an ordinary credential, follows the first example of docs/storage.md to
-  free the space of a notebook of his own. Alice's next run executes all 60 tasks again and gets other values, and the `put` value
-  whose Ref she pickled into a file cannot be read. Bob gets no warning and no question.
-Trigger: no `--min-retention` is set, which is the default.
-Cause (read from the code; the control confirms it): cluster/gc/collector.py raises a non-admin's retention only to
-  `min_retention`, which is 0 by default, and an unreferenced result has no owner.
---control has the administrator set `--min-retention 3d` first.
+The cluster has the default limits. --control has the administrator set `--min-retention 3d` first.
 """
 
 from tests.support.scenarios.deployment import Deployment

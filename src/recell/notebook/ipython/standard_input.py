@@ -5,10 +5,13 @@ The input is consumed, so the reason has the kind that keeps a run from rolling 
 
 import contextlib
 import ctypes
+import fcntl
 import io
 import os
+import select
 import stat
 import sys
+import termios
 from typing import Any
 
 from recell.formats.system_calls import check_result, libc
@@ -20,6 +23,10 @@ from recell.tracing.scope import mark_volatile
 
 _STANDARD_INPUT_FILES = frozenset({0, "/dev/stdin", "/dev/fd/0", "/proc/self/fd/0"})
 _IN_ACCESS = 0x1
+_UNWATCHED_PIPE = (
+    "may have read standard input, a pipe that cannot be watched at the limits of fs.inotify; "
+    "run it with `< /dev/null`"
+)
 
 
 class StandardInputWatch:
@@ -28,14 +35,18 @@ class StandardInputWatch:
     def __init__(self) -> None:
         self._offset: int | None = None
         self._inotify_descriptor: int | None = None
+        self._is_unwatched_pipe, self._pending_size = False, None
         self._buffer_position = _get_buffer_position()
         mode = os.fstat(0).st_mode
         if stat.S_ISREG(mode):
             self._offset = os.lseek(0, 0, os.SEEK_CUR)
         elif stat.S_ISFIFO(mode):
-            with contextlib.suppress(AttributeError, OSError):  # No inotify, or no instance is left.
-                self._inotify_descriptor = check_result(libc.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC))
-                libc.inotify_add_watch(self._inotify_descriptor, b"/proc/self/fd/0", _IN_ACCESS)
+            try:
+                descriptor = check_result(libc.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC))
+                check_result(libc.inotify_add_watch(descriptor, b"/proc/self/fd/0", _IN_ACCESS))
+                self._inotify_descriptor = descriptor
+            except (AttributeError, OSError):  # No inotify, or no instance or watch is left.
+                self._is_unwatched_pipe, self._pending_size = True, _measure_closed_pipe()
 
     def record_reads(self) -> None:
         """Make the work in progress volatile if bytes were consumed since the previous call."""
@@ -46,9 +57,24 @@ class StandardInputWatch:
             if self._inotify_descriptor is not None:
                 os.read(self._inotify_descriptor, 4096)  # Equal events are merged, so one read drains them.
                 _record_access()
+            elif self._is_unwatched_pipe:
+                earlier_size, self._pending_size = self._pending_size, _measure_closed_pipe()
+                if earlier_size is None:
+                    mark_volatile(_UNWATCHED_PIPE)
+                elif earlier_size != self._pending_size:
+                    _record_access()
             elif self._offset is not None and (offset := os.lseek(0, 0, os.SEEK_CUR)) != self._offset:
                 self._offset = offset
                 _record_access()
+
+
+def _measure_closed_pipe() -> int | None:
+    """Return the number of bytes in standard input, or None if a writer can still add some."""
+    poller = select.poll()
+    poller.register(0, select.POLLIN)
+    if not any(events & select.POLLHUP for _, events in poller.poll(0)):
+        return None
+    return int.from_bytes(fcntl.ioctl(0, termios.FIONREAD, bytes(4)), sys.byteorder)
 
 
 def _get_buffer_position() -> bytes:

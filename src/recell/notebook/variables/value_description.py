@@ -4,6 +4,7 @@ import builtins
 import datetime
 import functools
 import gc
+import itertools
 import os
 import pathlib
 import sys
@@ -29,9 +30,6 @@ from recell.notebook.variables.group_values import serialize_group
 from recell.notebook.variables.shared_indexes import can_hold_indexes
 
 MAX_PREVIEW_LENGTH = 60
-# Bounds of the search through the references of an unserializable value.
-MAX_SEARCH_DEPTH = 8
-MAX_SEARCHED_OBJECTS = 200_000
 
 _MAX_PREVIEWED_SIZE = 400
 _SCALAR_TYPES = (bool, int, float, complex, str, bytes, type(None), range)
@@ -218,14 +216,18 @@ def search_references(
 ) -> tuple[dict[int, object], set[str], set[str]]:
     """Return the mutable objects, by id, the globals and the non-core modules that `value` references.
 
-    The code of the notebook functions that it references is appended to `code_objects`.
+    The code of the notebook functions that it references is appended to `code_objects`. The search has no
+    bound, because whatever it omitted would count as not shared.
     """
     modules: set[object] = set()
     visited: dict[int, object] = {}
     global_names: set[str] = set()
     level: list[Any] = [value]
-    for _ in range(MAX_SEARCH_DEPTH):
-        unvisited = {id(item): item for item in level if id(item) not in visited and _is_searched(item)}
+    array_type: Any = getattr(sys.modules.get("numpy"), "ndarray", ())
+    while level:
+        classes = set(filter(_is_searched_type, set(map(type, level))))
+        items = itertools.compress(level, map(classes.__contains__, map(type, level)))
+        unvisited = {id(item): item for item in items if id(item) not in visited and not _is_namespace(item)}
         visited |= unvisited
         level = []
         for item in unvisited.values():
@@ -237,10 +239,10 @@ def search_references(
                 global_names |= list_global_names(item)
                 if code_objects is not None:
                     code_objects.append(item.__code__)
-            elif cls.__name__ == "ndarray":
-                level.append(item.base)
-            level += gc.get_referents(item)
-        del level[MAX_SEARCHED_OBJECTS:]
+            elif issubclass(cls, array_type):  # The garbage collector does not see what an array references.
+                array = array_type.view(item, array_type)
+                level += [item.base, *(array.ravel().tolist() if array.dtype.hasobject else ())]
+        level += gc.get_referents(*unvisited.values())
     objects = {
         key: item
         for key, item in visited.items()
@@ -253,13 +255,14 @@ def search_references(
     )
 
 
-def _is_searched(item: Any) -> bool:
-    cls = type(item)
+def _is_searched_type(cls: type) -> bool:
     if cls in _SCALAR_TYPES or issubclass(cls, type | types.ModuleType):
         return False
-    if cls is dict and ("__builtins__" in item or item is vars(builtins)):
-        return False
     return get_package(cls.__module__) not in _ENGINE_PACKAGES
+
+
+def _is_namespace(item: Any) -> bool:
+    return type(item) is dict and ("__builtins__" in item or item is vars(builtins))
 
 
 def _get_type_name(value: object) -> str:

@@ -50,6 +50,7 @@ _UNCONDITIONAL_WRITERS = (
 # The signature that each file in xarray's cache had when it was opened, by cache key.
 _opened_signatures: dict[object, bytes] = {}
 _program_mode_lock = threading.RLock()
+os.register_at_fork(after_in_child=_program_mode_lock._at_fork_reinit)  # type: ignore[attr-defined]
 
 
 def install_library_hooks() -> None:

@@ -21,8 +21,9 @@ from recell.tracing.locations.paths import is_utf8
 from recell.tracing.outputs.update_gate import UpdateGate
 from recell.tracing.recording.access_log import AccessLog, Note, NoteKind, PausedWork
 from recell.tracing.recording.policy import PathPolicy
-from recell.tracing.scope import ThreadModes
+from recell.tracing.scope import ThreadModes, state
 from recell.tracing.seccomp import kernel
+from recell.tracing.seccomp.fork_modes import ForkModes
 from recell.tracing.seccomp.launcher import Supervisor
 from recell.tracing.seccomp.protocol import (
     SHARED_MEMORY_SIZE,
@@ -63,6 +64,7 @@ class SeccompBackend:
         self._was_paused = False
         self.thread_modes: ThreadModes = self._channel.thread_modes
         self.ptrace_reason = ptrace_reason
+        os.register_at_fork(after_in_child=self._use_fork_modes)
         if not ptrace_reason:
             try:
                 self._start_notifications()
@@ -74,6 +76,10 @@ class SeccompBackend:
         except OSError as error:
             self._channel.connection.close()
             raise OSError(f"{self.ptrace_reason}, and ptrace failed: {error}") from error
+
+    def _use_fork_modes(self) -> None:
+        if isinstance(state.thread_modes, memoryview | ForkModes):
+            state.thread_modes = ForkModes(self._channel.fork_modes)
 
     def _start_notifications(self) -> None:
         if not kernel.supports_notification():

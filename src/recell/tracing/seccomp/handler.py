@@ -28,9 +28,10 @@ from recell.tracing.recording.tolerance import (
     Tolerance,
     create_command_caller,
 )
-from recell.tracing.scope import PROGRAM_MODE_INDEX, Mode, ThreadModes
+from recell.tracing.scope import Mode
 from recell.tracing.seccomp.call import Call
 from recell.tracing.seccomp.directory_streams import DirectoryStreams
+from recell.tracing.seccomp.fork_modes import SupervisedModes
 from recell.tracing.seccomp.kernel import read_process_fields
 from recell.tracing.seccomp.lookups import (
     DIRECTORY_SUFFIXES,
@@ -51,7 +52,7 @@ _EXIT_TIMEOUT = 2.0
 class SyscallHandler:
     """Handles the calls of one observation. `_handle_<operation>` serves each `Syscall.operation`."""
 
-    def __init__(self, recorder: Recorder, transport: Transport, thread_modes: ThreadModes) -> None:
+    def __init__(self, recorder: Recorder, transport: Transport, thread_modes: SupervisedModes) -> None:
         self.recorder = recorder
         self._overlay = recorder.overlay
         self._resolve_parents = recorder.outputs.resolve_parents
@@ -308,7 +309,7 @@ class SyscallHandler:
             self._overlay.materialize_directory(self._add_logical_directory(path))
 
     def _handle_execute(self, call: Call) -> None:
-        if self._thread_modes[PROGRAM_MODE_INDEX] == Mode.RECORD:
+        if self._thread_modes.is_recorded_program(call.thread_id):
             path = self._read_any_path(call, 0)
             if self.has_staged_entries() and self._is_staged(self._read_path(call) or path):
                 self._stop_staging(f"executed {path}, which it had written")

@@ -22,7 +22,7 @@ TOUCHED = b"touched"
 SUCCESS = b"success"
 
 _MAX_THREAD_ID = 1 << 22
-SHARED_MEMORY_SIZE = _MAX_THREAD_ID + 16
+SHARED_MEMORY_SIZE = 9 * _MAX_THREAD_ID + 16
 _HEADER_SIZE = 8
 _RECEIVE_SIZE = 1 << 14
 _DESCRIPTOR_CONTROL_SIZE = socket.CMSG_LEN(4)
@@ -68,9 +68,10 @@ Request = Attach | Configure | Collect | Pause | Resume
 
 
 class _Endpoint:
-    """`thread_modes` is a sparse table by thread id. `observation_number[0]` is 0 between observations.
+    """`thread_modes` and `fork_modes` are sparse tables by thread id.
 
-    The supervisor sets `has_intercepted[0]` when it receives a call between observations.
+    `observation_number[0]` is 0 between observations. The supervisor sets `has_intercepted[0]` when it
+    receives a call then.
     """
 
     def __init__(self, connection: socket.socket, memory_descriptor: int) -> None:
@@ -78,7 +79,8 @@ class _Endpoint:
         self.connection = connection
         memory = memoryview(mmap.mmap(memory_descriptor, SHARED_MEMORY_SIZE))
         self.thread_modes = memory[:_MAX_THREAD_ID]
-        self.observation_number = memory[_MAX_THREAD_ID:-8].cast("Q")
+        self.fork_modes = memory[_MAX_THREAD_ID:-16].cast("Q")
+        self.observation_number = memory[-16:-8].cast("Q")
         self.has_intercepted = memory[-8:]
 
 

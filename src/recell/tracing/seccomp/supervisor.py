@@ -22,6 +22,7 @@ from recell.tracing.sandbox.handler import SandboxHandler, SandboxRecorder
 from recell.tracing.scope import Mode
 from recell.tracing.seccomp.call import Call, memory
 from recell.tracing.seccomp.concurrent_work import CallOwner, find_call_owner
+from recell.tracing.seccomp.fork_modes import SupervisedModes
 from recell.tracing.seccomp.handler import SyscallHandler
 from recell.tracing.seccomp.listener import Listener
 from recell.tracing.seccomp.process_ages import ProcessAges
@@ -64,6 +65,7 @@ class _Tracee:
             socket.socket(fileno=connection_descriptor), memory_descriptor, poller
         )
         os.close(memory_descriptor)
+        self._modes = SupervisedModes(self.channel.thread_modes, self.channel.fork_modes)
         self.listener: Listener | None = None
         self._ptrace = ptrace
         self._on_gate_wait = on_gate_wait
@@ -78,9 +80,9 @@ class _Tracee:
 
     def observe_call(self, notification: Notification) -> int | None:
         """Return the call's result or negative errno, or None if the kernel is to run it."""
-        if (mode := self.channel.thread_modes[notification[1]]) > Mode.SUSPENDED:
+        if (mode := self._modes.get_mode(notification[1])) > Mode.SUSPENDED:
             if is_write(Call(notification, mode)) and notification not in self._untracked_calls:
-                self.channel.thread_modes[notification[1]] = Mode.WRITE_DENIED
+                self._modes.report_denied_write(notification[1])
                 return -errno.EACCES
             mode = Mode.SUSPENDED
         if self._sandbox:
@@ -133,7 +135,7 @@ class _Tracee:
         return descriptor in self._gate_descriptors
 
     def is_suspended(self, thread_id: int) -> bool:
-        return self.channel.thread_modes[thread_id] == Mode.SUSPENDED
+        return self._modes.get_mode(thread_id) == Mode.SUSPENDED
 
     def answer_request(self, message: bytes) -> None:
         request = _REQUEST_DECODER.decode(message)
@@ -234,14 +236,14 @@ class _Tracee:
                 self._handler = self._create_sandbox(directory)
             else:
                 recorder = Recorder(self._configuration.policy, directory, self._gate)
-                self._handler = SyscallHandler(recorder, self._get_transport(), self.channel.thread_modes)
+                self._handler = SyscallHandler(recorder, self._get_transport(), self._modes)
             with contextlib.suppress(ConnectionError):
                 self.channel.send_message(TOUCHED)
         return self._handler
 
     def _create_sandbox(self, directory: str) -> SandboxHandler:
         recorder = SandboxRecorder(self._configuration.policy, directory)
-        return SandboxHandler(recorder, self._get_transport(), self.channel.thread_modes)
+        return SandboxHandler(recorder, self._get_transport(), self._modes)
 
     def _get_transport(self) -> Transport:
         return self.listener or self._ptrace

@@ -3,12 +3,13 @@
 Symptom: `echo 30 | recell run` and then `echo 32 | recell run` both print 30, with exit status 0.
 Trigger: the account has reached `fs.inotify.max_user_instances` (128 by default), or `max_user_watches` with --watches, as editors
   on a login node do. The script sets that limit to 0 in a user namespace of its own, so no other process is affected.
-Cause (read from the code; the control confirms the trigger): notebook/ipython/standard_input.py, `StandardInputWatch.__init__`,
+Former cause (read from the code; the control confirms the trigger): notebook/ipython/standard_input.py, `StandardInputWatch.__init__`,
   suppresses the error of `inotify_init1` and ignores the result of `inotify_add_watch`. `record_reads` then reports nothing.
---control leaves the limit as it is.
+With --slow-writer, the text arrives after the run has started. --control leaves the limit as it is.
 """
 
-# cases: default --watches
+# cases: default --watches --slow-writer
+# requires: mounts
 
 import sys
 from pathlib import Path
@@ -19,6 +20,7 @@ from tests.support.scenarios.workspace import Workspace, run_in, write_notebook
 LIMIT_PATH = Path(
     "/proc/sys/user", "max_inotify_watches" if "--watches" in sys.argv else "max_inotify_instances"
 )
+DELAY = "sleep 5; " * ("--slow-writer" in sys.argv)
 CELLS = ["import subprocess", "print(subprocess.check_output(['cat'], text=True).strip())"]
 
 
@@ -29,7 +31,8 @@ def compare_outputs(workspace):
     write_notebook(workspace.directory / "analysis.ipynb", CELLS)
     expected = ["30", "32"]
     return expected, [
-        workspace.get_output("sh", "-c", f"echo {text} | recell run analysis.ipynb") for text in expected
+        workspace.get_output("sh", "-c", f"({DELAY}echo {text}) | recell run analysis.ipynb")
+        for text in expected
     ]
 
 

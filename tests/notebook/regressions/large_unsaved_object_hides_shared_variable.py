@@ -9,7 +9,7 @@ With 100,000 floats, every answer is right.
 
 Trigger: plain use; the size alone. 40,000 records of six fields are as many references. The control has 100,000.
 
-Cause (verified by the size at which it begins): `search_references` in notebook/variables/value_description.py
+Former cause (verified by the size at which it begins): `search_references` in notebook/variables/value_description.py
 finds what an unserializable value shares with other variables. It cuts each level of its search with
 `del level[MAX_SEARCHED_OBJECTS:]`, before it has dropped the floats and strings, and stops at MAX_SEARCH_DEPTH.
 Neither cut is recorded, so the value counts as sharing nothing with the variables that were not reached.

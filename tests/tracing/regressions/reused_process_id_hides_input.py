@@ -10,7 +10,7 @@ default, a busy login node wraps around within minutes, and so does one cell tha
 Here `ns_last_pid` of a private PID namespace stands for that. The control does not wrap around. A pool that uses
 only xarray leaves such ids too, if leaving its `with` block terminates a child inside one of recell's hooks.
 
-Cause (verified by reading the table in a cell): `thread_modes` is a table by thread id, in memory that forks share
+Former cause (verified by reading the table in a cell): `thread_modes` is a table by thread id, in memory that forks share
 (tracing/seccomp/protocol.py). `suspend_thread` and `ThreadMode` (tracing/scope.py) reset an entry in a finalizer
 or in `__exit__`, neither of which runs after `os._exit` or a signal. The entry stays Mode.SUSPENDED, so
 `_Tracee.observe_call` ignores every call of the next process or thread that has the id.

@@ -3,7 +3,7 @@
 Symptom: a thread imports a library that runs programs at import, and the cell meanwhile forks processes that import another such library.
   Some of them never return from that import. Under ipykernel all finish.
 Trigger: the fork falls within the other thread's `Popen`, which takes milliseconds. The script's library runs 3,000 programs, and the cell forks 60 times.
-Cause (verified: exactly the children in which the lock was held hung): tracing/hooks/libraries.py, `_start_program`, holds `_program_mode_lock`
+Former cause (verified: exactly the children in which the lock was held hung): tracing/hooks/libraries.py, `_start_program`, holds `_program_mode_lock`
   during an unrecorded `Popen.__init__`. The child inherits the lock without its owner.
 --control waits for the thread before it forks.
 """

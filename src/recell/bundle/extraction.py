@@ -2,11 +2,12 @@
 
 import asyncio
 import contextlib
+import errno
 import itertools
 import json
 import os
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
 from recell.bundle.environment import format_lock_file
@@ -18,7 +19,7 @@ from recell.cluster.imports import ImportDetails
 from recell.cluster.pipeline import map_concurrently
 from recell.fingerprint.environment import find_differences
 from recell.formats.assumptions import LOCK_FILE_NAME
-from recell.formats.content import INLINE_TAG, get_size, is_stored
+from recell.formats.content import INLINE_TAG, NO_CONTENT, get_size, is_stored
 from recell.formats.errors import InvalidInputError
 from recell.formats.merkle import hash_stream
 from recell.formats.trace import EffectKind, Effects, FileEffect, ObservationKind, View
@@ -29,13 +30,15 @@ from recell.tracing.observations.assumptions import Assumptions
 
 
 class Extractor:
-    """Construction blocks, and raises InvalidInputError if a file with other content would be replaced."""
+    """Construction blocks. It and `extract_files` raise InvalidInputError for a file with other content."""
 
     def __init__(
         self, reader: BundleReader, source: NotebookSource, details: ImportDetails, view: View, namespace: str
     ) -> None:
         self._reader = reader
         self._details = details
+        self._source = source
+        self._notebook_subject = f"{NOTEBOOK_ROOT}/{source.file_name}"
         self._mapper = PathMapper(view)
         self._link_targets = _select_link_targets(details)
         sources = dict(source.modules)
@@ -47,11 +50,10 @@ class Extractor:
             FileEffect(EffectKind.WRITE, f"{NOTEBOOK_ROOT}/{path}", INLINE_TAG + data, 0o666)
             for path, data in sources.items()
         ]
-        outdated = f"{NOTEBOOK_ROOT}/{source.file_name}" if self._has_legacy_notebook(source) else None
         self._files = [
             item
             for item in (*files, *details.input_files)
-            if item.path == outdated or not self._is_present(item)
+            if self._is_legacy_notebook(item) or not self._is_present(item)
         ]
         # With the author's time, a new input could look older than the output of an earlier import.
         has_other_files = self._has_other_files(view, [*files, *details.input_files])
@@ -61,23 +63,29 @@ class Extractor:
         self._included_inputs = assumptions.included_inputs
 
     async def extract_files(self, on_progress: ProgressCallback) -> list[str]:
-        """Write the absent files and return their paths."""
-        sizes = [get_size(item.content) for item in self._files]
+        """Write the absent files and return their paths.
+
+        The notebook comes last, so that it cannot run beside a part of its files.
+        """
+        notebooks = [item for item in self._files if item.path == self._notebook_subject]
+        files = [item for item in self._files if item.path != self._notebook_subject]
+        sizes = [get_size(item.content) for item in files]
         finished_sizes, total_size, paths = itertools.accumulate(sizes), sum(sizes), []
-        async for path in map_concurrently(self._write_file, self._files):
+        async for path in map_concurrently(self._write_file, files):
             paths.append(path)
             on_progress(next(finished_sizes), total_size)
         await asyncio.to_thread(self._create_directories)
-        return paths
+        return [await self._write_file(item) for item in notebooks] + paths
 
     def _create_directories(self) -> None:
         """A directory inside an absent input directory is skipped."""
-        for subject in self._details.layout.required_directories if self._details.layout else ():
-            try:
+        try:
+            os.makedirs(self._mapper.require_path(f"{NOTEBOOK_ROOT}/"), exist_ok=True)
+            for subject in self._details.layout.required_directories if self._details.layout else ():
                 with contextlib.suppress(FileExistsError, FileNotFoundError):
                     os.mkdir(self._mapper.require_path(subject))
-            except OSError as error:
-                raise BundleAccessError(f"Cannot create {error.filename}: {error.strerror}") from error
+        except OSError as error:
+            raise BundleAccessError(f"Cannot create {error.filename}: {error.strerror}") from error
 
     def list_absent_inputs(self, effects: Iterable[Effects]) -> list[str]:
         written = {item.path for record in effects for item in record.files}
@@ -87,12 +95,12 @@ class Extractor:
         absent = [item for item in subjects - written if not os.path.exists(self._mapper.to_path(item) or "")]
         return sorted(map(format_subject, absent))
 
-    def _has_legacy_notebook(self, source: NotebookSource) -> bool:
-        """Return whether the notebook exists as releases before 0.3.0 extracted it, without any edit."""
-        if source.notebook:
-            path = Path(self._mapper.require_path(f"{NOTEBOOK_ROOT}/{source.file_name}"))
+    def _is_legacy_notebook(self, item: FileEffect) -> bool:
+        """Return whether `item` is the notebook, and exists unedited as releases before 0.3.0 wrote it."""
+        if item.path == self._notebook_subject and self._source.notebook:
+            path = Path(self._mapper.require_path(item.path))
             with contextlib.suppress(OSError):
-                return path.read_bytes() == _set_namespace(source.notebook, self._reader.digest)
+                return path.read_bytes() == _set_namespace(self._source.notebook, self._reader.digest)
         return False
 
     def _has_other_files(self, view: View, files: list[FileEffect]) -> bool:
@@ -117,7 +125,10 @@ class Extractor:
                     else INLINE_TAG + file.read(len(item.content))
                 )
         except FileNotFoundError:
-            return False
+            if not os.path.islink(path):
+                return False
+            # An interrupted import may have written a link before its target.
+            content = item.content if os.readlink(path) == self._link_targets.get(item.path) else NO_CONTENT
         except OSError as error:
             raise InvalidInputError(f"Cannot write {path}: {error.strerror}") from error
         if content != item.content:
@@ -130,8 +141,7 @@ class Extractor:
         try:
             os.makedirs(os.path.dirname(path), exist_ok=True)
             if target := self._link_targets.get(item.path):
-                os.symlink(target, temporary_path)
-                os.replace(temporary_path, path)
+                await self._create_entry(item, lambda: os.symlink(target, path))
                 return path
             os.close(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, item.mode & 0o777 | 0o600))
             if is_stored(item.content):
@@ -140,13 +150,37 @@ class Extractor:
                 Path(temporary_path).write_bytes(item.content[1:])
             if (time_ns := self._included_inputs.get_time_ns(item.path)) is not None:
                 os.utime(temporary_path, ns=(time.time_ns(), time_ns))
-            os.replace(temporary_path, path)
+            if self._is_legacy_notebook(item):
+                os.replace(temporary_path, path)
+            else:
+                await self._create_entry(item, lambda: _link_file(temporary_path, path))
         except OSError as error:
             raise BundleAccessError(f"Cannot write {path}: {error.strerror}") from error
         finally:
             with contextlib.suppress(OSError):
                 os.unlink(temporary_path)
         return path
+
+    async def _create_entry(self, item: FileEffect, create: Callable[[], None]) -> None:
+        """`create` raises FileExistsError if the user has saved a file at that path meanwhile."""
+        try:
+            create()
+        except FileExistsError:
+            if not await asyncio.to_thread(self._is_present, item):
+                raise
+
+
+def _link_file(temporary_path: str, path: str) -> None:
+    """Give the file at `temporary_path` the name `path`. Raises FileExistsError instead of replacing one."""
+    try:
+        os.link(temporary_path, path)
+    except OSError as error:
+        # FAT and the mounts of object stores have no hard links.
+        if error.errno not in (errno.EPERM, errno.EOPNOTSUPP, errno.ENOSYS):
+            raise
+        if os.path.lexists(path):
+            raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), path) from None
+        os.rename(temporary_path, path)
 
 
 def _select_link_targets(details: ImportDetails) -> dict[str, str]:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import io
 from unittest import mock
 
 import fsspec
@@ -9,8 +10,8 @@ import pytest
 
 from recell.bundle.errors import BundleAccessError
 from recell.bundle.exporter import Exporter
-from recell.bundle.location import BundleLocation
-from recell.bundle.manifest import MARKER_NAME
+from recell.bundle.location import MARKER_NAME, BundleLocation
+from recell.bundle.manifest import Manifest
 from recell.bundle.reader import BundleReader
 from recell.bundle.selection import ExportOptions
 from recell.bundle.transfer import EXPORT_PACK, export_pack
@@ -18,6 +19,7 @@ from recell.bundle.writer import BundleWriter
 from recell.cluster.blocking_store import BlockingStore
 from recell.cluster.catalog_client import CatalogClient
 from recell.formats.errors import ClusterUnavailableError, InvalidInputError
+from recell.formats.merkle import StreamTree
 from recell.tracing.view import capture_view
 
 
@@ -38,6 +40,28 @@ def test_store_node_refuses_the_marker_of_an_earlier_attempt(bundle_path):
     (bundle_path / MARKER_NAME).write_bytes(earlier_marker)
     with pytest.raises(BundleAccessError, match="does not belong"):
         asyncio.run(export_pack(None, request))
+
+
+def test_superseded_writer_changes_nothing(bundle_path):
+    location = BundleLocation(str(bundle_path))
+    superseded = BundleWriter(location, "0" * 16)
+    for name in ("manifest.json.0.tmp", "index/0.entries.0.tmp", "packs/0.pack.0.tmp"):
+        (bundle_path / name).write_bytes(b"unfinished")
+    writer = BundleWriter(location, "0" * 16)
+    manifest = Manifest("name", "author", b"", b"", {})
+    writer.write_entries([])
+    writer.finish_bundle(manifest)
+    writer.remove_marker()
+    files = {path: path.read_bytes() for path in bundle_path.rglob("*") if path.is_file()}
+    assert b"unfinished" not in files.values()
+    for write_files in (
+        lambda: superseded.write_inputs(StreamTree(io.BytesIO(b"excluded" * 1000))),
+        lambda: superseded.write_entries([]),
+        lambda: superseded.finish_bundle(manifest),
+    ):
+        with pytest.raises(BundleAccessError, match="does not belong"):
+            write_files()
+    assert {path: path.read_bytes() for path in bundle_path.rglob("*") if path.is_file()} == files
 
 
 @pytest.mark.parametrize("fault", [None, ClusterUnavailableError, InterruptedError])

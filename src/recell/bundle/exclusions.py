@@ -2,17 +2,23 @@
 
 import asyncio
 import fnmatch
-from collections.abc import Container, Iterable, Sequence
+import importlib.util
+import itertools
+from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
+from recell.bundle.gate import ExportGate, hash_source
+from recell.bundle.inputs import is_lazy
 from recell.bundle.loaded_variables import find_loaded_values, list_unsaved_states
 from recell.bundle.module_paths import build_substitute_entries
 from recell.bundle.paths import is_confined
-from recell.bundle.private_urls import PrivateUrls
+from recell.bundle.private_urls import PrivateUrls, create_withheld_observation
+from recell.bundle.sources import ExportedSources
 from recell.bundle.staging import StagingStore
 from recell.bundle.variable_disclosure import VariableDisclosure
 from recell.cluster.reachability import find_missing_contents, load_task_tables
+from recell.fingerprint.code import read_sidecar_sources, replace_sidecar_sources
 from recell.formats.checkpoint import IndexedEntry, encode_checkpoint
 from recell.formats.content import NO_CONTENT, Content, get_digest
 from recell.formats.digest import Digest
@@ -39,6 +45,7 @@ from recell.notebook.records import (
     NotebookSource,
     ReadKind,
     Variable,
+    get_owner_module,
     split_part_name,
 )
 from recell.tracing.files.states import ABSENT
@@ -49,11 +56,11 @@ EXCLUDED = "it was excluded from the bundle"
 
 
 class Exclusions:
-    """Matches shell patterns. Written files outside every root are always excluded.
+    """Matches shell patterns, and removes what `gate` refuses and the written files outside every root.
 
-    `contents` collects the contents that rewriting removed, and `unconfined_paths` those files.
-    `omitted_outputs` has the digests of the latter, and `task_trees` the trees of the cells that assigned an
-    excluded variable. `file_aliases` has the subjects that name an excluded file through a link.
+    `contents` collects the contents that rewriting removed, and `unconfined_paths` the latter files.
+    `omitted_outputs` has the digests of the removed files that are not excluded, and `task_trees` the trees
+    of the cells that assigned an excluded variable or computed its blocks.
     """
 
     def __init__(
@@ -68,17 +75,16 @@ class Exclusions:
         self.unconfined_paths: set[str] = set()
         self.omitted_outputs: set[Observation] = set()
         self.task_trees: list[Content] = []
-        self.file_aliases: Container[str] = ()
         self.private_urls = PrivateUrls(staging.store)
+        self.gate = ExportGate(self.matches_file_pattern, self.private_urls)
         self._disclosure = disclosure
         self._store = staging.store
         self._client = staging.contents
         self._variable_patterns = variable_patterns
         self._file_patterns = [pattern.removeprefix("./").rstrip("/") for pattern in file_patterns]
         self._unused_patterns = {*self._variable_patterns, *self._file_patterns}
-
-    def is_file_excluded(self, subject: str) -> bool:
-        return self.matches_file_pattern(subject) or subject in self.file_aliases
+        self._withheld_modules: dict[str, bytes] = {}
+        self._withheld_module_names: set[str] = set()
 
     def matches_file_pattern(self, subject: str) -> bool:
         if not self._file_patterns:
@@ -95,21 +101,34 @@ class Exclusions:
                 f"No variable or file matches the exclusion {min(self._unused_patterns)!r}"
             )
 
-    async def rewrite_checkpoint(self, records: CheckpointRecords, view: View) -> Content | None:
+    async def rewrite_checkpoint(
+        self, records: CheckpointRecords, inventory: list[list[Observation]], view: View
+    ) -> Content | None:
         """Return the checkpoint to export under the exporter's `view`, or None if it needs no change."""
         checkpoint, source = records.checkpoint, records.source
+        self._find_withheld_modules(records)
         cells = [replace(cell, groups=list(map(self._rewrite_group, cell.groups))) for cell in records.cells]
         cells = self._remove_library_objects(list(map(self._remove_copies, cells)))
-        cells = list(map(self._remove_logged_texts, cells))
         rewritten_source = self._rewrite_source(source, cells)
+        texts = [*rewritten_source.cells, *map(_decode_module, rewritten_source.modules.values())]
+        sources = ExportedSources(texts)
+        cells = [_redact_sources(cell, sources) for cell in cells]
         exported = CheckpointRecords(checkpoint, rewritten_source, cells, [])
         self.private_urls.add_known_texts(exported)
         self.private_urls.add_written_files(records.effects)
         self._disclosure.add_cells(exported)
         self.private_urls.views = await self._list_decrypting_views(records, view)
-        cells = [await self.private_urls.redact_reasons(cell) for cell in cells]
-        for item in rewritten_source.guarded_files:
-            item.inputs = await self._redact_observations(item.inputs)
+        written_paths = (item.path for effects in records.effects for item in effects.files)
+        await self.private_urls.add_paths(
+            itertools.chain(*inventory, *(item.inputs for item in source.guarded_files)),
+            records.list_in_place_outputs().union(written_paths),
+        )
+        cells = [await self._redact_paths(self._remove_logged_texts(cell)) for cell in cells]
+        rewritten_source.guarded_files = [
+            replace(item, inputs=await self._redact_observations(item.inputs))
+            for item in rewritten_source.guarded_files
+            if not self.private_urls.find_path_host(item.path)
+        ]
         results = [
             entry.result if cell == original else (await self._client.put([cell.encode()]))[0]
             for entry, original, cell in zip(checkpoint.cells, records.cells, cells, strict=True)
@@ -118,7 +137,8 @@ class Exclusions:
             [replace(entry, result=result) for entry, result in zip(checkpoint.cells, results, strict=True)],
             are_cells=True,
         )
-        entries = list(map(self._remove_tasks, entries, records.cells, records.effects))
+        holders = self._find_block_holders(records.cells)
+        entries = list(map(self._remove_tasks, entries, holders, records.effects))
         entries = await self._remove_shared_tasks(checkpoint.cells, entries)
         if rewritten_source != source:
             (content,) = await self._client.put([encode_record(rewritten_source)])
@@ -202,22 +222,55 @@ class Exclusions:
         self._disclosure.add_observations(observations)
         return await self.private_urls.redact_observations(observations)
 
+    async def _redact_paths(self, cell: CellRecord) -> CellRecord:
+        def select_paths(paths: list[str]) -> list[str]:
+            return [path for path in paths if not self.private_urls.find_path_host(path)]
+
+        return replace(
+            await self.private_urls.redact_reasons(cell),
+            volatile_inputs=await self._redact_observations(cell.volatile_inputs),
+            updated_files=select_paths(cell.updated_files),
+            import_inputs=select_paths(cell.import_inputs),
+            updatable_inputs=select_paths(cell.updatable_inputs),
+            appended_files=select_paths(cell.appended_files),
+        )
+
     def _observe_omitted_files(self, effects: list[FileEffect], kept: set[FileEffect]) -> list[Observation]:
         """An excluded file must be absent, because its digest could reveal its content."""
         observations = []
         for path, effect in {item.path: item for item in effects if item not in kept}.items():
-            if effect.kind is EffectKind.WRITE and not self.is_file_excluded(path):
+            if host := self.private_urls.find_path_host(path):
+                observations.append(create_withheld_observation(host))
+            elif effect.kind is EffectKind.WRITE and not self._is_excluded(effect):
                 observations.append(Observation(ObservationKind.FILE, path, get_digest(effect.content)))
                 self.omitted_outputs.add(observations[-1])
             elif effect.kind is not EffectKind.MAKE_DIRECTORY:
                 observations.append(Observation(ObservationKind.PROBE, path, ABSENT))
         return observations
 
-    def _remove_tasks(self, entry: Entry, cell: CellRecord, effects: Effects) -> Entry:
+    def _is_excluded(self, effect: FileEffect) -> bool:
+        return self.gate.has_excluded_content(effect.path, get_digest(effect.content))
+
+    def _find_block_holders(self, cells: list[CellRecord]) -> list[bool]:
+        """Return, for each cell, whether its tasks may have computed a part of an excluded variable.
+
+        The blocks of a lazy variable are saved by the cells that compute it, or a lazy value derived from it.
+        """
+        holders, lazy_names = [], set[str]()
+        for cell in cells:
+            is_derived = not lazy_names.isdisjoint(cell.list_read_variables())
+            holders.append(is_derived or self._assigns_excluded_variable(cell))
+            lazy_names.difference_update(cell.list_written_names())
+            for group in cell.groups:
+                if is_derived or self._match_patterns(list(group.variables), self._variable_patterns):
+                    lazy_names.update(name for name, item in group.variables.items() if is_lazy(item))
+        return holders
+
+    def _remove_tasks(self, entry: Entry, holds_excluded_value: bool, effects: Effects) -> Entry:
         """The results, output and inline entries of its tasks may hold what a cell wrote."""
-        if self._assigns_excluded_variable(cell):
+        if holds_excluded_value:
             self.task_trees.append(entry.tasks)
-        elif not any(self.is_file_excluded(item.path) for item in effects.files):
+        elif not any(map(self._is_excluded, effects.files)):
             return entry
         return replace(entry, tasks=NO_CONTENT)
 
@@ -243,10 +296,34 @@ class Exclusions:
         return self._match_patterns(names, self._variable_patterns)
 
     def _remove_logged_texts(self, cell: CellRecord) -> CellRecord:
-        paths = [path for path in cell.logged_texts if not self.is_file_excluded(path)]
+        paths = [path for path in cell.logged_texts if not self.gate.is_excluded(path)]
         self.unconfined_paths.update(path for path in paths if not is_inside_root(path))
         return replace(
             cell, logged_texts={path: cell.logged_texts[path] for path in filter(is_inside_root, paths)}
+        )
+
+    def _find_withheld_modules(self, records: CheckpointRecords) -> None:
+        self._withheld_modules = {
+            path: data
+            for path, data in records.source.modules.items()
+            if self.gate.has_excluded_content(f"{NOTEBOOK_ROOT}/{path}", hash_source(data))
+        }
+        reads = (name for cell in records.cells for name in cell.list_reads(ReadKind.LOCAL_MODULE))
+        self._withheld_module_names = {
+            name
+            for name in (item.partition(" ")[0] for item in reads)
+            for path in self._withheld_modules
+            if f".{path.removesuffix('.py').removesuffix('/__init__').replace('/', '.')}".endswith(f".{name}")
+        }
+
+    def _holds_withheld_module(self, group: Group) -> bool:
+        """Return whether `group` has a global of an excluded module, or its compiled code and constants."""
+        if not self._withheld_module_names.isdisjoint(map(get_owner_module, group.variables)):
+            return True
+        return any(
+            name.endswith(f"/{path}") or (text and text == _decode_module(data))
+            for path, data in self._withheld_modules.items()
+            for name, text in read_sidecar_sources(group.sidecar).items()
         )
 
     def _rewrite_source(self, source: NotebookSource, cells: list[CellRecord]) -> NotebookSource:
@@ -260,12 +337,11 @@ class Exclusions:
             source,
             cells=texts,
             modules={
-                path: data
-                for path, data in source.modules.items()
-                if not self.is_file_excluded(f"{NOTEBOOK_ROOT}/{path}")
+                path: data for path, data in source.modules.items() if path not in self._withheld_modules
             },
+            # Their dependencies are those of an earlier run.
             guarded_files=[
-                replace(item, dependencies=self._remove_previews(item.dependencies))
+                replace(item, dependencies=[replace(each, preview="") for each in item.dependencies])
                 for item in source.guarded_files
             ],
         )
@@ -275,13 +351,14 @@ class Exclusions:
         return [
             replace(item, preview="")
             if not names.isdisjoint([item.read.name, split_part_name(item.read.name)[0]])
+            or get_owner_module(item.read.name) in self._withheld_module_names
             or (names and item.read.kind is ReadKind.SETTING)
             else item
             for item in dependencies
         ]
 
     def _keep_file(self, effect: FileEffect) -> bool:
-        if not self.is_file_excluded(effect.path):
+        if self.gate.admits_effect(effect):
             if is_confined(effect):
                 return True
             self.unconfined_paths.add(effect.path)
@@ -290,7 +367,8 @@ class Exclusions:
 
     def _rewrite_group(self, group: Group) -> Group:
         """A group is one content, so the variables that share objects with an excluded one go too."""
-        if not self._match_patterns(list(group.variables), self._variable_patterns):
+        is_match = self._match_patterns(list(group.variables), self._variable_patterns)
+        if not (is_match or self._holds_withheld_module(group)):
             return group
         self.contents.append(group.content)
         self.variables += group.variables.items()
@@ -299,7 +377,7 @@ class Exclusions:
     def _remove_copies(self, cell: CellRecord) -> CellRecord:
         """Remove previews of excluded variables, and the process state of a cell that could copy one."""
         names = {name for name, _ in self.variables}
-        if not names:
+        if not names and not self._withheld_modules:
             return cell
         earlier_groups = [
             (group if names.isdisjoint(group.variables) else _clear_group(group), members)
@@ -323,7 +401,11 @@ class Exclusions:
     def _remove_library_objects(self, cells: list[CellRecord]) -> list[CellRecord]:
         """Keep the copy of a library's object only if a variable holds it and no variable is excluded."""
         variables = (item for cell in cells for group in cell.groups for item in group.variables.values())
-        held_keys = set() if self.variables else {key for item in variables for key in item.global_names}
+        held_keys = (
+            set()
+            if self.variables or self._withheld_modules
+            else {key for item in variables for key in item.global_names}
+        )
 
         def filter_groups(groups: dict[str, Group]) -> dict[str, Group]:
             return {key: group if key in held_keys else Group({}) for key, group in groups.items()}
@@ -363,6 +445,32 @@ class Exclusions:
         matched = {pattern for pattern in patterns for name in names if fnmatch.fnmatchcase(name, pattern)}
         self._unused_patterns -= matched
         return bool(matched)
+
+
+def _decode_module(data: bytes) -> str:
+    try:
+        return importlib.util.decode_source(data)
+    except (SyntaxError, ValueError):  # It is compiled, or its file changed after the import.
+        return ""
+
+
+def _redact_sources(cell: CellRecord, sources: ExportedSources) -> CellRecord:
+    def redact_group(group: Group) -> Group:
+        stored = read_sidecar_sources(group.sidecar)
+        redacted = {name: sources.redact_source(text) for name, text in stored.items()}
+        if redacted == stored:
+            return group
+        return replace(group, sidecar=replace_sidecar_sources(group.sidecar, redacted))
+
+    return replace(
+        cell,
+        groups=list(map(redact_group, cell.groups)),
+        earlier_groups=[(redact_group(group), members) for group, members in cell.earlier_groups],
+        library_objects={
+            name: {key: redact_group(group) for key, group in groups.items()}
+            for name, groups in cell.library_objects.items()
+        },
+    )
 
 
 def _clear_group(group: Group) -> Group:

@@ -9,12 +9,12 @@ import msgspec
 
 from recell.bundle.distribution import broadcast_request
 from recell.bundle.errors import BundleAccessError
-from recell.bundle.location import BundleLocation
-from recell.bundle.manifest import MANIFEST_NAME, MARKER_NAME, Manifest, read_manifest
+from recell.bundle.location import MARKER_NAME, MAX_MARKER_SIZE, BundleLocation
+from recell.bundle.manifest import MANIFEST_NAME, Manifest, read_manifest
 from recell.bundle.reader import BundleReader
 from recell.bundle.selection import ExportOptions, Selection
 from recell.bundle.summary import BundleSummary, summarize_bundle
-from recell.bundle.transfer import MAX_MARKER_SIZE, OPEN_LOCATION
+from recell.bundle.transfer import OPEN_LOCATION
 from recell.bundle.writer import BundleWriter, ProgressCallback
 from recell.cluster.catalog_client import CatalogClient
 from recell.cluster.catalog_messages import Pin, PinKind, Run
@@ -83,7 +83,7 @@ async def preview_export(store: StoreClient, run: Run, options: ExportOptions, v
             item.subject,
             make_stored_content(item.state or bytes(DIGEST_SIZE), os.path.getsize(path)),
         )
-        for item in selection.list_input_files(mapper)
+        for item in selection.input_files
         if os.path.isfile(path := mapper.require_path(item.subject))
     ]
     summary = await summarize_bundle(
@@ -134,6 +134,8 @@ class Exporter:
             await selection.load_checkpoint([item for pin in pins for item in pin.other_checkpoints])
             selection.disclosure.require_consent()
             await self._check_late_uploads()
+            if pins and not await self.find_pinned_run():
+                raise RecellError(f"Another command finished or aborted the export to {self._location.url}")
             await asyncio.to_thread(self._check_location, {run.checkpoint, selection.checkpoint})
             writer = await asyncio.to_thread(BundleWriter, self._location, self._export_id)
         except (InvalidInputError, BundleAccessError, ContentMissingError):
@@ -183,7 +185,7 @@ class Exporter:
             self._is_first_attempt and not writer.unanswered_upload_count
         )
         await self._catalog.unpin(self._export_id, "finished" if is_settled else _UNSETTLED_OUTCOME)
-        await asyncio.to_thread(self._location.remove_file, MARKER_NAME)
+        await asyncio.to_thread(writer.remove_marker)
         return ExportReport(
             run.name,
             self._location.url,
@@ -227,7 +229,7 @@ class Exporter:
             raise InvalidInputError(f"{location.url} is not empty; export to a new location")
 
     async def _list_new_inputs(self, selection: Selection) -> list[Observation]:
-        inputs = await asyncio.to_thread(selection.list_input_files, self._mapper)
+        inputs = selection.input_files
         for base in self._bases:
             details = await load_record(base.contents, base.manifest.details, ImportDetails)
             included = {(item.path, get_digest(item.content)) for item in details.input_files}
@@ -274,13 +276,9 @@ async def _build_manifest(selection: Selection, run: Run, inputs: list[FileEffec
         *(imported.layout or FileLayout()).root_directories,
         *filter(None, [view.roots] if view.roots == run_roots else [run_roots, view.roots]),
     ]
-    (details,) = await staging.contents.put(
-        [
-            encode_record(
-                ImportDetails(selection.list_assumed_inputs(), inputs, selection.list_site_inputs(), layout)
-            )
-        ]
-    )
+    record = ImportDetails(selection.list_assumed_inputs(), inputs, selection.list_site_inputs(), layout)
+    selection.gate.check_record(record)
+    (details,) = await staging.contents.put([encode_record(record)])
     selection.blob_sizes |= (await staging.walk_contents([details]))[0]
     counts = (selection.task_count, selection.omitted_result_count)
     return Manifest(run.name, run.user, selection.checkpoint, details, selection.get_environment(), *counts)

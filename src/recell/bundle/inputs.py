@@ -37,7 +37,6 @@ from recell.tracing.locations.paths import (
     is_inside_root,
     iterate_ancestors,
 )
-from recell.tracing.observations.sealed_urls import MAX_CREDENTIAL_FILE_SIZE
 
 _JOURNAL_SUFFIXES = ("-journal", "-wal", "-shm")  # SQLite keeps these files beside a database.
 
@@ -73,7 +72,7 @@ def find_earlier_outputs(
         matches = {
             item.path: states[item.path] == get_digest(item.content) for item in files if item.path in states
         }
-        stores = _find_zarr_stores(matches)
+        stores = find_zarr_stores(matches)
         stores = {
             root
             for root in stores
@@ -126,7 +125,7 @@ def list_unread_chunks(inputs: Sequence[Observation], mapper: PathMapper) -> lis
     """
     subjects = {item.subject for item in inputs}
     found: set[str] = set()
-    for root in _find_zarr_stores(subjects):
+    for root in find_zarr_stores(subjects):
         path = mapper.require_path(root)
         for directory, _, names in os.walk(path):
             found.update(root + os.path.join(directory, name).removeprefix(path) for name in names)
@@ -162,20 +161,6 @@ def read_input_times(subjects: Collection[str], mapper: PathMapper) -> dict[str,
     return {subject: status.st_mtime_ns for subject, status in statuses.items() if status}
 
 
-def find_private_inputs(
-    inputs: Sequence[Observation], secret_sources: Container[bytes], mapper: PathMapper
-) -> set[str]:
-    """Return the subjects of the small `inputs` that are hidden, or whose digest is in `secret_sources`."""
-    stores = _find_zarr_stores(item.subject for item in inputs)
-    return {
-        item.subject
-        for item in inputs
-        if ("/." in item.subject or item.state in secret_sources) and not is_covered(item.subject, stores)
-        if not os.path.isfile(path := mapper.require_path(item.subject))
-        or os.path.getsize(path) <= MAX_CREDENTIAL_FILE_SIZE
-    }
-
-
 def is_unchanged_configuration(item: Observation, mapper: PathMapper) -> bool:
     """Return whether `item` is the file beside the notebook that every import of matplotlib reads."""
     is_configuration = item.subject == f"{NOTEBOOK_ROOT}/{MATPLOTLIB_FILE_NAME}"
@@ -185,7 +170,7 @@ def is_unchanged_configuration(item: Observation, mapper: PathMapper) -> bool:
 def select_store_files(subjects: Collection[str], selected: Collection[str]) -> set[str]:
     """Return the `subjects` in each Zarr store that has one of `selected`."""
     ancestors = {ancestor for subject in selected for ancestor in iterate_ancestors(subject)}
-    roots = _find_zarr_stores(subjects) & ancestors
+    roots = find_zarr_stores(subjects) & ancestors
     return {subject for subject in subjects if is_covered(subject, roots)}
 
 
@@ -223,12 +208,15 @@ def find_file_openers(cells: Sequence[CellRecord], positions: Iterable[int]) -> 
     return openers
 
 
+def is_lazy(variable: Variable) -> bool:
+    return "dask" in map(get_package, variable.modules)
+
+
 def _is_file_backed(variable: Variable) -> bool:
-    is_lazy = "dask" in map(get_package, variable.modules)
-    return restore_file.__module__ in variable.modules and not is_lazy and not variable.error
+    return restore_file.__module__ in variable.modules and not is_lazy(variable) and not variable.error
 
 
-def _find_zarr_stores(subjects: Iterable[str]) -> set[str]:
+def find_zarr_stores(subjects: Iterable[str]) -> set[str]:
     roots = find_zarr_directories(subjects)
     return {root for root in roots if not is_covered(os.path.dirname(root), roots)}
 

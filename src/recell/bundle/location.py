@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import copy
 import os
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -19,6 +20,9 @@ Arguments = TypeVarTuple("Arguments")
 
 # Concurrent requests of one process.
 MAX_REQUEST_COUNT = 64
+# Exists while an export is unfinished, and identifies its attempt.
+MARKER_NAME = "export-in-progress"
+MAX_MARKER_SIZE = 1024
 
 _request_pool = ThreadPoolExecutor(MAX_REQUEST_COUNT, "recell-bundle")
 
@@ -52,8 +56,21 @@ class BundleLocation:
         except (ImportError, ValueError) as error:
             raise InvalidInputError(f"Cannot use the bundle location {url}: {error}") from error
         self._root: str = root.rstrip("/")
+        self._attempt_id: str | None = None
         self.is_local = isinstance(self._file_system, LocalFileSystem)
         self.url = root if self.is_local else url.rstrip("/")
+
+    def require_marker(self, attempt_id: str) -> "BundleLocation":
+        """Return a copy that writes and removes files only while the marker file holds `attempt_id`."""
+        location = copy.copy(self)
+        location._attempt_id = attempt_id
+        return location
+
+    def check_marker(self) -> None:
+        if self._attempt_id is None:
+            return
+        if self.read_file(MARKER_NAME, MAX_MARKER_SIZE) != self._attempt_id.encode():
+            raise BundleAccessError(f"{self.url}/{MARKER_NAME} does not belong to export {self._attempt_id}")
 
     def read_file(self, name: str, max_size: int) -> bytes | None:
         """Return the content of `name`, or None if there is no such file."""
@@ -95,17 +112,15 @@ class BundleLocation:
                 os.makedirs(self._get_path(name), exist_ok=True)
                 sync_directory(os.path.dirname(self._root))
 
-    def write_file(
-        self, name: str, parts: Sequence[Buffer], check_access: Callable[[], None] = lambda: None
-    ) -> None:
+    def write_file(self, name: str, parts: Sequence[Buffer]) -> None:
         """Write `name` durably. A reader finds the whole file or none.
 
-        In a directory, `check_access` is called once the temporary file exists. Whoever revokes the access
+        In a directory, the marker is checked once the temporary file exists. Whoever replaces the marker
         and then deletes the temporary files therefore stops every writer, however long it was paused.
         """
 
         def iterate_parts() -> Iterator[Buffer]:
-            check_access()
+            self.check_marker()
             yield from parts
 
         path = self._get_path(name)
@@ -117,6 +132,7 @@ class BundleLocation:
             write_file_durably(path, iterate_parts(), os.stat(os.path.dirname(path)).st_mode & 0o666)
 
     def remove_file(self, name: str) -> None:
+        self.check_marker()
         with self._translate_errors(name), contextlib.suppress(FileNotFoundError):
             self._file_system.rm_file(self._get_path(name))
 

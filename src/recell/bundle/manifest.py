@@ -16,8 +16,6 @@ T = TypeVar("T")
 
 BUNDLE_VERSION = 1
 MANIFEST_NAME = "manifest.json"
-# Exists while an export is unfinished.
-MARKER_NAME = "export-in-progress"
 PACK_DIRECTORY = "packs"
 INDEX_DIRECTORY = "index"
 MAX_READ_SIZE = 256 * 1024 * 1024

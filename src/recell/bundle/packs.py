@@ -2,7 +2,7 @@
 
 import contextlib
 import struct
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from recell.bundle.errors import InvalidBundleError
@@ -52,15 +52,13 @@ def get_pack_name(pack_id: bytes) -> str:
     return f"{PACK_DIRECTORY}/{pack_id.hex('-', _ID_PART_SIZE)}.pack"
 
 
-def write_pack(
-    location: BundleLocation, blobs: Sequence[Blob], check_access: Callable[[], None] = lambda: None
-) -> WrittenPack:
+def write_pack(location: BundleLocation, blobs: Sequence[Blob]) -> WrittenPack:
     parts: list[Buffer] = [PACK_HEADER]
     for blob in blobs:
         parts += (encode_record_header(blob), blob.data)
     footer_data = b"".join(_FOOTER_ROW.pack(blob.digest, get_record_size(blob)) for blob in blobs)
     pack = _describe_pack(footer_data)
-    location.write_file(pack.footer.name, [*parts, footer_data], check_access)
+    location.write_file(pack.footer.name, [*parts, footer_data])
     return pack
 
 

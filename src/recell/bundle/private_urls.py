@@ -1,9 +1,13 @@
 """Withholding the URLs of inputs whose path or query may be a credential.
 
-An HTTP URL is exported only if the bundle shows its words anyway. An S3 key grants no access.
+An HTTP URL is exported only if the bundle shows its words anyway. An S3 key grants no access. The same holds
+for a path that spells a URL: libraries test whether a URL is a local file, or save it below its host's name.
 """
 
+import asyncio
 import contextlib
+import itertools
+import os
 import re
 from collections.abc import Iterable, Sequence
 from urllib.parse import urlsplit
@@ -12,15 +16,19 @@ from msgspec.structs import replace
 
 from recell.cluster.content_client import ContentClient
 from recell.cluster.store_client import StoreClient
+from recell.formats.assumptions import find_zarr_directories
 from recell.formats.content import Content, get_digest, get_size
 from recell.formats.trace import EffectKind, Effects, Observation, ObservationKind, View
 from recell.notebook.checkpoint_records import CheckpointRecords
 from recell.notebook.records import CellRecord
+from recell.tracing.locations.paths import PathMapper, group_by_directory
+from recell.tracing.observations.assumptions import PATH_KINDS
 from recell.tracing.observations.sealed_urls import (
     MAX_CREDENTIAL_FILE_SIZE,
     is_sealed,
     list_source_files,
     open_subject,
+    read_small_text,
 )
 from recell.tracing.observations.urls import VersionUnavailableError, get_url
 
@@ -30,17 +38,29 @@ MAX_SEARCHED_VALUE_SIZE = 16 * 2**20
 MAX_UNKNOWN_LENGTH, MAX_DIGIT_COUNT = 7, 10
 
 _URL = re.compile(r"https?://(?:[^/\s]*@)?([^/?#\s]*)(.*)", re.DOTALL)
+_URL_PATH = re.compile(r"/https?:/(?:[^/]*@)?([^/]*)")
+_URL_HOST = re.compile(rb"://(?:[^/\s]*@)?([\w.:-]+)")
+_HOST = re.compile(r"[\w-]+(\.[\w-]+)+(:\d+)?|localhost|[\w-]+:\d+")
 _WORD = re.compile(rb"[A-Za-z0-9]+")
 _NUMBERED_WORD = re.compile(rb"(.*?)\d{1,%d}(\D*)" % MAX_DIGIT_COUNT)
+_PATH_KINDS = (*PATH_KINDS, ObservationKind.LISTING)
+# A shorter word of a withheld path may occur in a record by chance.
+_MIN_SEARCHED_WORD_LENGTH = 16
 _ZARR_KEYS = b".zarray .zattrs .zgroup .zmetadata zarr.json"
 
 
 class PrivateUrls:
-    """`hosts` collects the servers of the withheld URLs, and `sealed_hosts` those that no `views` decrypt."""
+    """`hosts` collects the servers of the withheld URLs, and `sealed_hosts` those that no `views` decrypt.
+
+    `withheld_path_words` has the long unknown words of the withheld paths, each with its server.
+    """
 
     def __init__(self, store: StoreClient) -> None:
         self.hosts: set[str] = set()
         self.sealed_hosts: set[str] = set()
+        self.withheld_path_words: dict[bytes, str] = {}
+        self._source_texts: list[bytes] = []
+        self._path_pattern: re.Pattern[str] | None = None
         self.views: list[View] = []
         self._client, self._store = ContentClient(store), store
         self._known_words = set(_WORD.findall(_ZARR_KEYS))
@@ -50,7 +70,8 @@ class PrivateUrls:
     def add_known_texts(self, records: CheckpointRecords) -> None:
         """`records` must hold only what is exported."""
         source = records.source
-        for text in (source.notebook, *map(str.encode, source.cells), *source.modules.values()):
+        self._source_texts = [source.notebook, *map(str.encode, source.cells), *source.modules.values()]
+        for text in self._source_texts:
             self._known_words.update(_WORD.findall(text))
         contents = {group.content for cell in records.cells for group in cell.groups}
         contents.update(cell.outputs for cell in records.cells)
@@ -68,6 +89,53 @@ class PrivateUrls:
         )
         self._written_contents = {get_digest(content): content for content in small_contents}
 
+    async def add_paths(self, observations: Iterable[Observation], written_paths: Iterable[str]) -> None:
+        """Find the paths of a run that spell a withheld URL. Call `add_known_texts` and set `views` first."""
+        hosts, paths, read_paths = set(), set(written_paths), set()
+        for item in observations:
+            if item.kind is ObservationKind.URL and (match := _URL.match(item.subject)):
+                hosts.add(match[1])
+            elif item.kind in _PATH_KINDS:
+                paths.add(item.subject)
+                if item.kind is ObservationKind.FILE:
+                    read_paths.add(item.subject)
+        hosts |= await asyncio.to_thread(self._find_host_directories, paths, read_paths)
+        hosts.update(match[1] for path in paths if (match := _URL_PATH.search(path)))
+        if not (names := "|".join(map(re.escape, sorted(filter(None, hosts))))):
+            return
+        self._path_pattern = re.compile(f"/((?:[^/]*@)?)({names})(?![^/?#])(.*)", re.DOTALL)
+        for match in filter(None, map(self._path_pattern.search, paths)):
+            if await self._has_unknown_words(match[1] + match[3]):
+                self.hosts.add(match[2])
+                words = self._list_unknown_words(match[1] + match[3])
+                self.withheld_path_words |= {
+                    word: match[2] for word in words if len(word) >= _MIN_SEARCHED_WORD_LENGTH
+                }
+
+    def _find_host_directories(self, paths: set[str], read_paths: set[str]) -> set[str]:
+        """Return the directory names in `paths` that are the host of a URL in a source, variable or input.
+
+        `numpy.loadtxt` saves a download there, and reads that copy from then on without any request.
+        """
+        directories = group_by_directory(paths).keys() - find_zarr_directories(paths)
+        names = set(filter(_HOST.fullmatch, map(os.path.basename, directories)))
+        if not (names and self.views):
+            return set()
+        mapper = PathMapper(self.views[0])
+        texts = itertools.chain(
+            self._source_texts,
+            {os.fsencode(value) for view in self.views for value in view.environ.values()},
+            (read_small_text(mapper.to_path(path) or "") for path in read_paths),
+        )
+        return names.intersection(os.fsdecode(host) for text in texts for host in _URL_HOST.findall(text))
+
+    def find_path_host(self, subject: str) -> str | None:
+        """Return the server of the withheld URL that the path `subject` spells."""
+        if not (match := self._path_pattern and self._path_pattern.search(subject)):
+            return None
+        unknown_length = sum(map(len, self._list_unknown_words(match[1] + match[3])))
+        return match[2] if unknown_length > MAX_UNKNOWN_LENGTH else None
+
     async def redact_observations(self, observations: Sequence[Observation]) -> list[Observation]:
         """A withheld URL has no version to check, so the work that read it is never reused."""
         result, written_sources = [], await self._load_written_sources(observations)
@@ -76,7 +144,9 @@ class PrivateUrls:
                 item = self._open_url(item, written_sources)
             if item.kind is ObservationKind.URL and (host := await self._find_private_host(item.subject)):
                 self.hosts.add(host)
-                item = Observation(item.kind, _describe_url(host), WITHHELD_VERSION)
+                item = create_withheld_observation(host)
+            elif item.kind in _PATH_KINDS and (host := self.find_path_host(item.subject)):
+                item = create_withheld_observation(host)
             result.append(item)
         return result
 
@@ -85,7 +155,7 @@ class PrivateUrls:
         for reason in cell.volatile_reasons:
             subject = reason.subject
             for word in subject.split():
-                if host := await self._find_private_host(word):
+                if host := await self._find_private_host(word) or self.find_path_host(f"/{word}"):
                     subject = subject.replace(word.rstrip(","), _describe_url(host))
             reasons.append(replace(reason, subject=subject))
         return replace(cell, volatile_reasons=reasons)
@@ -106,19 +176,23 @@ class PrivateUrls:
             with contextlib.suppress(VersionUnavailableError):
                 return replace(item, subject=open_subject(item.subject, view, file_contents))
         self.sealed_hosts.add(host := urlsplit(get_url(item.subject)).netloc)
-        return Observation(item.kind, _describe_url(host), WITHHELD_VERSION)
+        return create_withheld_observation(host)
 
     async def _find_private_host(self, text: str) -> str | None:
         """Return the host of the URL in `text`, if that must be withheld."""
-        if not (match := _URL.search(text)):
-            return None
-        words = _WORD.findall(match[2].encode())
-        while sum(len(word) for word in words if not self._is_known_word(word)) > MAX_UNKNOWN_LENGTH:
+        match = _URL.search(text)
+        return match[1] if match and await self._has_unknown_words(match[2]) else None
+
+    async def _has_unknown_words(self, text: str) -> bool:
+        while sum(map(len, self._list_unknown_words(text))) > MAX_UNKNOWN_LENGTH:
             if not self._unsearched_contents:
-                return match[1]
+                return True
             (frames,) = await self._client.get([self._unsearched_contents.pop()])
             self._add_serialized_words(bytes(frames[0]))
-        return None
+        return False
+
+    def _list_unknown_words(self, text: str) -> list[bytes]:
+        return [word for word in _WORD.findall(os.fsencode(text)) if not self._is_known_word(word)]
 
     def _is_known_word(self, word: bytes) -> bool:
         """One number may stand alone, or be joined to a known word on each side."""
@@ -131,6 +205,10 @@ class PrivateUrls:
         """The length before a serialized string, and the opcode after it, may each be a letter."""
         for word in set(_WORD.findall(data)):
             self._known_words.update((word, word[1:], word[:-1], word[1:-1]))
+
+
+def create_withheld_observation(host: str) -> Observation:
+    return Observation(ObservationKind.URL, _describe_url(host), WITHHELD_VERSION)
 
 
 def _describe_url(host: str) -> str:

@@ -9,13 +9,11 @@ from msgspec.structs import replace
 
 from recell.bundle.environment import describe_decisions
 from recell.bundle.exclusions import Exclusions
-from recell.bundle.file_aliases import FileAliases
 from recell.bundle.inputs import (
     find_copied_links,
     find_earlier_outputs,
     find_file_openers,
     find_input_links,
-    find_private_inputs,
     find_replayed_cells,
     find_summarized_tasks,
     find_updated_inputs,
@@ -52,6 +50,7 @@ from recell.formats.volatility import VolatileKind
 from recell.notebook.assumption_selector import SITE_KINDS, AssumptionSelector, get_observed_directory
 from recell.notebook.checkpoint_records import CheckpointRecords, load_checkpoint_records, load_records
 from recell.notebook.dependencies import join_phrases
+from recell.notebook.inventory import load_inventory
 from recell.notebook.records import compute_rebase_fingerprint
 from recell.tracing.locations.paths import PathMapper, format_subject, is_inside_root
 
@@ -89,6 +88,9 @@ class Selection:
         self.task_count = 0
         self.omitted_result_count = 0
         self.earlier_outputs: list[FileEffect] = []
+        # The files to include from disk. An empty state accepts any content.
+        self.input_files: list[Observation] = []
+        self._inventory: list[list[Observation]] = []
         self._editable_subjects: set[str] = set()
         self._import_inputs: set[str] = set()
         # The task results that a thin bundle includes, although no variable links them.
@@ -104,13 +106,12 @@ class Selection:
         self._exclusions = Exclusions(
             self.staging, options.excluded_variables, options.excluded_files, self.disclosure
         )
+        self.gate = self._exclusions.gate
         self._excluded_digests: set[Digest] = set()
         self._observations: list[Observation] = []
         self._lost_result_count = 0
         self._invalidated_cell_count = 0
         self._visible_names: list[str] = []
-        self._secret_sources: set[bytes] = set()
-        self._private_inputs: set[str] = set()
 
     async def load_checkpoint(self, pinned_checkpoints: Sequence[Content] = ()) -> None:
         contents = self.staging.contents
@@ -122,34 +123,36 @@ class Selection:
             for item in effects.files
             if item.kind is not EffectKind.DELETE
         )
-        if self._options.excluded_files:
-            await self._exclude_file_aliases(original)
-        self.checkpoint = (
-            await self._exclusions.rewrite_checkpoint(original, self._view) or self._run.checkpoint
+        inventory, earlier_effects = await asyncio.gather(
+            load_inventory(contents, original),
+            load_earlier_effects(self.staging.store, self._run, pinned_checkpoints),
         )
+        mapper = PathMapper(replace(self._view, roots=original.source.roots | self._view.roots))
+        await asyncio.to_thread(
+            self.gate.add_run,
+            original,
+            inventory,
+            earlier_effects,
+            mapper,
+            bool(self._options.excluded_files),
+        )
+        rewritten = await self._exclusions.rewrite_checkpoint(original, inventory, self._view)
+        self.checkpoint = rewritten or self._run.checkpoint
         self.records = await load_checkpoint_records(contents, self.checkpoint)
         checkpoint = self.records.checkpoint
-        observation_sets, outputs, _ = await asyncio.gather(
-            load_records(contents, (entry.observations for entry in checkpoint.cells), list[Observation]),
+        self.gate.check_record((self.records.cells, self.records.source))
+        self._inventory, outputs, _ = await asyncio.gather(
+            load_inventory(contents, self.records),
             contents.get([cell.outputs for cell in self.records.cells]),
             contents.get([item.entry.result for item in checkpoint.index_entries]),
         )
-        cell_observations = [
-            [replace(item, signature=b"") for item in observation_sets.get(entry.observations, ())]
-            for entry in checkpoint.cells
-        ]
+        cell_observations = [[replace(item, signature=b"") for item in items] for items in self._inventory]
         self._observations = sorted(set(itertools.chain(*cell_observations)))
-        for cell, observations in zip(self.records.cells, cell_observations, strict=True):
-            if cell.has_volatile_kind(VolatileKind.UNSAVED_VARIABLE):
-                self._secret_sources.update(item.state for item in observations)
         self._assumptions = AssumptionSelector(
             self.records,
             cell_observations,
             self._exclusions.omitted_outputs,
-            [
-                get_observed_directory(observation_sets.get(entry.observations, ()))
-                for entry in checkpoint.cells
-            ],
+            list(map(get_observed_directory, self._inventory)),
         )
         read_files = {item.subject for item in self._observations if item.kind is ObservationKind.FILE}
         self._updated_inputs = await find_updated_inputs(
@@ -159,11 +162,9 @@ class Selection:
         source = self.records.source
         sources = [source.notebook, *map(str.encode, source.cells), *source.modules.values()]
         self._find_visible_names([*sources, *(bytes(frames[0]) for frames in outputs)])
-        self._exclusions.check_patterns(item.subject for item in self._observations)
-        earlier_effects = await load_earlier_effects(self.staging.store, self._run, pinned_checkpoints)
         self._earlier_output_paths = {item.path for effects in earlier_effects for item in effects.files}
         files = find_earlier_outputs(earlier_effects, self._list_unwritten_files())
-        self.earlier_outputs = [item for item in files if not self._exclusions.is_file_excluded(item.path)]
+        self.earlier_outputs = await asyncio.to_thread(list, filter(self.gate.admits_effect, files))
         self.blob_sizes, missing = await self.staging.walk_contents(
             [self.checkpoint, *(item.content for item in self.earlier_outputs)]
         )
@@ -182,13 +183,9 @@ class Selection:
         self._excluded_digests = set(excluded)
         if self._options.first_editable_cell is not None:
             await self._select_editable_inputs(self._options.first_editable_cell, original)
-
-    async def _exclude_file_aliases(self, records: CheckpointRecords) -> None:
-        subjects = await self._list_read_files(records.checkpoint.cells) | self._output_paths
-        mapper = PathMapper(replace(self._view, roots=records.source.roots | self._view.roots))
-        self._exclusions.file_aliases = await asyncio.to_thread(
-            FileAliases, subjects, self._exclusions.matches_file_pattern, mapper
-        )
+        self.input_files = await asyncio.to_thread(self._select_input_files, PathMapper(self._view))
+        self._exclusions.check_patterns(item.subject for item in self._observations)
+        await asyncio.to_thread(self.gate.check_blobs, self.blob_sizes)
 
     async def iterate_entries(self) -> AsyncGenerator[list[IndexedEntry]]:
         """Yield the entries of the checkpoint's tasks. Volatile and invalidated tasks have none.
@@ -219,6 +216,7 @@ class Selection:
                     self.omitted_result_count += sum(bool(item.entry.flags & DIGEST_ONLY) for item in batch)
                     yield batch
         await self._remove_cell_entries(incomplete_trees)
+        await asyncio.to_thread(self.gate.check_blobs, self.blob_sizes)
 
     async def _remove_cell_entries(self, trees: set[Content]) -> None:
         """Remove the index entries of the cells whose task tree is in `trees`."""
@@ -254,16 +252,14 @@ class Selection:
 
     def describe_layout(self, mapper: PathMapper, included_paths: list[str]) -> FileLayout:
         """`included_paths` lack the inputs that a base bundle holds."""
-        all_included_paths = sorted(
-            {*included_paths, *(item.subject for item in self.list_input_files(mapper))}
-        )
+        all_included_paths = sorted({*included_paths, *(item.subject for item in self.input_files)})
         input_links = find_input_links(included_paths, mapper)
         layout = self._assumptions.describe_layout(
             mapper,
             included_paths,
             self._output_paths,
             self._earlier_output_paths,
-            self._exclusions.is_file_excluded,
+            self.gate.is_excluded,
             self._run.committed_at,
         )
         return replace(
@@ -287,24 +283,20 @@ class Selection:
         kinds = SITE_KINDS | {ObservationKind.PROGRAM, ObservationKind.SHARED_LIBRARIES}
         return [item for item in self._observations if item.kind in kinds]
 
-    def list_input_files(self, mapper: PathMapper) -> list[Observation]:
-        """Return the files to include from disk. An empty state accepts any content."""
+    def _select_input_files(self, mapper: PathMapper) -> list[Observation]:
         stored = {item.path for item in self.earlier_outputs}
         files = [
             item
             for item in self._list_unwritten_files()
             if (self._is_requested(item) or is_unchanged_configuration(item, mapper))
-            and item.subject not in stored
             and item.subject not in self._updated_inputs
         ]
-        self._private_inputs = find_private_inputs(files, self._secret_sources, mapper)
-        files = [item for item in files if item.subject not in self._private_inputs]
         chunks = list_unread_chunks(files, mapper)
         skipped = stored | self._list_written_paths()
-        return files + [
+        return [
             item
-            for item in chunks
-            if item.subject not in skipped and not self._exclusions.is_file_excluded(item.subject)
+            for item in (*files, *chunks)
+            if item.subject not in skipped and self.gate.admits_file(item.subject, item.state)
         ]
 
     def _is_requested(self, item: Observation) -> bool:
@@ -319,7 +311,7 @@ class Selection:
         files = [
             item
             for item in self.list_assumed_inputs()
-            if item.kind == ObservationKind.FILE and not self._exclusions.is_file_excluded(item.subject)
+            if item.kind == ObservationKind.FILE and not self.gate.is_excluded(item.subject)
         ]
         return [item for item in files if is_inside_root(item.subject) and item.subject not in written]
 
@@ -334,7 +326,8 @@ class Selection:
             )
         contents = self.staging.contents
         earlier_blobs, _ = await self.staging.walk_contents(cell.result for cell in cells[: first_cell - 1])
-        for cell in cells[first_cell - 1 :]:
+        for position in positions[first_cell - 1 :]:
+            cell = all_cells[position]
             tables = await load_task_tables(contents, [cell.tasks])
             entries = await self._find_entries([row for table in tables for row in table.iterate_rows()])
             self._required_results.update(entry.result for entry in entries.values())
@@ -342,19 +335,33 @@ class Selection:
             upstream = await self._list_read_files(
                 entry for task, entry in entries.items() if task[:2] in summarized
             )
-            self._editable_subjects |= await self._list_read_files([cell]) - upstream
+            self._editable_subjects |= self._list_cell_files([position]) - upstream
             if upstream:
                 self._editable_subjects |= await self._list_read_files(
                     entry for task, entry in entries.items() if task[:2] not in summarized
                 )
         editable_positions = set(positions[first_cell - 1 :])
+        # A volatile cell executes at the partner, even without an edit.
+        editable_positions.update(
+            position
+            for position in positions
+            if any(
+                reason.kind is not VolatileKind.UNSAVED_VARIABLE
+                for reason in original.cells[position].volatile_reasons
+            )
+        )
         replayed = find_replayed_cells(original.build_state(), editable_positions)
         openers = replayed | find_file_openers(self.records.cells, editable_positions | replayed)
-        self._editable_subjects |= await self._list_read_files(all_cells[position] for position in openers)
+        volatile_positions = editable_positions.difference(positions[first_cell - 1 :])
+        self._editable_subjects |= self._list_cell_files(openers | volatile_positions)
         for record in self.records.cells[: max(editable_positions)]:
             self._import_inputs.update(record.import_inputs)
         subjects = {item.subject for item in self._observations}
         self._editable_subjects |= select_store_files(subjects, self._editable_subjects)
+
+    def _list_cell_files(self, positions: Iterable[int]) -> set[str]:
+        observations = (item for position in positions for item in self._inventory[position])
+        return {item.subject for item in observations if item.kind is ObservationKind.FILE}
 
     async def _list_read_files(self, entries: Iterable[Entry]) -> set[str]:
         records = await load_records(
@@ -381,7 +388,13 @@ class Selection:
             ),
             "Inputs outside the notebook's directory and the data roots are left out": outside_inputs,
             "Inputs that may hold secrets are left out, so send them separately if they are public": sorted(
-                map(format_subject, self._private_inputs)
+                map(format_subject, filter(is_inside_root, self.gate.private_paths))
+            ),
+            "Files with the content of an excluded file are left out too": sorted(
+                map(format_subject, self.gate.withheld_copies)
+            ),
+            "These chunks of other Zarr stores equal an excluded file, and are included": sorted(
+                map(format_subject, self.gate.shared_chunks)
             ),
             "Edits need these files, which local modules read at import; they may hold secrets, so send "
             "them separately": sorted(map(format_subject, self._import_inputs - self._editable_subjects)),

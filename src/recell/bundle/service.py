@@ -9,8 +9,7 @@ import logging
 from recell.bundle import transfer
 from recell.bundle.attachment import Attachment, find_import, finish_stored_import
 from recell.bundle.errors import BundleAccessError, InvalidBundleError
-from recell.bundle.location import BundleLocation, run_request
-from recell.bundle.manifest import MARKER_NAME
+from recell.bundle.location import MARKER_NAME, BundleLocation, run_request
 from recell.bundle.packs import WrittenPack
 from recell.bundle.reader import BundleReader
 from recell.bundle.store_clients import StoreClients

@@ -1,5 +1,7 @@
 """What a bundle holds, read from its records without unpickling."""
 
+import collections
+
 import msgspec
 
 from recell.bundle.environment import (
@@ -69,7 +71,20 @@ async def summarize_bundle(contents: ContentClient, manifest: Manifest, view: Vi
     variables = records.get_variables()
     saved = [item for cell in records.cells for group in cell.groups for item in group.variables.items()]
     written = [item for effects in records.effects for item in effects.files if item.kind == EffectKind.WRITE]
+    logged_sizes = collections.Counter[str]()
+    for cell in records.cells:
+        logged_sizes.update(
+            {format_subject(path): len(text.encode()) for path, text in cell.logged_texts.items()}
+        )
     included_sizes = {item.path: get_size(item.content) for item in details.input_files}
+    kinds = (ObservationKind.FILE, ObservationKind.URL)
+    inputs = [(item.subject, item.state) for item in details.assumed_inputs if item.kind in kinds]
+    read_subjects = {subject for subject, _ in inputs}
+    inputs += [
+        (item.path, get_digest(item.content))
+        for item in details.input_files
+        if item.path not in read_subjects
+    ]
     return BundleSummary(
         name=manifest.name,
         author=manifest.author,
@@ -81,11 +96,10 @@ async def summarize_bundle(contents: ContentClient, manifest: Manifest, view: Vi
         variables={name: _summarize_variable(item) for name, item in variables.items()},
         deleted_variables={name: _summarize_variable(item) for name, item in saved if name not in variables},
         modules=sorted(records.source.modules),
-        files={format_subject(item.path): get_size(item.content) for item in written},
+        files={format_subject(item.path): get_size(item.content) for item in written} | logged_sizes,
         inputs=[
-            InputSummary(format_subject(item.subject), item.state.hex(), included_sizes.get(item.subject))
-            for item in details.assumed_inputs
-            if item.kind in (ObservationKind.FILE, ObservationKind.URL)
+            InputSummary(format_subject(subject), digest.hex(), included_sizes.get(subject))
+            for subject, digest in inputs
         ],
         settings=sorted({name for cell in records.cells for name in cell.settings}),
         environment=manifest.environment,

@@ -5,9 +5,9 @@ import contextlib
 
 import msgspec
 
-from recell.bundle.errors import BundleAccessError, InvalidBundleError
+from recell.bundle.errors import InvalidBundleError
 from recell.bundle.location import BundleLocation, run_request
-from recell.bundle.manifest import MARKER_NAME, Extent
+from recell.bundle.manifest import Extent
 from recell.bundle.packs import (
     WrittenPack,
     list_records,
@@ -28,7 +28,6 @@ from recell.formats.entry import make_key
 from recell.formats.errors import ContentMissingError, CorruptDataError
 from recell.rpc.method import Method
 
-MAX_MARKER_SIZE = 1024
 # Other requests wait behind each batch in the event loops of the store nodes.
 _PUBLISH_BATCH_SIZE = 1024
 
@@ -79,15 +78,8 @@ async def export_pack(
     get_blobs: BlobSource, request: ExportRequest, read_local_blobs: BlobSource | None = None
 ) -> WrittenPack:
     """`read_local_blobs` is tried first, and has verified the blobs that it returns."""
-    location = await run_request(BundleLocation, request.url)
-
-    def check_marker() -> None:
-        if location.read_file(MARKER_NAME, MAX_MARKER_SIZE) != request.attempt_id.encode():
-            raise BundleAccessError(
-                f"{request.url}/{MARKER_NAME} does not belong to export {request.attempt_id}"
-            )
-
-    await run_request(check_marker)
+    location = (await run_request(BundleLocation, request.url)).require_marker(request.attempt_id)
+    await run_request(location.check_marker)
     local_blobs = await read_local_blobs(request.digests) if read_local_blobs else []
     blobs = {blob.digest: blob for blob in local_blobs if blob}
     if remote_digests := [digest for digest in request.digests if digest not in blobs]:
@@ -96,9 +88,7 @@ async def export_pack(
             raise ContentMissingError(f"The store lost {lost_count} blob(s); export again")
         await asyncio.to_thread(verify_blobs, fetched)
         blobs |= {blob.digest: blob for blob in fetched}
-    return await run_request(
-        write_pack, location, [blobs[digest] for digest in request.digests], check_marker
-    )
+    return await run_request(write_pack, location, [blobs[digest] for digest in request.digests])
 
 
 async def ingest_pack(store: BlobStore, request: IngestRequest) -> int:

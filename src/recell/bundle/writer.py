@@ -8,11 +8,10 @@ from typing import TypeAlias
 
 from recell.bundle.distribution import distribute_requests, find_replicas
 from recell.bundle.errors import BundleAccessError
-from recell.bundle.location import BundleLocation, map_requests
+from recell.bundle.location import MARKER_NAME, BundleLocation, map_requests
 from recell.bundle.manifest import (
     INDEX_DIRECTORY,
     MANIFEST_NAME,
-    MARKER_NAME,
     PACK_DIRECTORY,
     Extent,
     Manifest,
@@ -43,14 +42,17 @@ _MIN_LARGE_BLOB_SIZE = CHUNK_SIZE // 4
 
 
 class BundleWriter:
-    """Construction blocks, and marks `location` as belonging to this attempt of the export `export_id`."""
+    """Construction blocks, and marks `location` as belonging to this attempt of the export `export_id`.
+
+    Once another attempt has marked it, or has finished, this one can neither write nor remove a file.
+    """
 
     def __init__(self, location: BundleLocation, export_id: str) -> None:
         self.reused_size = 0
         self.unanswered_upload_count = 0
-        self._location = location
         # On a store node's machine, the same path may hold the marker of an earlier attempt.
         self._attempt_id = export_id + os.urandom(8).hex()
+        self._location = location.require_marker(self._attempt_id)
         self._packs: dict[str, tuple[Pack, WrittenPack]] = {}
         self._entries: list[Extent] = []
         location.create_directory("")
@@ -58,10 +60,13 @@ class BundleWriter:
         location.create_directory(PACK_DIRECTORY)
         location.create_directory(INDEX_DIRECTORY)
         files = location.list_files(PACK_DIRECTORY).items()
-        # A store node may still be writing for an earlier attempt, which had other exclusions.
+        # A store node or a suspended client may still be writing for an attempt that had other exclusions.
+        names = [*location.list_files(), *location.list_files(INDEX_DIRECTORY)]
+        for name in [item for item in names if item.endswith(".tmp")]:
+            self._location.remove_file(name)
         for name, _ in files:
             if not name.endswith(".pack"):
-                location.remove_file(name)
+                self._location.remove_file(name)
         self._existing = {
             name.partition("-")[0]: (name, size) for name, size in files if name.endswith(".pack")
         }
@@ -145,6 +150,9 @@ class BundleWriter:
         for name in present.keys() - file_sizes.keys():
             location.remove_file(name)
         return write_manifest(location, manifest)
+
+    def remove_marker(self) -> None:
+        self._location.remove_file(MARKER_NAME)
 
     def _create_request(self, digests: list[Digest]) -> ExportRequest:
         return ExportRequest(self._location.url, self._attempt_id, digests)

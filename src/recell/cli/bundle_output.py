@@ -12,7 +12,9 @@ from rich.filesize import decimal as format_size
 from recell.bundle.environment import VersionDifference
 from recell.bundle.summary import BundleSummary, VariableSummary
 from recell.bundle.writer import ProgressCallback
+from recell.formats.assumptions import find_zarr_directories
 from recell.notebook.report import format_duration
+from recell.tracing.locations.paths import iterate_ancestors
 
 _MAX_LISTED_FILES = 20
 _TERMINAL_INTERVAL = 0.1
@@ -95,15 +97,23 @@ def print_summary(summary: BundleSummary) -> None:
     print_section("Variables that later cells deleted", _format_variables(summary.deleted_variables), None)
     print_section("Process settings", summary.settings, None)
     print_section("Local modules", summary.modules, None)
-    print_section("Written files", [f"{path}  {format_size(size)}" for path, size in summary.files.items()])
-    inputs = [
-        f"{item.path}  {'digest only' if item.size is None else format_size(item.size)}"
-        for item in summary.inputs
-    ]
-    print_section("Inputs", inputs)
+    # The author must see every name that a dry run would send.
+    limit = _MAX_LISTED_FILES if summary.digest else None
+    print_section("Written files", _format_files(summary.files), limit)
+    included_sizes = {item.path: item.size for item in summary.inputs if item.size is not None}
+    print_section("Included inputs", _format_files(included_sizes), limit)
+    print_section("Inputs", [f"{item.path}  digest only" for item in summary.inputs if item.size is None])
     print_section("Environment", [f"{name} {version}" for name, version in summary.environment.items()], None)
     print_differences(summary.environment_differences, summary.other_differences)
     print_section("Warnings", summary.warnings)
+
+
+def _format_files(sizes: Mapping[str, int]) -> list[str]:
+    """The files of a Zarr array or group share one line."""
+    directories, totals = find_zarr_directories(sizes), collections.Counter[str]()
+    for path, size in sizes.items():
+        totals[next((f"{item}/" for item in iterate_ancestors(path) if item in directories), path)] += size
+    return [f"{path}  {format_size(size)}" for path, size in totals.items()]
 
 
 def _format_variables(variables: Mapping[str, VariableSummary]) -> list[str]:

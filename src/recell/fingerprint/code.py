@@ -132,6 +132,16 @@ def encode_sidecar(findings: Findings, submodules: list[str]) -> bytes:
     return msgspec.msgpack.encode(_Sidecar(PYTHON_VERSION, code_objects, sources, submodules))
 
 
+def read_sidecar_sources(data: bytes) -> dict[str, str]:
+    """Return the source texts of a sidecar by file name, without loading its code."""
+    return msgspec.msgpack.decode(data, type=_Sidecar).sources if data else {}
+
+
+def replace_sidecar_sources(data: bytes, sources: dict[str, str]) -> bytes:
+    sidecar = msgspec.msgpack.decode(data, type=_Sidecar)
+    return msgspec.msgpack.encode(msgspec.structs.replace(sidecar, sources=sources))
+
+
 def load_sidecar(data: bytes) -> dict[Digest, types.CodeType]:
     """Register the sidecar's sources with linecache, and return its code by digest of the encoding."""
     if not data:

@@ -13,6 +13,7 @@ import contextlib
 import itertools
 import json
 import os
+import re
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from types import MappingProxyType
 
@@ -22,6 +23,7 @@ from recell.formats.digest import hash_parts
 from recell.formats.file_locks import open_preserving_locks
 from recell.formats.trace import Observation, ObservationKind, View
 from recell.tracing.environment.variables import is_host_variable
+from recell.tracing.files.states import ABSENT
 from recell.tracing.locations.paths import PathMapper
 from recell.tracing.observations.url_sources import (
     has_common_excerpt,
@@ -35,6 +37,8 @@ from recell.tracing.scope import suspend_tracing
 
 MAX_CREDENTIAL_FILE_SIZE = 64 * 1024
 MAX_SOURCE_FILE_COUNT = 16
+
+_URL_PATH = re.compile(r"(.*?/https?:)/")
 
 # A kind and a subject. Any further items are the tags of a file's fields, which then stand for the file.
 _Source = tuple[ObservationKind, str, *tuple[str, ...]]
@@ -80,6 +84,7 @@ def seal_urls(
     The others are those of its tasks. Such a URL is sealed again if the work itself provided a source. If the
     work `has_changed_input`, a source is lost and the work is never reused, so its URLs are left out.
     """
+    observations = _shorten_url_probes(observations, view)
     url_kind = ObservationKind.URL
     urls = {item for item in observations if item.kind is url_kind}
     if not (urls := {item for item in urls if item.subject.startswith(HTTP_PREFIXES)}):
@@ -100,6 +105,19 @@ def seal_urls(
             replace(item, subject=_seal_url(url, sources, key) if sources else url)
             for item, url in plain_urls.items()
         )
+
+
+def _shorten_url_probes(observations: set[Observation], view: View) -> set[Observation]:
+    """Libraries test whether a URL is a local path. It stays absent while no entry has its scheme's name."""
+    replacements = {}
+    for item in [item for item in observations if item.state == ABSENT and ":/" in item.subject]:
+        if item.kind is not ObservationKind.URL and (match := _URL_PATH.match(item.subject)):
+            with suspend_tracing():
+                if (path := PathMapper(view).to_path(match[1])) and not os.path.lexists(path):
+                    replacements[item] = Observation(ObservationKind.PROBE, match[1], ABSENT)
+    return (
+        observations.difference(replacements).union(replacements.values()) if replacements else observations
+    )
 
 
 def _seal_url(url: str, sources: list[_Source], key: bytes) -> str:

@@ -4,7 +4,7 @@ Trigger: the usual atomic write. A task writes `part.tmp`, and the same cell ren
 `to_zarr` of a Dask array writes a temporary store, which the cell renames. No file of the temporary name exists after
 the cell. The export's only warning says, wrongly, that no bundle holds `part.tmp`. A cell without tasks does not
 have this fault.
-Cause (the record was found in the bundle; the rest was read from the code): the cell's effects keep the task's write with
+Cause, before the fix: the cell's effects keep the task's write with
 its content, followed by a deletion. `Exclusions._keep_file` (bundle/exclusions.py) matches paths only.
 Control: the task writes the final name.
 """

@@ -2,7 +2,7 @@
 
 Trigger: the notebook reads `tas` from a store that also has `patients`. The option adds "all of each Zarr store". The exclusion of
 `patients` is refused with "No variable or file matches", and the dry run omits it, so the author drops the exclusion.
-Cause (read from the code): `Selection.load_checkpoint` (bundle/selection.py) checks the patterns against the observations before
+Cause, before the fix: `Selection.load_checkpoint` (bundle/selection.py) checks the patterns against the observations before
 `list_unread_chunks` runs, and `summarize_bundle` (bundle/summary.py) lists only the assumed inputs.
 Control: the notebook reads both arrays.
 """

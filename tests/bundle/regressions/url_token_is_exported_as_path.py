@@ -2,7 +2,7 @@
 
 Trigger: the cell passes the URL to a library that first tests whether it is a local path: `xarray.open_dataset`, or with
 `--numpy`, `numpy.loadtxt`. With `--guard`, the notebook itself calls `os.path.exists` on it.
-Cause (the record was found in the bundle; the rest was read from the code): that test is recorded as a probe of
+Cause, before the fix: that test is recorded as a probe of
 `./http:/server/TOKEN/...`, and numpy also stores its download under such a path. Sealing and `PrivateUrls.redact_observations` (bundle/private_urls.py) handle only
 observations of the kind URL, so the store and the bundle have this subject as it is.
 Control: the cell reads the URL with fsspec.

@@ -3,7 +3,7 @@
 Trigger: the tasks that list and read `data/` are volatile, here because they append to a progress log, or with
 `--uncached` because of `cache=False`. The bundle is exported `--with-inputs`. It has no file of `data/`, neither
 command warns or lists an absent input, and the partner's tasks find no file and sum to 0.
-Cause (read from the code): the observations of volatile tasks are not among those of their cell. Only the files are
+Cause, before the fix: the observations of volatile tasks are not among those of their cell. Only the files are
 kept, in `CellRecord.volatile_inputs`, which `Selection.load_checkpoint` (bundle/selection.py) and
 `AssumptionSelector` never read. So these inputs are neither included nor assumed.
 Control: the tasks are not volatile.

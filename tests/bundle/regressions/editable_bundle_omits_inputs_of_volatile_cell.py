@@ -1,7 +1,7 @@
 """A bundle with `--editable-from 3` cannot run at the partner, even unedited, and the export does not warn.
 
 Trigger: cell 2 reads a small file and appends a line to a log, so it runs every time, also at the partner.
-Cause (read from the code): `Selection._select_editable_inputs` (bundle/selection.py) adds the inputs of replayed cells and
+Cause, before the fix: `Selection._select_editable_inputs` (bundle/selection.py) adds the inputs of replayed cells and
 of those that opened files, but not those of the earlier volatile cells.
 Control: the export has `--with-inputs`.
 """

@@ -14,5 +14,4 @@
 
 **Cost.** The operator must still raise the quota.
 
-**Status of the open case.** `test_full_etcd_accepts_the_transaction_of_a_prune` is expected to fail. A full etcd refuses that transaction too. No
-attempt is recorded.
+**Later.** New runs now stop before the quota does; see full-etcd-stopped-its-remedies.md.

@@ -160,20 +160,6 @@ def test_doctor_reports_the_space_alarm_of_etcd(etcd_cluster):
     assert "ETCD_QUOTA_BACKEND_BYTES" in str(list(check_etcd_writes(config)))
 
 
-@pytest.mark.skipif(shutil.which("etcd") is None, reason="etcd is not installed")
-@pytest.mark.xfail(strict=True, raises=ClusterUnavailableError, reason="a prune also writes its session")
-def test_full_etcd_accepts_the_transaction_of_a_prune(tmp_path, monkeypatch):
-    monkeypatch.setenv("ETCD_QUOTA_BACKEND_BYTES", "1")
-    cluster = LocalCluster(tmp_path)
-    run_recell("cluster", "init", "--dir", cluster.path, "--etcd", "--workers", 0)
-    try:
-        start_members(cluster)
-        with contextlib.closing(open_coordinator(cluster.config.coordinator, "quota")) as coordinator:
-            assert asyncio.run(coordinator.transact({}, {"run": None, "session": b"1"}))
-    finally:
-        cluster.destroy()
-
-
 @pytest.mark.xfail(strict=True, raises=ClusterUnavailableError, reason="only a stopped child is killed")
 def test_frozen_child_that_holds_the_write_lock_is_killed(tmp_path):
     path = tmp_path / "coordinator.sqlite"

@@ -1,9 +1,11 @@
 """The cluster that starts on demand, and how it sizes and locates itself."""
 
 import json
+import os
 import socket
 import subprocess
 import sys
+import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -13,6 +15,7 @@ from recell.cluster import embedded
 from recell.cluster.deployment import machine
 from recell.formats.errors import InvalidInputError
 from recell.rpc.address import split_address
+from recell.storage.lock_files import LOCAL_SCRATCH_DIRECTORY
 from tests.support.cluster import LocalCluster, run_recell, wait_until
 from tests.support.notebooks import build_notebook
 
@@ -91,6 +94,23 @@ def test_network_home_gets_a_private_local_directory(tmp_path, monkeypatch):
     path.parent.chmod(0o777)
     with pytest.raises(InvalidInputError, match="not private"):
         embedded.get_embedded_directory()
+
+
+def test_files_in_the_scratch_directory_do_not_age_while_the_cluster_is_used(monkeypatch):
+    with tempfile.TemporaryDirectory(dir=LOCAL_SCRATCH_DIRECTORY) as home:
+        monkeypatch.setenv("RECELL_HOME", home)
+        monkeypatch.delenv("RECELL_CLUSTER", raising=False)
+        cluster = LocalCluster(Path(home, "cluster"))
+        try:
+            connect_client()
+            cluster.stop()
+            paths = [cluster.directory.authority_file, min(cluster.path.glob("data/store-0/packs/*.pack"))]
+            for path in paths:
+                os.utime(path, (0, 0))
+            connect_client()
+            wait_until(lambda: all(path.stat().st_mtime for path in paths))
+        finally:
+            cluster.destroy()
 
 
 def test_innermost_mount_decides_the_file_system(tmp_path):

@@ -210,6 +210,19 @@ def test_commit_is_not_confirmed_without_a_change_copy(create_cluster):
     cluster.run_recell("delete", "first")  # A deletion needs no copy.
 
 
+def test_unreadable_change_copy_is_not_taken_for_an_absent_one(create_cluster, tmp_path):
+    cluster = create_cluster(stores=1, workers=0)
+    cluster.run_recell("cluster", "backup", tmp_path / "backup.json")
+    commit_notebook(cluster, tmp_path, "first")
+    replace_coordinator(cluster, tmp_path / "backup.json")
+    path = cluster.get_data_directory("store-0") / coordinator_backup.CHANGE_DIRECTORY_NAME / "0.json"
+    path.mkdir()  # Unlike a lack of permission, this also fails a read by root.
+    assert f"cannot read {path}" in get_start_error(cluster)
+    path.rmdir()
+    cluster.start()
+    assert list_names(cluster) == ["first"]
+
+
 def test_merge_keeps_the_latest_limits_and_core_times_in_any_order(tmp_path):
     core_time_key = f"{CORE_TIME_PREFIX}store-0/"
     backups = [

@@ -147,6 +147,26 @@ def test_stale_index_page_is_rebuilt_from_the_log(tmp_path, is_overwrite, stale_
     assert read_record(tmp_path, keys[1]) == b"new value"
 
 
+@pytest.mark.parametrize("error_number", [errno.ESTALE, errno.EMFILE])
+def test_error_of_the_background_verification_is_raised_or_retried(tmp_path, error_number, monkeypatch):
+    def fail_once(*_):
+        monkeypatch.setattr(sorted_run, "read_fully", read_fully)
+        overwrite_bytes(find_run(tmp_path / "index", b"value"), 0, b"damage")
+        raise OSError(error_number, os.strerror(error_number))
+
+    async def run_storage():
+        with contextlib.closing(NodeStorage(tmp_path)) as storage:
+            monkeypatch.setattr(sorted_run, "read_fully", fail_once)
+            await asyncio.wait_for(storage.run(), 120)
+
+    run_with_storage(tmp_path, lambda storage: flush_records(storage, [(KEY, b"value")]))
+    monkeypatch.setattr(run_index, "VERIFIED_SIZE_AT_START", 0)
+    with pytest.raises(
+        (OSError, CorruptDataError), match="Stale" if error_number == errno.ESTALE else "damaged"
+    ):
+        asyncio.run(run_storage())
+
+
 async def save_record_only_in_the_index(storage):
     await flush_records(storage, [(KEY, b"value")])
     assert await compact_packs(storage) > 0

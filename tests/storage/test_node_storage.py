@@ -161,6 +161,91 @@ def test_compaction_returns_space_while_readers_never_miss(tmp_path):
     run_with_storage(tmp_path, scenario)
 
 
+@pytest.mark.parametrize("free_mib", [1, 5])
+def test_compaction_needs_no_room_for_a_whole_pack(tmp_path, free_mib):
+    async def scenario(storage):
+        blobs, digests = await write_blobs(storage, 200, 100_000)
+        storage.engine.delete_blobs(digests[::4])
+        await storage.sync()
+        files = storage.engine.files
+        capacity, write = files.get_used_bytes() + (free_mib << 20), files.write
+
+        def write_within_capacity(*arguments):
+            write(*arguments)
+            assert files.get_used_bytes() < capacity
+
+        files.write, files.get_free_bytes = write_within_capacity, lambda: capacity - files.get_used_bytes()
+        await compact_packs(storage)
+        assert (files.get_used_bytes() < 1.02 * 150 * 100_000) == (free_mib == 5)
+        return [None if index % 4 == 0 else blob for index, blob in enumerate(blobs)], digests
+
+    expected, digests = run_with_storage(tmp_path, scenario)
+    assert run_with_storage(tmp_path, lambda storage: storage.read_blobs(digests)) == expected
+
+
+@pytest.mark.parametrize("kept_size", [None, 50_000])
+@pytest.mark.parametrize("is_running", [False, True])
+def test_blobs_return_with_their_pack(tmp_path, kept_size, is_running):
+    async def write_and_flush(storage):
+        written = await write_blobs(storage)
+        await storage.flush_index()
+        return written
+
+    async def lose_blobs(storage):
+        assert None in await storage.read_blobs(digests)
+        storage.engine.clear_corrupt_digests(digests)  # As after a repair that found no other copy.
+        await storage.sync()
+        await storage.flush_index()
+        if is_running:
+            path.write_bytes(data)
+            await compact_packs(storage)
+
+    blobs, digests = run_with_storage(tmp_path, write_and_flush)
+    path = max((tmp_path / "packs").iterdir(), key=lambda item: item.stat().st_size)
+    data = path.read_bytes()
+    path.unlink()
+    if kept_size:
+        path.write_bytes(data[:kept_size])
+    run_with_storage(tmp_path, lose_blobs)
+    if not is_running:
+        path.write_bytes(data)
+    assert run_with_storage(tmp_path, lambda storage: storage.read_blobs(digests)) == blobs
+
+
+def test_absent_pack_of_the_unflushed_log_can_be_put_back(tmp_path):
+    async def write_three_packs(storage):
+        for value in (b"flushed", b"second", b"third"):
+            storage.engine.put_records([(KEY, value)])
+            pack = storage.engine.end_pack()
+            await storage.sync()
+            if value == b"flushed":
+                await storage.flush_index()
+        return tmp_path / "packs" / f"{pack - 1:08d}.pack"
+
+    path = run_with_storage(tmp_path, write_three_packs)
+    path.rename(tmp_path / "moved")
+    with pytest.raises(InvalidInputError, match=f"{path.name} is missing"):
+        NodeStorage(tmp_path)
+    (tmp_path / "moved").rename(path)
+    with contextlib.closing(NodeStorage(tmp_path)) as storage:
+        assert storage.engine.get_records([KEY]) == [b"third"]
+
+
+@pytest.mark.parametrize("method_name", ["write", "write_slot"])
+def test_write_waits_for_a_free_descriptor(tmp_path, method_name):
+    async def scenario(storage):
+        def fail_once(*_):
+            delattr(storage.engine.files, method_name)
+            raise OSError(errno.EMFILE, "Too many open files")
+
+        setattr(storage.engine.files, method_name, fail_once)
+        await storage.durable_register.write(b"value")
+        blobs, digests = await write_blobs(storage)
+        assert await storage.read_blobs(digests) == blobs
+
+    run_with_storage(tmp_path, lambda storage: asyncio.wait_for(scenario(storage), 120))
+
+
 def test_compaction_shrinks_the_index(tmp_path):
     keys = [b"\1" + index.to_bytes(32, "little") for index in range(20_000)]
 
@@ -251,7 +336,7 @@ def test_full_disk_refuses_writes_and_loses_nothing(tmp_path):
 
         files.write, files.get_free_bytes = write_partially, lambda: 0
         with pytest.raises(StorageFullError, match="recell gc"):
-            storage.engine.check_free_space()
+            storage.engine.measure_space().require_reserve()
         storage.engine.put_records([(KEY, b"value")])
         with pytest.raises(StorageFullError):
             await storage.sync()

@@ -9,7 +9,7 @@ import itertools
 import os
 import time
 from collections.abc import Awaitable, Callable, Mapping
-from typing import TypeVar
+from typing import Protocol, TypeVar
 
 import msgspec
 from msgspec.msgpack import decode, encode
@@ -60,6 +60,14 @@ _SINGLE_REQUEST_NUMBER = 1
 T = TypeVar("T")
 
 
+class CatalogSpace(Protocol):
+    """The coordinator's room for runs."""
+
+    async def admit_run(self, size: int) -> None: ...
+
+    async def reclaim_dropped_runs(self) -> None: ...
+
+
 class CatalogService:
     """The server side of CatalogClient, which documents each operation."""
 
@@ -69,11 +77,13 @@ class CatalogService:
         store: StoreClient,
         get_time: Callable[[], float] = time.time,
         confirm_records: Callable[[Snapshot], Awaitable[None]] | None = None,
+        space: CatalogSpace | None = None,
     ) -> None:
         """`confirm_records` is awaited before the answer to a repetition of a commit or a pin."""
         self._coordinator = coordinator
         self._store = store
         self._confirm_records = confirm_records
+        self._space = space
         self._get_time = get_time
 
     def register(self, server: HandlerTable) -> None:
@@ -145,6 +155,8 @@ class CatalogService:
                 if await self._is_commit_dropped(run):
                     return
                 raise
+            if self._space and previous is None:
+                await self._space.admit_run(len(encode(run)))
             if ref := NOTEBOOKS.get_record(snapshot, ref_key):
                 run = messages.order_run_after(ref.head, run)
             writes |= {run_key: encode(run), ref_key: encode(NotebookRef(owner, run))}
@@ -215,6 +227,8 @@ class CatalogService:
             ):
                 dropped_count += len(keys)
                 if finished_number:
+                    if self._space and dropped_count:
+                        await self._space.reclaim_dropped_runs()
                     return dropped_count
 
     async def _add_pin(self, request: messages.PinRequest, peer: Connection) -> Pin:

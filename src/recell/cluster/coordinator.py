@@ -80,6 +80,10 @@ class Coordinator(ABC):
         """Return None if the coordinator has no quota."""
         return None
 
+    async def reclaim_space(self, max_file_fraction: float) -> None:
+        """Drop old revisions, and rewrite the files that exceed that fraction of the quota, if possible."""
+        return None
+
     @abstractmethod
     async def _execute_transaction(
         self, conditions: Mapping[str, int], writes: Mapping[str, bytes | None], read_prefixes: Sequence[str]

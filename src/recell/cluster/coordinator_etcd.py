@@ -25,6 +25,7 @@ PAGE_SIZE = 1000
 
 _READ_TIMEOUT = 1.0
 _WRITE_TIMEOUT = 3.0
+_MAINTENANCE_TIMEOUT = 120.0
 _RETRY_DURATION = 4.0
 _RETRY_INTERVAL = 0.05
 # In the order of the fields of Space.
@@ -65,6 +66,27 @@ class EtcdCoordinator(Coordinator):
             *(loop.run_in_executor(self._executor, self._read_space, item) for item in indexes)
         )
         return max(filter(None, spaces), key=lambda item: item.file_bytes / item.quota_bytes, default=None)
+
+    async def reclaim_space(self, max_file_fraction: float) -> None:
+        """A paged read that is in progress fails, and a member serves nothing while it is defragmented."""
+        revision = (await self.read()).revision
+
+        def post_to_member(index: int, path: str, request: object) -> None:
+            with (
+                contextlib.suppress(*GATEWAY_ERRORS),
+                contextlib.closing(self._acquire_connection(index)) as connection,
+            ):
+                post_request(connection, path, msgspec.json.encode(request), _MAINTENANCE_TIMEOUT)
+                _disarm_space_alarms(connection)
+
+        def run_requests() -> None:
+            post_to_member(self._endpoint_index, "kv/compaction", {"revision": revision, "physical": True})
+            for index in range(len(self._endpoints)):
+                space = self._read_space(index)
+                if space and space.file_bytes >= max_file_fraction * space.quota_bytes:
+                    post_to_member(index, "maintenance/defragment", {})
+
+        await asyncio.get_running_loop().run_in_executor(self._executor, run_requests)
 
     def _read_space(self, index: int) -> Space | None:
         with (

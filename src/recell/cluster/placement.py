@@ -169,6 +169,11 @@ class Placement(msgspec.Struct, frozen=True):
     def select_primary_indexes(self, node_id: NodeId) -> list[int]:
         return [index for index, partition in enumerate(self.partitions) if partition.primary == node_id]
 
+    def has_distinct_machines(self, index: int) -> bool:
+        """Return whether the replicas of the partition at `index` are on `replica_count` machines."""
+        machines = {self.members[node_id].machine for node_id in self.partitions[index].replicas}
+        return len(machines) >= self.replica_count
+
     def build_routing_table(self) -> RoutingTable:
         addresses = {node_id: member.address for node_id, member in self.members.items() if member.is_up}
         primaries = [partition.primary and addresses[partition.primary] for partition in self.partitions]

@@ -6,7 +6,10 @@ in the backlog for longer than failure detection allows (journal/connection-stor
 
 import asyncio
 import contextlib
+import errno
 import logging
+import os
+import resource
 import socket
 from collections.abc import Callable
 
@@ -15,6 +18,9 @@ from recell.rpc.background import BackgroundTasks
 BACKLOG = 4096
 ACCEPT_BATCH_SIZE = 128
 ACCEPT_RETRY_DELAY = 0.5
+# Accepted connections leave this fraction of the descriptor limit to files and outgoing connections.
+RESERVED_DESCRIPTOR_FRACTION = 0.25
+MAX_RESERVED_DESCRIPTORS = 512
 
 _logger = logging.getLogger(__name__)
 
@@ -54,6 +60,7 @@ class Listener:
     def _accept_batch(self, listening_socket: socket.socket) -> None:
         for _ in range(ACCEPT_BATCH_SIZE):
             try:
+                _check_free_descriptors(listening_socket)
                 accepted_socket, _ = listening_socket.accept()
             except (BlockingIOError, ConnectionAbortedError):
                 return
@@ -72,3 +79,11 @@ class Listener:
                 accepted_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 stack.pop_all()
                 await self._loop.connect_accepted_socket(self._create_protocol, accepted_socket)
+
+
+def _check_free_descriptors(listening_socket: socket.socket) -> None:
+    """Raise OSError if only reserved descriptors are free. A new descriptor gets the lowest free number."""
+    limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+    os.close(lowest_free := os.dup(listening_socket.fileno()))
+    if 0 < limit <= lowest_free + min(MAX_RESERVED_DESCRIPTORS, RESERVED_DESCRIPTOR_FRACTION * limit):
+        raise OSError(errno.EMFILE, f"{lowest_free} of {limit} descriptors are in use; raise `ulimit -Hn`")

@@ -41,7 +41,7 @@ from recell.server.coordinator_guard import (
     get_restore_number,
     is_export_pin,
 )
-from recell.storage.durability import create_directory, is_disk_full
+from recell.storage.durability import create_directory, is_disk_full, list_files
 
 BACKUP_VERSION = 1
 BACKUP_FILE_NAME = "coordinator-backup.json"
@@ -61,10 +61,6 @@ _RESTORE_MARKER_KEY = f"{MARKER_PREFIX}/"
 _RECOVERY_KEY = "cluster/recovery"
 
 _logger = logging.getLogger(__name__)
-
-
-class ForeignBackupError(InvalidInputError):
-    """An intact backup belongs to another cluster."""
 
 
 class Backup(msgspec.Struct):
@@ -142,8 +138,45 @@ def _get_vector(records: dict[str, bytes]) -> _VersionVector:
 def load_backup(path: Path, cluster_id: str) -> dict[str, bytes]:
     """Return the verified records of a backup of the cluster `cluster_id`."""
     try:
+        backup = _read_backup(path)
+    except OSError as error:
+        raise InvalidInputError(f"cannot read backup {path}: {error}") from None
+    if backup.cluster_id != cluster_id:
+        raise InvalidInputError(f"{path} is a backup of cluster {backup.cluster_id}, not of {cluster_id}")
+    return backup.records
+
+
+async def load_node_backup(coordinator: Coordinator, path: Path, cluster_id: str) -> dict[str, bytes]:
+    """Return the records of a starting node's backup, or raise InvalidInputError for a foreign one."""
+    backup = _read_node_backup(path, cluster_id)
+    if backup.cluster_id != cluster_id:
+        # The checksum does not cover the cluster id, but it covers the coordinator's instance.
+        instance = (await coordinator.read(INSTANCE_KEY)).get_value(INSTANCE_KEY)
+        if instance is None or backup.records.get(INSTANCE_KEY) != instance:
+            raise InvalidInputError(
+                f"{path.parent} belongs to another cluster ({path} is a backup of cluster "
+                f"{backup.cluster_id}, not of {cluster_id}); correct data_dir"
+            )
+    return backup.records
+
+
+def _read_node_backup(path: Path, cluster_id: str) -> Backup:
+    """A missing or corrupt file has no records. An unreadable one may have the only copy of a commit."""
+    try:
+        return _read_backup(path)
+    except FileNotFoundError:
+        pass
+    except OSError as error:
+        raise ClusterError(f"cannot read {path}: {error.strerror}; to give it up, move it away") from None
+    except InvalidInputError as error:
+        _logger.warning("ignoring a file: %s", error)
+    return Backup(BACKUP_VERSION, cluster_id, {}, "")
+
+
+def _read_backup(path: Path) -> Backup:
+    try:
         backup = msgspec.json.decode(path.read_bytes(), type=Backup)
-    except (OSError, UnicodeError, msgspec.DecodeError) as error:
+    except (UnicodeError, msgspec.DecodeError) as error:
         raise InvalidInputError(f"cannot read backup {path}: {error}") from None
     if backup.version != BACKUP_VERSION:
         raise FormatVersionError(
@@ -151,21 +184,7 @@ def load_backup(path: Path, cluster_id: str) -> dict[str, bytes]:
         )
     if backup.checksum != _compute_checksum(backup.records):
         raise InvalidInputError(f"backup {path} is corrupt: its checksum does not match")
-    if backup.cluster_id != cluster_id:
-        raise ForeignBackupError(f"{path} is a backup of cluster {backup.cluster_id}, not of {cluster_id}")
-    return backup.records
-
-
-def load_node_backup(path: Path, cluster_id: str) -> dict[str, bytes]:
-    """Like `load_backup`, but a missing or corrupt backup has no records: the node replaces it."""
-    try:
-        return load_backup(path, cluster_id)
-    except ForeignBackupError as error:
-        raise InvalidInputError(
-            f"{path.parent} belongs to another cluster ({error}); correct data_dir"
-        ) from None
-    except InvalidInputError:
-        return {}
+    return backup
 
 
 async def restore_records(coordinator: Coordinator, config: ClusterConfig, records: dict[str, bytes]) -> int:
@@ -284,15 +303,18 @@ class BackupService:
     async def update_backup(self) -> None:
         try:
             async with self._lock:
-                change_paths = list(self._change_directory.glob("*.json"))
+                change_paths = list_files(self._change_directory, ".json")
                 await self._coordinator.verify_coordinator()
                 if self._restore_number != self._coordinator.restore_number:
-                    await self._restore_later_changes(load_node_backup(self._path, self._cluster_id))
+                    await self._restore_later_changes(self._read_records(self._path))
                 await save_backup(self._coordinator, self._cluster_id, self._path)
                 for path in change_paths:
                     path.unlink()
         except (ClusterError, OSError) as error:
             _logger.warning("cannot write %s: %s", self._path, error)
+
+    def _read_records(self, path: Path) -> dict[str, bytes]:
+        return _read_node_backup(path, self._cluster_id).records
 
     async def _restore_later_changes(self, backup_records: dict[str, bytes]) -> None:
         """After a recovery, add this node's backup and changes, unless the restored file included them.
@@ -303,8 +325,8 @@ class BackupService:
         encoded = snapshot.get_value(_RECOVERY_KEY)
         if encoded and not _is_node_removed(snapshot.get_value(PLACEMENT_KEY), self._node_id):
             recovery = msgspec.msgpack.decode(encoded, type=_Recovery)
-            paths = sorted(self._change_directory.glob("*.json"))
-            for records in [backup_records, *(load_node_backup(path, self._cluster_id) for path in paths)]:
+            paths = list_files(self._change_directory, ".json")
+            for records in [backup_records, *map(self._read_records, paths)]:
                 vector = _get_vector(records)
                 precedes_recovery = vector.restore_number < recovery.restore_number
                 if precedes_recovery and not recovery.vector.includes_vector(vector):

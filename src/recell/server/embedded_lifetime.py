@@ -2,16 +2,21 @@
 
 import asyncio
 import contextlib
+import os
 import time
+from pathlib import Path
 
+from recell.cluster.concurrency import run_concurrently
 from recell.cluster.deployment.directory import ClusterDirectory
 from recell.cluster.deployment.locks import try_lock_until_exit
 from recell.cluster.deployment.processes import get_node_pid
 from recell.cluster.embedded import STORE_ID
 from recell.rpc.server import Server
 from recell.server.node import Node
+from recell.storage import lock_files
 
 _CHECK_INTERVAL = 0.5
+_REFRESH_INTERVAL = 3600.0
 
 
 class EmbeddedLifetime:
@@ -33,6 +38,16 @@ class EmbeddedLifetime:
         self._server = server
 
     async def run(self) -> None:
+        await run_concurrently([self._stop_when_idle(), self._refresh_scratch_files()])
+
+    async def _refresh_scratch_files(self) -> None:
+        """A cleanup of /var/tmp deletes single files by age, also the old packs of a store in daily use."""
+        path = self._directory.path.resolve()
+        while self._node_id == STORE_ID and path.is_relative_to(lock_files.LOCAL_SCRATCH_DIRECTORY.resolve()):
+            await asyncio.to_thread(refresh_file_times, path, self._directory.lock_file.name)
+            await asyncio.sleep(_REFRESH_INTERVAL)
+
+    async def _stop_when_idle(self) -> None:
         with contextlib.suppress(FileNotFoundError):  # Deleting the directory stops the cluster too.
             while not (self._is_idle() and try_lock_until_exit(self._directory.lock_file, self._is_idle)):
                 await asyncio.sleep(_CHECK_INTERVAL)
@@ -50,3 +65,11 @@ class EmbeddedLifetime:
         ):
             self._lock_mtime, self._last_active_time = lock_mtime, time.monotonic()
         return time.monotonic() - self._last_active_time > self._idle_timeout
+
+
+def refresh_file_times(directory: Path, lock_name: str) -> None:
+    """Set the times of the files below `directory` to the present. That of the lock file means a client."""
+    for parent, directory_names, file_names in os.walk(directory):
+        for name in {*directory_names, *file_names} - {lock_name}:
+            with contextlib.suppress(FileNotFoundError):
+                os.utime(os.path.join(parent, name), follow_symlinks=False)

@@ -22,6 +22,7 @@ from recell.formats.errors import InvalidInputError
 from recell.rpc.address import join_address, split_address
 from recell.rpc.credential import Credential, create_tls_context
 from recell.server.etcd_formation import FORMATION_PATH, Formation, serve_formation
+from recell.storage.durability import list_files
 
 _OWNER_NAME = "owner"
 _REQUEST_TIMEOUT = 2.0
@@ -73,7 +74,7 @@ def prepare_member(
     usage = subprocess.run([executable, "--help"], capture_output=True, text=True)
     for name in re.findall(r"--([\w-]*peer-skip-client-san-verification)", usage.stdout + usage.stderr)[:1]:
         options[name] = "true"
-    if not any(data_directory.glob("etcd/member/wal/*.wal")):
+    if not list_files(data_directory / "etcd/member/wal", ".wal"):
         options |= _wait_for_identity(config, node, listen_host, on_waiting)
     return [executable, *(f"--{name}={value}" for name, value in options.items())]
 

@@ -56,7 +56,9 @@ async def add_store_services(
         )
     )
     backup_path = Path(node.data_dir, BACKUP_FILE_NAME)
-    backup_records = load_node_backup(backup_path, config.cluster_id)
+    backup_records = await _retry_until_available(
+        lambda: load_node_backup(unguarded_coordinator, backup_path, config.cluster_id)
+    )
     storage = services.add(await asyncio.to_thread(NodeStorage, node.data_dir))
     claim_disk(storage.engine, config.cluster_id, node.id)
     coordinator = GuardedCoordinator(unguarded_coordinator, storage, node.id, backup_path, backup_records)
@@ -88,9 +90,17 @@ async def add_store_services(
     )
     services.add(CoreTimeRecorder(coordinator, node.id, queue.get_core_seconds))
     services.add(QuotaService(store, coordinator, backups.update_backup))
-    services.add(CoordinatorSpaceMonitor(unguarded_coordinator, lambda: store.is_primary(COLLECTOR_NAME)))
+    space = services.add(
+        CoordinatorSpaceMonitor(
+            unguarded_coordinator,
+            lambda: store.is_primary(COLLECTOR_NAME),
+            lambda: bool(store.get_metrics()["ready"]),
+        )
+    )
     services.add(ChangeLogService(store, coordinator, backups))
-    services.add(CatalogService(coordinator, store.client, confirm_records=coordinator.confirm_records))
+    services.add(
+        CatalogService(coordinator, store.client, confirm_records=coordinator.confirm_records, space=space)
+    )
     services.add(ExchangeService(store.client))
     services.add(TaskScanService(store))
     for service in create_maintenance_services(store, coordinator):

@@ -1,7 +1,8 @@
 """Returning disk space: copy a pack's live blobs to the end of the log, then remove the pack."""
 
-import functools
-from collections import Counter
+import contextlib
+from collections import Counter, deque
+from collections.abc import Iterable
 
 from recell.formats.batches import split_by_size
 from recell.formats.digest import Digest
@@ -16,6 +17,8 @@ MIN_DEAD_FRACTION = 0.02
 # What a blob's index row adds to its group. A copy needs it too, so it counts as live.
 LOGGED_ROW_SIZE = 61
 MAX_BLOBS_PER_PASS = 250_000
+# Copies leave this many bytes for deletions, which cannot be written behind a group that does not fit.
+MIN_FREE_BYTES = 1 << 20
 
 
 async def compact_packs(storage: AsyncStorage) -> int:
@@ -29,6 +32,7 @@ async def compact_packs(storage: AsyncStorage) -> int:
     # After this flush, recovery reads no pack up to `last_pack`.
     await storage.flush_index()
     sizes = {pack: size for pack, size in engine.files.list_packs().items() if pack <= last_pack}
+    engine.restore_absent_blobs(sizes)
     live_bytes: Counter[int] = Counter()
     blob_counts: Counter[int] = Counter()
     async for locations in iterate_locations(storage):
@@ -53,22 +57,47 @@ def _should_rewrite(size: int, live_size: int, blob_count: int) -> bool:
 
 
 async def _rewrite_packs(storage: AsyncStorage, packs: list[int]) -> None:
-    engine = storage.engine
     contents: dict[int, dict[Digest, Location]] = {pack: {} for pack in packs}
     async for locations in iterate_locations(storage):
         for digest, location in locations.items():
             if location.pack in contents:
                 contents[location.pack][digest] = location
     for pack, locations in contents.items():
-        try:
-            for digests in split_reads(locations):
-                engine.move_blobs([blob for blob in await storage.read_blobs(digests) if blob])
-                async with storage.pacer.pace_writes():
-                    await storage.sync()
-        except UnreadableBlobsError:
-            continue  # The pack still holds live blobs.
-        engine.release_pack(pack)
-        # A deletion that emptied the pack may not be durable yet.
-        await storage.sync()
+        with contextlib.suppress(UnreadableBlobsError):  # The pack then still holds live blobs.
+            await _rewrite_pack(storage, pack, locations)
+
+
+async def _rewrite_pack(storage: AsyncStorage, pack: int, locations: dict[Digest, Location]) -> None:
+    """While the live blobs do not fit on the disk, copy them from the pack's end, and cut that off."""
+    engine, batches = storage.engine, deque(split_reads(locations))
+
+    def measure_copies(digests: Iterable[Digest]) -> int:
+        return sum(locations[digest].size + LOGGED_ROW_SIZE for digest in digests)
+
+    def has_space(size: int) -> bool:
+        return size + MIN_FREE_BYTES <= engine.files.get_free_bytes() - engine.pending_bytes
+
+    remaining_size = measure_copies(locations)
+    while batches:
+        if has_space(remaining_size):
+            digests = batches.popleft()
+        else:
+            digests = batches.pop()
+            await _release_space(storage, pack, locations[digests[-1]].end_offset)
+            if not has_space(measure_copies(digests)):
+                return
+        engine.move_blobs([blob for blob in await storage.read_blobs(digests) if blob])
         async with storage.pacer.pace_writes():
-            await storage.run_blocking(functools.partial(engine.files.remove, pack))
+            await storage.sync()
+        remaining_size -= measure_copies(digests)
+    await _release_space(storage, pack, 0)
+
+
+async def _release_space(storage: AsyncStorage, pack: int, size: int) -> None:
+    """Cut `pack`, which holds no blob beyond `size` bytes, to that size. An empty pack is removed."""
+    files = storage.engine.files
+    storage.engine.release_pack(pack, size)
+    # A deletion that emptied those bytes may not be durable yet.
+    await storage.sync()
+    async with storage.pacer.pace_writes():
+        await storage.run_blocking(lambda: files.truncate(pack, size) if size else files.remove(pack))

@@ -18,6 +18,11 @@ def is_disk_full(error: OSError) -> bool:
     return error.errno in (errno.ENOSPC, errno.EDQUOT)
 
 
+def is_resource_exhausted(error: OSError) -> bool:
+    """Return whether `error` reports a lack of space, descriptors or memory, so that a retry can succeed."""
+    return is_disk_full(error) or error.errno in (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
+
+
 def sync_file(descriptor: int) -> None:
     if hasattr(fcntl, "F_FULLFSYNC"):
         # fsync on macOS does not flush the drive's cache.
@@ -46,6 +51,14 @@ def create_directory(directory: Path) -> None:
         create_directory(directory.parent)
         directory.mkdir(mode=0o700, exist_ok=True)
         sync_directory(directory.parent)
+
+
+def list_files(directory: Path, suffix: str) -> list[Path]:
+    """Return the sorted paths that end with `suffix`. Unlike `glob`, raise if `directory` is unreadable."""
+    try:
+        return sorted(directory / name for name in os.listdir(directory) if name.endswith(suffix))
+    except FileNotFoundError:
+        return []
 
 
 @contextlib.contextmanager

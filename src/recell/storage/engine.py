@@ -8,6 +8,7 @@ import sys
 import time
 import uuid
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from typing import NamedTuple
 
 from recell.formats.blob import Blob
 from recell.formats.digest import Buffer, Digest
@@ -20,6 +21,7 @@ from recell.storage.log import GROUP_HEADER_SIZE, Changes, LogPosition, encode_g
 from recell.storage.reads import parse_records, read_records
 from recell.storage.recovery import recover_table
 from recell.storage.rows import (
+    ABSENT_BLOB_PREFIX,
     ALL_PREFIXES,
     BLOB_PREFIX,
     CORRUPT_BLOB_PREFIX,
@@ -38,11 +40,26 @@ from recell.storage.rows import (
 PACK_SIZE = 64 * 1024 * 1024
 # Space that new writes must leave for deletions, index flushes and compaction.
 RESERVED_BYTES = 4 * PACK_SIZE
+# The fraction of that reserve which repairs and small uploads must leave.
+REPAIR_RESERVE_FRACTION = 0.5
 SCAN_LIMIT = 1024
 
 _COMMIT_COUNT_KEY = METADATA_PREFIX + b"commit_count"
 
 _logger = logging.getLogger(__name__)
+
+
+class DiskSpace(NamedTuple):
+    free_bytes: int
+    reserved_bytes: int
+
+    def require_reserve(self, fraction: float = 1.0, node_name: str = "a store node") -> None:
+        """Raise StorageFullError unless `fraction` of the reserve is free."""
+        if self.free_bytes < fraction * self.reserved_bytes:
+            raise StorageFullError(
+                f"The disk of {node_name} has {self.free_bytes >> 20} MiB free and needs "
+                f"{self.reserved_bytes >> 20} MiB; run `recell gc`, free disk space or add a store node"
+            )
 
 
 @dataclasses.dataclass
@@ -100,6 +117,7 @@ class StorageEngine:
         # One group holds both, so a pack's row outlives the rows of its absent blobs.
         self.drop_corrupt_blobs(pack_check.absent_locations)
         self._apply_changes(pack_check.changes)
+        self.restore_absent_blobs(files.list_packs())
         if not disk_id:
             self._write_disk_id()
             self.commit()
@@ -212,6 +230,7 @@ class StorageEngine:
             group.blobs[blob.digest] = blob
             if blob.digest in self.corrupt_digests:
                 self.clear_corrupt_digests([blob.digest])
+                changes[ABSENT_BLOB_PREFIX + blob.digest] = None
         if changes:
             changes[make_pack_key(pack)] = (group_offset + group.size).to_bytes(8)
         self._apply_changes(changes)
@@ -250,13 +269,31 @@ class StorageEngine:
     def drop_corrupt_blobs(self, locations: Mapping[Digest, Location]) -> None:
         """Move the blobs that were invalid at `locations` to `corrupt_digests`, unless they have moved."""
         _, current_locations = self.locate_blobs(list(locations))
-        for digest, location in locations.items():
-            if current_locations.get(digest) == location:
-                _logger.error("Dropping blob %s, which is corrupt at %s", digest.hex(), location)
-                self.delete_blobs([digest])
-                self.corrupt_digests.add(digest)
-                self._apply_changes({CORRUPT_BLOB_PREFIX + digest: b"1"})
-                self._damaged_packs.add(location.pack)
+        dropped = dict(current_locations.items() & locations.items())
+        pack_sizes = self.files.list_packs() if dropped else {}
+        for digest, location in sorted(dropped.items()):
+            _logger.error("Dropping blob %s, which is corrupt at %s", digest.hex(), location)
+            self.delete_blobs([digest])
+            self._request_repair(digest, location.pack)
+            if location.end_offset > pack_sizes.get(location.pack, 0):
+                self._apply_changes({ABSENT_BLOB_PREFIX + digest: LOCATION.pack(*location)})
+
+    def restore_absent_blobs(self, pack_sizes: Mapping[int, int]) -> None:
+        """Store the dropped blobs again whose packs have been put back. Their repair then replicates them."""
+        for key, row in self.table.scan(ABSENT_BLOB_PREFIX, ABSENT_BLOB_PREFIX + b"\xff" * 33, sys.maxsize):
+            digest, location = key[1:], decode_location(row)
+            if location.end_offset <= pack_sizes.get(location.pack, 0):
+                self._apply_changes({key: None})
+                if self.table.get([BLOB_PREFIX + digest]) == [None]:
+                    self._notify_observers([digest])
+                    pack_size = pack_sizes[location.pack].to_bytes(8)
+                    self._apply_changes({BLOB_PREFIX + digest: row, make_pack_key(location.pack): pack_size})
+                    self._request_repair(digest, location.pack)
+
+    def _request_repair(self, digest: Digest, pack: int) -> None:
+        self.corrupt_digests.add(digest)
+        self._apply_changes({CORRUPT_BLOB_PREFIX + digest: b"1"})
+        self._damaged_packs.add(pack)
 
     def clear_corrupt_digests(self, digests: Iterable[Digest]) -> None:
         cleared = sorted(self.corrupt_digests.intersection(digests))
@@ -288,14 +325,8 @@ class StorageEngine:
         rows = self._scan_rows(BLOB_PREFIX, prefixes, BLOB_PREFIX + after, limit)
         return {key[1:]: decode_location(value) for key, value in rows}
 
-    def check_free_space(self, *, may_use_reserve: bool = False) -> None:
-        """Raise StorageFullError if the node must refuse new data. `may_use_reserve` halves the reserve."""
-        free_bytes = self.files.get_free_bytes() - self.pending_bytes
-        if free_bytes < (self.reserved_bytes // 2 if may_use_reserve else self.reserved_bytes):
-            raise StorageFullError(
-                f"A store node's disk has {max(free_bytes, 0) >> 20} MiB free and needs "
-                f"{self.reserved_bytes >> 20} MiB; run `recell gc`, free disk space or add a store node"
-            )
+    def measure_space(self) -> DiskSpace:
+        return DiskSpace(max(self.files.get_free_bytes() - self.pending_bytes, 0), self.reserved_bytes)
 
     @property
     def pending_bytes(self) -> int:
@@ -307,9 +338,9 @@ class StorageEngine:
         self._write_disk_id()
         return self._open_group.start.pack
 
-    def release_pack(self, pack: int) -> None:
-        """Record that `pack` holds no blob. It may be removed once that is durable."""
-        self._apply_changes({make_pack_key(pack): None})
+    def release_pack(self, pack: int, size: int = 0) -> None:
+        """Record that `pack` holds no blob beyond `size` bytes. It may be cut once that is durable."""
+        self._apply_changes({make_pack_key(pack): size.to_bytes(8) if size else None})
 
     def begin_commit(self) -> Callable[[], None]:
         """Seal the open group, and return the blocking call that writes it, on any thread.

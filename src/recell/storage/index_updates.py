@@ -5,7 +5,7 @@ import contextlib
 import logging
 from collections.abc import Awaitable, Callable
 
-from recell.storage.durability import is_disk_full
+from recell.storage.durability import is_disk_full, is_resource_exhausted
 from recell.storage.engine import StorageEngine
 from recell.storage.index import Steps
 from recell.storage.pacing import Pacer
@@ -63,13 +63,16 @@ class IndexUpdater:
                 await asyncio.sleep(MAINTENANCE_INTERVAL)
                 idle_interval_count = idle_interval_count + 1 if position == table.durable_position else 0
                 try:
+                    if verification.done() and (failure := verification.exception()):
+                        verification = asyncio.create_task(self._verify_index())
+                        raise failure
                     if self._is_flush_due(idle_interval_count):
                         await self.flush_index()
                     self.is_disk_full = False
                     self._schedule_merge()
                 except OSError as error:
-                    raise_unless_disk_full(error)
-                    self.is_disk_full = True
+                    raise_unless_exhausted(error)
+                    self.is_disk_full = is_disk_full(error)
         finally:
             for task in [verification, *self._merges]:
                 task.cancel()
@@ -115,9 +118,11 @@ class IndexUpdater:
     async def _verify_index(self) -> None:
         """Find damage while the other replicas are still intact. It sets `table.corruption`."""
         self._is_verifying = True
-        with contextlib.suppress(CorruptIndexError), self._engine.table.detect_corruption():
-            await self._run_steps(self._engine.index.verify_remaining_runs(), lambda: False)
-        self._is_verifying = False
+        try:
+            with contextlib.suppress(CorruptIndexError), self._engine.table.detect_corruption():
+                await self._run_steps(self._engine.index.verify_remaining_runs(), lambda: False)
+        finally:
+            self._is_verifying = False
 
     async def _run_merge(self, steps: Steps) -> None:
         with self._engine.table.detect_corruption():
@@ -143,7 +148,7 @@ class IndexUpdater:
             raise
 
 
-def raise_unless_disk_full(error: OSError) -> None:
-    if not is_disk_full(error):
+def raise_unless_exhausted(error: OSError) -> None:
+    if not is_resource_exhausted(error):
         raise error
-    _logger.warning("Disk is full; the write will be retried: %s", error)
+    _logger.warning("A disk operation will be retried: %s", error)

@@ -18,10 +18,11 @@ from recell.formats.digest import Buffer, Digest
 from recell.formats.errors import CorruptDataError, StorageFullError
 from recell.formats.memory import retain_freed_buffers
 from recell.formats.pack import RECORD_HEADER_SIZE, get_record_size, parse_record_header
+from recell.storage.durability import is_disk_full
 from recell.storage.engine import StorageEngine
 from recell.storage.files import PackDirectory
 from recell.storage.index import UncachedReadError
-from recell.storage.index_updates import MAINTENANCE_INTERVAL, IndexUpdater, raise_unless_disk_full
+from recell.storage.index_updates import MAINTENANCE_INTERVAL, IndexUpdater, raise_unless_exhausted
 from recell.storage.latency import LatencyWindow
 from recell.storage.pacing import IterationBudget, Pacer
 from recell.storage.reads import UnreadableBlobsError, parse_records, read_records
@@ -249,8 +250,9 @@ class AsyncStorage:
             try:
                 await self._write_group()
             except OSError as error:
-                raise_unless_disk_full(error)
-                self._fail_waiters(StorageFullError(f"A store node's disk is full: {error}"))
+                raise_unless_exhausted(error)
+                if is_disk_full(error):
+                    self._fail_waiters(StorageFullError(f"A store node's disk is full: {error}"))
                 await asyncio.sleep(MAINTENANCE_INTERVAL)
                 continue
             self.engine.finish_commit()

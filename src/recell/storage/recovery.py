@@ -13,6 +13,7 @@ from recell.storage.files import PackFiles
 from recell.storage.index import Index, MissingIndexFileError, run_steps
 from recell.storage.log import Changes, Group, LogPosition, read_groups
 from recell.storage.rows import (
+    ABSENT_BLOB_PREFIX,
     BLOB_PREFIX,
     CORRUPT_BLOB_PREFIX,
     DISK_ID_KEY,
@@ -90,7 +91,7 @@ def _load_table(files: PackFiles, pack_sizes: PackSizes, index: Index) -> tuple[
         if isinstance(error, MissingIndexFileError) and not _is_log_complete(files, pack_sizes):
             raise InvalidInputError(
                 f"{error}, and the log cannot rebuild the index. Put the file back. To give up this node's "
-                "entries instead, delete that file's directory; its blobs stay"
+                "entries instead, delete the directory `index` in its data_dir; its blobs stay"
             ) from error
         _logger.error("Rebuilding the index from the log: %s", error)
         index.clear()
@@ -113,7 +114,10 @@ def _replay_log(files: PackFiles, pack_sizes: PackSizes, index: Index) -> tuple[
     table = Table(index, LogPosition(*LOG_POSITION.unpack(position)) if position else LogPosition(0, 0))
     previous = Group(table.flushed_position, table.flushed_position, {})
     for group in read_groups(files, pack_sizes, table.flushed_position):
-        if group.changes.pop(LOG_POSITION_KEY) != LOG_POSITION.pack(*previous.end):
+        link = LogPosition(*LOG_POSITION.unpack(group.changes.pop(LOG_POSITION_KEY) or b""))
+        if link != previous.end:
+            if position and link.pack not in pack_sizes:
+                raise MissingIndexFileError(f"The file packs/{link.pack:08d}.pack is missing")
             raise CorruptDataError(f"Log groups between {previous.end} and {group.start} are unreadable")
         _apply_group(table, previous)
         if table.unflushed_row_count >= MAX_REPLAYED_ROWS:
@@ -124,7 +128,7 @@ def _replay_log(files: PackFiles, pack_sizes: PackSizes, index: Index) -> tuple[
     if _has_intact_blobs(files, previous):
         _apply_group(table, previous)
     # The engine reads these rows at every start, so damage in them must be handled here.
-    for prefix in (CORRUPT_BLOB_PREFIX, METADATA_PREFIX):
+    for prefix in (ABSENT_BLOB_PREFIX, CORRUPT_BLOB_PREFIX, METADATA_PREFIX):
         table.scan(prefix, prefix + b"\xff" * 33, sys.maxsize)
     return table, _check_packs(pack_sizes, table)
 

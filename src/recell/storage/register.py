@@ -2,17 +2,18 @@
 
 import asyncio
 import contextlib
-import errno
 import functools
 import struct
 from collections.abc import Awaitable, Callable
 from zlib import crc32
 
 from recell.formats.errors import StorageFullError
+from recell.storage.durability import is_disk_full, is_resource_exhausted
 from recell.storage.files import PackFiles
 
 # Writes alternate between the slots, so that a torn one leaves the previous value.
 SLOT_COUNT = 2
+RETRY_DELAY = 0.5
 
 # A slot has the CRC of what follows, a sequence number, the value's size, and the value.
 _CRC = struct.Struct("<I")
@@ -51,8 +52,13 @@ class DurableRegister:
             try:
                 await self._write_slot(self._next_value)
             except OSError as error:
-                if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+                if not is_resource_exhausted(error):
                     raise
+                if not is_disk_full(error):
+                    self._waiters += waiters
+                    self._write_requested.set()
+                    await asyncio.sleep(RETRY_DELAY)
+                    continue
                 failure = StorageFullError(f"A store node's disk is full: {error}")
             for waiter in [waiter for waiter in waiters if not waiter.done()]:
                 if failure is None:

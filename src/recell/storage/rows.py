@@ -10,6 +10,8 @@ from typing import NamedTuple
 
 from recell.formats.digest import DIGEST_SIZE
 
+# The location of a blob that was dropped because its pack was absent or too short, and may be put back.
+ABSENT_BLOB_PREFIX = b"a"
 BLOB_PREFIX = b"b"
 # Marks a blob that was dropped as corrupt, until it is repaired or known to be lost.
 CORRUPT_BLOB_PREFIX = b"c"
@@ -36,6 +38,10 @@ class Location(NamedTuple):
     size: int
     children_size: int
     use_time: int
+
+    @property
+    def end_offset(self) -> int:
+        return self.offset + self.size
 
 
 def make_row_keys(names: Sequence[bytes]) -> list[bytes]:

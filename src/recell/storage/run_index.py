@@ -19,7 +19,13 @@ import msgspec
 
 from recell.formats.errors import CorruptDataError, FormatVersionError
 from recell.storage import run_merging
-from recell.storage.durability import create_directory, stage_replacement, sync_directory, write_file_durably
+from recell.storage.durability import (
+    create_directory,
+    list_files,
+    stage_replacement,
+    sync_directory,
+    write_file_durably,
+)
 from recell.storage.index import MissingIndexFileError, SortedRows, Steps, UncachedReadError, run_steps
 from recell.storage.lmdb_reader import check_file_readable, read_lmdb_index
 from recell.storage.log import Changes
@@ -77,7 +83,7 @@ class RunIndex:
         if (self._directory / _LMDB_NAME).is_file():
             self._migrate_lmdb()
         names = os.listdir(self._directory)
-        if {_MANIFEST_NAME, _EMPTY_NAME}.isdisjoint(names) and any(name.endswith(".run") for name in names):
+        if {_MANIFEST_NAME, _EMPTY_NAME}.isdisjoint(names) and list_files(self._directory, ".run"):
             raise MissingIndexFileError(f"Index file {self._directory / _MANIFEST_NAME} is missing")
         is_suspect = _SUSPECT_NAME in names
         try:
@@ -147,12 +153,13 @@ class RunIndex:
 
     def verify_remaining_runs(self) -> Steps:
         while self._unverified_runs:
-            run = self._unverified_runs.pop()
+            run = self._unverified_runs[-1]
             for verify_blocks in run.verify_file():
                 if run not in self._runs:
                     break
                 yield functools.partial(self._verify_listed_blocks, run, verify_blocks)
                 yield None
+            self._unverified_runs.pop()
 
     def clear(self) -> None:
         self.close()
@@ -192,7 +199,7 @@ class RunIndex:
         """The LMDB file stays valid until it is replaced, so an interrupted migration begins again."""
         if (self._directory / _LMDB_CORRUPT_NAME).exists():
             raise CorruptDataError(f"An earlier release marked index {self._directory} as corrupt")
-        for path in [self._directory / _MANIFEST_NAME, *self._directory.glob("*.run")]:
+        for path in [self._directory / _MANIFEST_NAME, *list_files(self._directory, ".run")]:
             path.unlink(missing_ok=True)
         try:
             self._copy_lmdb_rows()

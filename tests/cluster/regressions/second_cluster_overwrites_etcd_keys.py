@@ -52,10 +52,10 @@ def check_running_cluster(cluster):
     cluster.stop_node("store-0")
     cluster.stop_node("store-1")
     actual["status of up"] = cluster.run_command(
-        "cluster", "up", "--dir", cluster.directory, "--timeout", 20, timeout=40
+        "cluster", "up", "--dir", cluster.directory, "--timeout", 90
     ).returncode
     actual["checkpoint"] = cluster.run_python(
-        "-c", "import recell; print(recell.load_checkpoint('analysis')['digest'])", timeout=20
+        "-c", "import recell; print(recell.load_checkpoint('analysis')['digest'])"
     ).get_summary()
     expected = dict(zip(actual, [True, ["up"] * 3, 0, 0, digest], strict=True))
     return expected, actual

@@ -16,6 +16,7 @@ from tests.cluster.replication.test_planner import create_members
 from tests.cluster.replication.test_slow_nodes import list_down_nodes, write_repeatedly
 from tests.support.simulation.cluster import SimulatedCluster
 from tests.support.simulation.loop import get_time, simulated
+from tests.support.simulation.scenarios import expect_unavailable
 from tests.support.simulation.store_workload import check_replicas_equal, create_blob
 
 SLOWNESS = {
@@ -133,3 +134,20 @@ def test_machines_hold_equal_shares_whatever_their_number_of_nodes():
     }
     for node_id in members:
         assert len({members[item].machine for item in [node_id, *list_witnesses(placement, node_id)]}) == 3
+
+
+@simulated
+async def test_partition_whose_replicas_share_a_machine_is_not_served(monkeypatch):
+    def select_any_nodes(candidates, members, count):
+        return tuple(dict.fromkeys(candidates))[:count]
+
+    async with SimulatedCluster(store_count=2) as cluster:
+        client, node = await cluster.connect_client(), cluster.nodes["store-1"]
+        client.retry_timeout = 15
+        monkeypatch.setattr("recell.cluster.replication.planner.select_distinct_machines", select_any_nodes)
+        node.crash()
+        node.config = replace(node.config, machine="store-0")
+        node.start()
+        await asyncio.sleep(5)
+        assert not cluster.placement.unavailable_count
+        await expect_unavailable(client.put_blobs([create_blob(cluster.random)]))

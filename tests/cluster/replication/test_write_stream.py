@@ -9,6 +9,7 @@ from recell.cluster.replication.messages import StreamKind, WriteReceipt
 from recell.cluster.replication.stream import WINDOW_SIZES, WriteStream
 from recell.cluster.store_messages import BLOB_BATCH_BYTES
 from recell.formats.errors import ClusterUnavailableError
+from recell.storage.engine import DiskSpace
 from tests.support.simulation.loop import simulated
 
 BATCH_COUNT = 500
@@ -28,7 +29,7 @@ async def test_one_failure_in_a_busy_stream_repeats_at_most_one_window(seed):
             raise ClusterUnavailableError(f"batch {batch.sequence} was refused")
         applied_sequences.append(batch.sequence)
         await asyncio.sleep(generator.uniform(0.001, 0.02))
-        return WriteReceipt(1, "")
+        return WriteReceipt(1, DiskSpace(0, 0))
 
     stream, batches = WriteStream("store-0", StreamKind.BLOBS, 1, send_batch), []
     for _ in range(BATCH_COUNT):

@@ -106,7 +106,7 @@ class Backfill:
                 await self._reconciler.reconcile_records(names, will_reveal=False)
             else:
                 try:
-                    await self._reconciler.reconcile_blobs(names, may_use_reserve=False)
+                    await self._reconciler.reconcile_blobs(names, is_backfill=True)
                 except BlobUnreachableError as error:
                     errors.append(error)
             uncommitted_names += names

@@ -19,7 +19,7 @@ from recell.cluster.replication.tracker import PlacementTracker
 from recell.cluster.store_messages import BLOB_BATCH_BYTES
 from recell.formats.blob import Blob
 from recell.formats.digest import Digest
-from recell.formats.errors import ClusterUnavailableError, StorageFullError
+from recell.formats.errors import ClusterUnavailableError
 from recell.rpc.connection import Connection
 from recell.rpc.handlers import HandlerTable
 from recell.storage.engine import StorageEngine
@@ -98,19 +98,13 @@ class Backup:
             await self._storage.sync()
         await self._storage.prefetch_rows(batch.missed_keys)
         await self._require_membership(batch.version)
-        space_error = self._get_space_error(may_use_reserve=False)
-        has_reserve = not (space_error and self._get_space_error(may_use_reserve=True))
         found_keys = list(itertools.compress(batch.missed_keys, self._engine.get_records(batch.missed_keys)))
         return WriteReceipt(
-            self._tracker.placement.version, space_error, has_reserve, found_keys, self._marks.get_own_mark()
+            self._tracker.placement.version,
+            self._engine.measure_space(),
+            found_keys,
+            self._marks.get_own_mark(),
         )
-
-    def _get_space_error(self, *, may_use_reserve: bool) -> str:
-        try:
-            self._engine.check_free_space(may_use_reserve=may_use_reserve)
-        except StorageFullError as error:
-            return str(error)
-        return ""
 
     async def _apply_batch(self, batch: WriteBatch) -> None:
         """Apply `batch` exactly once, after its predecessors, so that a delayed copy undoes nothing."""

@@ -12,6 +12,7 @@ from recell.formats.digest import DIGEST_SIZE, Digest
 from recell.formats.entry import KEY_SIZE, Key
 from recell.formats.pack import SealedBlob
 from recell.rpc.method import Method
+from recell.storage.engine import DiskSpace
 
 PEER_ROLES = ("store",)
 
@@ -71,12 +72,10 @@ class WriteBatch(msgspec.Struct, array_like=True):
 
 
 class WriteReceipt(msgspec.Struct, array_like=True):
-    """`version` is the backup's placement version. `space_error` is empty unless its disk is nearly full."""
+    """`version` is the backup's placement version."""
 
     version: int
-    space_error: str
-    has_reserve: bool = True
-    """Whether a nearly full disk still has room for repairs."""
+    space: DiskSpace
     found_keys: list[Key] = []
     """Those `missed_keys` that the backup holds."""
     disk_mark: DiskMark = (0, 0)

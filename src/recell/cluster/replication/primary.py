@@ -40,6 +40,7 @@ from recell.formats.errors import (
     StorageFullError,
 )
 from recell.formats.history import Archival, has_selectors, make_variant_key
+from recell.storage.engine import REPAIR_RESERVE_FRACTION
 from recell.storage.node_storage import AsyncStorage
 from recell.storage.pacing import IterationBudget
 from recell.storage.reads import UnreadableBlobsError
@@ -209,7 +210,7 @@ class Primary:
         needed = operation.names if operation.is_recovering else self._engine.find_missing(operation.names)
         if needed:
             is_small = sum([blobs_by_digest[digest].size for digest in needed]) < SMALL_UPLOAD_SIZE
-            self._replicator.check_free_space(operation.indexes, may_use_reserve=is_small)
+            self._replicator.check_free_space(operation.indexes, REPAIR_RESERVE_FRACTION if is_small else 1.0)
             self._replicator.write_blobs({digest: blobs_by_digest[digest] for digest in needed})
         await self._confirm_operation(operation)
         await self._persist_uses(operation, operation.names)

@@ -23,10 +23,15 @@ from recell.formats.blob import Blob
 from recell.formats.digest import Digest
 from recell.formats.entry import Key
 from recell.formats.errors import ClusterUnavailableError, RecellError
+from recell.storage.engine import REPAIR_RESERVE_FRACTION
 from recell.storage.node_storage import AsyncStorage
 
 # A read of an evicted node is repeated after this many seconds, unless the node has become unreachable.
 EVICTED_READ_TIMEOUT = 10.0
+# The parts of its reserve that a node keeps while it is filled. A disk may replace an equal one that was
+# slightly below its reserve. GC waits for a substitute's records, but they must not fill its disk.
+NEW_REPLICA_RESERVE_FRACTION = 0.75
+SUBSTITUTE_RECORDS_RESERVE_FRACTION = 0.125
 
 
 class BlobUnreachableError(ClusterUnavailableError):
@@ -80,18 +85,14 @@ class Reconciler:
                 rows = zip(group.names, copies, self._engine.get_records(group.names), strict=True)
                 self._replicator.write_records({key: copy for key, copy, local in rows if copy and not local})
 
-    async def reconcile_blobs(
-        self, digests: Sequence[Digest], *, may_use_reserve: bool = True
-    ) -> list[Digest]:
+    async def reconcile_blobs(self, digests: Sequence[Digest], *, is_backfill: bool = False) -> list[Digest]:
         """Copy each blob that any holder has intact to the replicas that lack it. Return the other digests.
 
         Afterwards, raises BlobUnreachableError if only a holder that is down can have one of them.
         """
         await self._storage.prefetch_rows(digests)
         groups = self._group_names(digests)
-        absent = await run_concurrently(
-            self._reconcile_blob_group(group, may_use_reserve) for group in groups
-        )
+        absent = await run_concurrently(self._reconcile_blob_group(group, is_backfill) for group in groups)
         for group, absent_digests in zip(groups, absent, strict=True):
             await self._confirm_absence(group, absent_digests)
         return [digest for absent_digests in absent for digest in absent_digests]
@@ -117,7 +118,7 @@ class Reconciler:
             if node_id != self._tracker.node_id:
                 with contextlib.suppress(RecellError):
                     if blob := (await self._read_blobs(node_id, placement.version, [digest]))[0]:
-                        self._engine.check_free_space(may_use_reserve=True)
+                        self._replicator.check_node_space(self._tracker.node_id, REPAIR_RESERVE_FRACTION)
                         self._engine.move_blobs([blob])
                         return
 
@@ -172,6 +173,7 @@ class Reconciler:
                 partition.replicas,
                 partition.sources,
                 partition.target,
+                partition.base,
                 partition.has_all_records,
                 *partition.holders.items(),
             )
@@ -194,6 +196,10 @@ class Reconciler:
         ]
         if not keys:
             return
+        if not will_reveal:
+            await self._replicator.recheck_full_backups(group.indexes)
+            for node_id in set(partition.replicas) - set(partition.target):
+                self._replicator.check_node_space(node_id, SUBSTITUTE_RECORDS_RESERVE_FRACTION)
         request = ReadRequest(group.version, keys)
         peer_records = await run_concurrently(
             self._peers.call(node_id, messages.READ_RECORDS, request)
@@ -231,7 +237,7 @@ class Reconciler:
         self._replicator.write_records(writes)
         self.copied_record_count += len(writes)
 
-    async def _reconcile_blob_group(self, group: _Group, may_use_reserve: bool) -> list[Digest]:
+    async def _reconcile_blob_group(self, group: _Group, is_backfill: bool) -> list[Digest]:
         """Return the digests of which no live holder has an intact copy."""
         partition, request = group.partition, ReadRequest(group.version, group.names)
         responses = await run_concurrently(
@@ -248,7 +254,10 @@ class Reconciler:
                 del available[: len(blobs)]
                 copies = {blob.digest: blob for blob in blobs if blob}
                 self._tracker.check_primary(group.indexes, group.version)
-                self._replicator.check_free_space(group.indexes, may_use_reserve=may_use_reserve)
+                for receiver_id in partition.replicas:
+                    if not missing[receiver_id].isdisjoint(copies):
+                        fraction = _select_reserve_fraction(partition, receiver_id, is_backfill)
+                        self._replicator.check_node_space(receiver_id, fraction)
                 self._replicator.write_blobs(copies)
                 await self._replicator.sync_replicas(StreamKind.BLOBS, group.indexes)
                 self.copied_blob_count += len(copies)
@@ -263,3 +272,10 @@ class Reconciler:
         )
         await verify_blobs(self._storage, [*filter(None, blobs)])
         return blobs
+
+
+def _select_reserve_fraction(partition: Partition, node_id: NodeId, is_backfill: bool) -> float:
+    """Return the part of its reserve that copies of blobs must leave on `node_id`."""
+    if not is_backfill or node_id in partition.base:
+        return REPAIR_RESERVE_FRACTION
+    return NEW_REPLICA_RESERVE_FRACTION if node_id in partition.target else 1.0

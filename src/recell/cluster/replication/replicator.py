@@ -18,8 +18,8 @@ from recell.cluster.store_messages import measure_blob
 from recell.formats.blob import Blob
 from recell.formats.digest import DIGEST_SIZE, Digest
 from recell.formats.entry import KEY_SIZE, Key
-from recell.formats.errors import StorageFullError
 from recell.formats.pack import SealedBlob
+from recell.storage.engine import DiskSpace
 from recell.storage.node_storage import AsyncStorage
 
 T = TypeVar("T")
@@ -44,7 +44,7 @@ class Replicator:
         self._storage = storage
         self._peers = peers
         self._streams: dict[tuple[NodeId, StreamKind], WriteStream] = {}
-        self._full_backups: dict[NodeId, WriteReceipt] = {}
+        self._full_backups: dict[NodeId, DiskSpace] = {}
         self._placement_version = 0
         self._write_number = 0
         # The number of the last write of each name that may not be committed yet.
@@ -173,14 +173,16 @@ class Replicator:
             pending.byte_count += KEY_SIZE * len(node_keys)
         return batches
 
-    def check_free_space(self, indexes: Collection[int], *, may_use_reserve: bool = False) -> None:
-        """Raise StorageFullError if a replica of these partitions was nearly full when it last answered."""
-        self._storage.engine.check_free_space(may_use_reserve=may_use_reserve)
-        if self._full_backups:
-            for node_id in self._list_backups(indexes):
-                receipt = self._full_backups.get(node_id)
-                if receipt and not (may_use_reserve and receipt.has_reserve):
-                    raise StorageFullError(f"{node_id}: {receipt.space_error}")
+    def check_free_space(self, indexes: Collection[int], reserve_fraction: float = 1.0) -> None:
+        """Call `check_node_space` for each replica of the partitions at `indexes`."""
+        for node_id in (self._tracker.node_id, *(self._list_backups(indexes) if self._full_backups else ())):
+            self.check_node_space(node_id, reserve_fraction)
+
+    def check_node_space(self, node_id: NodeId, reserve_fraction: float) -> None:
+        """Raise StorageFullError if the node had less than that part of its reserve when it last answered."""
+        is_local = node_id == self._tracker.node_id
+        if space := self._storage.engine.measure_space() if is_local else self._full_backups.get(node_id):
+            space.require_reserve(reserve_fraction, node_id)
 
     async def recheck_full_backups(self, indexes: Collection[int]) -> None:
         if self._full_backups and not self._full_backups.keys().isdisjoint(self._list_backups(indexes)):
@@ -226,8 +228,8 @@ class Replicator:
         receipt = await self._peers.call(node_id, WRITE, batch, is_bulk=batch.kind == StreamKind.BLOBS)
         if batch.kind in (StreamKind.RECORDS, StreamKind.BLOBS):
             self._marks.record_marks(node_id, {node_id: receipt.disk_mark})
-        if receipt.space_error:
-            self._full_backups[node_id] = receipt
+        if receipt.space.free_bytes < receipt.space.reserved_bytes:
+            self._full_backups[node_id] = receipt.space
         else:
             self._full_backups.pop(node_id, None)
         return receipt

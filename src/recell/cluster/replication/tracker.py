@@ -171,7 +171,11 @@ class PlacementTracker:
         await self._holdings.adopt_placement(placement, is_member)
         self.placement, self._revision, self.is_member = placement, revision, is_member
         self.has_joined |= is_member
-        self.primary_indexes = frozenset(placement.select_primary_indexes(self.node_id) if is_member else ())
+        assigned_indexes = placement.select_primary_indexes(self.node_id) if is_member else []
+        # A commit counts the receipts of nodes, so only this check makes them copies on separate machines.
+        self.primary_indexes = frozenset(filter(placement.has_distinct_machines, assigned_indexes))
+        if refused_indexes := sorted(set(assigned_indexes) - self.primary_indexes):
+            _logger.error("not serving partitions %s, which are on too few machines", refused_indexes)
         self.complete_indexes = frozenset(
             index
             for index, partition in enumerate(placement.partitions if is_member else ())

@@ -85,7 +85,7 @@ class ProfileDatabase:
     def _tolerate_errors(self) -> Iterator[None]:
         try:
             yield
-        except sqlite3.DatabaseError as error:
+        except (sqlite3.DatabaseError, UnicodeDecodeError) as error:  # A message may quote damaged bytes.
             _logger.warning("cannot use the profiles in %s: %s", self._path, error)
             self.close()
             if not isinstance(error, sqlite3.OperationalError):  # That includes a full disk.

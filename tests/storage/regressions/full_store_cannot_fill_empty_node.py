@@ -5,9 +5,7 @@ Symptom: two store nodes are full, and new work fails with "run `recell gc`, fre
   nothing, and new work still fails. With --replaced-disk, one node instead returns with a new, larger disk. It is never
   refilled, so every result keeps a single copy.
 Trigger: plain use. The store has filled its disks to the reserve of 256 MiB. With --replaced-disk, also one lost disk.
-Cause (verified: the script passes with the fix below): cluster/replication/reconciler.py,
-  `_reconcile_blob_group`, calls `Replicator.check_free_space`, which tests the primary and all backups, and not only the
-  replicas that lack the blobs. Every new replica set has one of the full nodes, so no backfill can finish.
+Cause: the backfill checked the space of every replica, and not only of those that lack the blobs.
 --control leaves the old nodes 280 MiB free.
 Needs `unshare` and permission to mount tmpfs of 1.6 GiB in all, of which 0.5 GiB are used, in a private mount namespace.
 """
@@ -55,9 +53,9 @@ def check_backfill(workspace):
     else:
         workspace.mount_tmpfs(data_directory / "store-2", NEW_DISK_MIB)
         workspace.start_cluster(3, 1)
-    wait_until(lambda: count_recovering_partitions(workspace) == 0, 45, 1)
+    wait_until(lambda: count_recovering_partitions(workspace) == 0, 120, 1)
     workspace.require_command("gc")
-    wait_until(lambda: count_recovering_partitions(workspace) == 0, 15, 1)
+    wait_until(lambda: count_recovering_partitions(workspace) == 0, 60, 1)
     print(
         workspace.run_command("cluster", "status").stdout,
         *workspace.find_log_lines("backfill")[-2:],

@@ -5,10 +5,8 @@ Symptom: a bit flips in the schema of `profiles.sqlite`, which is for display on
   120 s. With --backup, a bit flips in the cluster id of `coordinator-backup.json`. The node then refuses to start, and says that
   its data directory belongs to another cluster.
 Trigger: a rare fault. 125 of the first 1,500 nonzero bytes of the database had this effect.
-Cause (verified for the database): execution/profiling/database.py, `_tolerate_errors`, catches only sqlite3.DatabaseError, but
-  Python raises UnicodeDecodeError when SQLite's message quotes the damaged schema. `ProfileService.run` then ends the node.
-  (Read from the code:) the checksum of server/coordinator_backup.py covers neither `cluster_id` nor `version`, and
-  `load_node_backup` trusts `cluster_id` over the owner that `claim_disk` has recorded.
+Cause: Python raises UnicodeDecodeError when SQLite's message quotes the damaged schema, and only DatabaseError was caught.
+  The backup's checksum does not cover `cluster_id`, which alone decided whose directory it was.
 --control flips no bit.
 """
 

@@ -6,9 +6,8 @@ Symptom: 20 MiB are free. `recell gc` fails with "No space left on device" and l
   The automatic cycle of a nearly full disk runs the same compaction.
 Trigger: an ordinary fault. Another program leaves less free space than the emptiest pack has live bytes (up to 58 MiB), and
   the packs are partly dead, as they are after one of two interleaved sets of results was dropped.
-Cause (read from the code): storage/compaction.py, `_rewrite_packs`, calls `move_blobs` without checking the free space, and
-  removes a pack only after all of its blobs are copied. After ENOSPC the sealed group stays ahead of every later write,
-  so not even a deletion can become durable.
+Cause: compaction copied without checking the free space. After ENOSPC its group stayed ahead of every later write,
+  so not even a deletion could become durable.
 --control leaves 100 MiB free.
 Needs `unshare` and permission to mount a tmpfs of 700 MiB in a private mount namespace.
 """

@@ -36,11 +36,17 @@ def check_checkpoint(cluster, name, fixture_path):
     subprocess.run([sys.executable, "-c", CHECK_SCRIPT, name], env=environment, check=True)
 
 
-def test_store_opens(fixture_path, tmp_path):
+@pytest.mark.parametrize("loses_coordinator", [False, True])
+def test_store_opens(fixture_path, loses_coordinator, tmp_path):
+    if loses_coordinator and not (fixture_path / "backup.json").exists():
+        pytest.skip("this fixture has no backup")
     cluster = initialize_cluster(tmp_path / "cluster")
     with tarfile.open(fixture_path / "store.tar.xz") as archive:
         archive.extraction_filter = getattr(tarfile, "data_filter", None)  # Absent before Python 3.11.4.
         archive.extractall(cluster.path)
+    if loses_coordinator:
+        (cluster.path / "data/coordinator.sqlite").unlink()
+        cluster.run_recell("cluster", "restore", fixture_path / "backup.json")
     try:
         cluster.start()
         cluster.run_recell("gc", "--keep-unused", "0s")

@@ -1,4 +1,6 @@
-"""Creates a store and a bundle in the present formats: `python -m tests.support.format_fixtures NAME`.
+"""Creates a store, a bundle and a backup in the present formats.
+
+Usage: python -m tests.support.format_fixtures NAME
 
 Add a fixture whenever a format changes, and never regenerate a released one. A fixture has no credentials.
 """
@@ -58,6 +60,7 @@ def create_fixture(output_directory: Path) -> None:
         try:
             _fill_store(cluster, notebook_path, {"RECELL_HOME": f"{scratch}/home"})
             cluster.run_recell("export", NOTEBOOK_NAME, Path(scratch, "bundle"))
+            cluster.run_recell("cluster", "backup", output_directory / "backup.json")
             (output_directory / "show.json").write_text(
                 cluster.run_recell("show", NOTEBOOK_NAME, "--json").stdout
             )

@@ -7,7 +7,7 @@ from tests.support.notebooks import Project
 # Each has an expression that wraps `limits`, and one that finds it again in `box`.
 WRAPPERS = {
     "deep": ("[" * 40 + "limits" + "]" * 40, "box" + "[0]" * 40),
-    "wide": ("[*([index] for index in range(210_000)), [limits]]", "box[-1][0]"),
+    "wide": ("[[limits if index == 210_000 else 0] for index in range(420_000)]", "box[210_000][0]"),
     "object array": ("np.array([None, limits], object)", "box[1]"),
     "masked array": ("np.ma.array([None, limits], dtype=object)", "box[1]"),
     "record array": ("np.array([(1, limits)], 'i8, O')", "box[0][1]"),

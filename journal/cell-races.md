@@ -29,7 +29,7 @@ Entries that the cell's lookup had rejected are not rivals, so a rerun after a c
 - Two executions with different sets of read variables have different keys. They agree through a [verdict](bugs/racing-cells-kept-two-results.md),
   and a lookup follows it too. A hit repeats its request, because one request is not atomic across keys, and proposes
   a verdict on any entry under a later read set. The owner has usually published it already, so that is a read.
-- The Jupyter kernel appends the winner as if the user had run the cell again. Dropping the cells that ran meanwhile, as `recell run` does,
+- The Jupyter kernel appends the winner, [if it can](#adopting-completely), as if the user had run the cell again. Dropping the cells that ran meanwhile, as `recell run` does,
   would discard interactive work, and waiting for the tasks would block the kernel for hours.
 
 The first Jupyter test passed or failed by timing. A group counted as saved once its Refs were serialized, which is before the publish.
@@ -49,3 +49,21 @@ of `test_three_executions_have_one_winner` gave two results.
 The last rule costs one index request for each restored cell. Its time was not measured. An uncontested save makes as many requests as before.
 All that the repetition needs is a reading of the read sets that starts after the entry was seen, so one request could serve a whole run of restored cells.
 An alternative without a cost on hits was not built: the winner would leave a marker under each earlier key, and every reader of those keys would have to skip it.
+
+## Adopting completely
+
+Adoption left [parts of the loser](bugs/race-loser-mixed-two-executions.md) in place.
+
+| Option | Result |
+| --- | --- |
+| Capture what every cell replaces, in order to undo it | Reasoned only. Each cell would pay for a rare race, and [that mechanism](going-back.md) kept missing cases. |
+| Never adopt a cell that has files | Reasoned only. Two users in one directory would then keep both sets of files. |
+| **Remove what the loser created, and keep its execution if anything else would remain** | Chosen. It needs nothing that is not recorded already. |
+
+A file that only the loser's task wrote may have existed before, which no record says, so that execution is kept unless the cell had created the directory.
+
+A Jupyter cell that returned before its tasks is replaced only if its output is equal and no later cell can depend on it. Deciding the race when the cell returns
+is not possible: its record has the results of its tasks.
+
+A first comparison of 63 kinds of cell reported library patches as right. Its last cell was the same for both users, so the loser restored it from the winner instead of
+looking at its own process. With a cell that only the loser runs, a patch that only one execution had made gave a mixed answer.

@@ -210,6 +210,23 @@ def test_cell_that_returned_before_its_tasks_adopts_a_racing_winner(project):
         assert kernel.execute_cell(project.instrument_cell(cells[2])).text == expected
 
 
+@pytest.mark.parametrize("later_source", ["label = nonce.hex()", "label = open('nonce').read()"])
+def test_kernel_keeps_a_losing_execution_that_later_cells_have_used(project, later_source):
+    gate = project.log_directory / "gate"
+    draw = f"nonce = os.urandom(8)\nrefs = wait_for_gate.map([1 - os.path.exists('{gate}-second')])"
+    draw += "\nsize = open('nonce', 'w').write(nonce.hex())" * ("open" in later_source)
+    cells = ["import os\n" + GATED_TASK.format(gate=str(gate)), draw, later_source]
+    project.run([cells[0], "wait_for_gate.map([0]).result()"])
+    with open_kernel(project) as kernel:
+        assert run_cells(kernel, project, cells)[1].status == "running"
+        gate.with_name("gate-second").touch()
+        project.copy_for_colleague().run(cells[:2])
+        gate.touch()
+        is_saved = "not get_ipython().kernel.get_interactive_engine().background_cells"
+        wait_until(lambda: kernel.execute_cell(f"%%recell force\n{is_saved}").text == "True")
+        assert kernel.execute_cell("label == nonce.hex()").text == "True"
+
+
 def test_new_cells_use_pending_refs_and_are_restored_unless_they_saw_progress(project):
     gate = project.log_directory / "gate"
     cells = [

@@ -101,6 +101,7 @@ while limit != 28 and len(glob.glob('../logs/started-*')) < 4:
     time.sleep(0.02)
 total = base // (30 - limit)"""
     project.write_notebook(["COUNT('upstream'); base = 60", meeting])
+    project.environment = {"MPLCONFIGDIR": str(project.log_directory)}  # As in `run_concurrent_sweep`.
     arguments = ["sweep", project.notebook_path, "--name", project.name, "-p", "limit", "28,29,30,31"]
     process = project.run_command(*arguments, exit_code=1)
     rows = [line.split() for line in process.stdout.splitlines()]
@@ -125,6 +126,50 @@ total = base // (30 - limit)"""
     assert "no variant has" in project.run_command(*arguments[:-1], "28", "--show", "x", exit_code=2).stderr
 
 
+def run_concurrent_sweep(project, *options):
+    """The test's log is ignored as a cache directory, since RECELL_IGNORE_PATHS serializes variants."""
+    project.environment = {"MPLCONFIGDIR": str(project.log_directory)}
+    options = ["--name", project.name, "--show", "value", "--json", "--jobs", "4", *options]
+    process = project.run_command("sweep", project.notebook_path, *options, exit_code=None)
+    return [item["variables"]["value"] for item in json.loads(process.stdout)["variants"]], process.stderr
+
+
+@pytest.mark.parametrize(
+    ("cells", "expected", "is_concurrent"),
+    [
+        (
+            ["open('mask', 'w').write('1')", "value = open(f'out/{limit}', 'w').write(open('mask').read())"],
+            "1111",
+            True,
+        ),
+        (
+            ["shutil.rmtree('out'); os.mkdir('out')", "open(f'out/{limit}', 'w').write('1')", "value = 1"],
+            "1111",
+            False,
+        ),
+        (["open(f'out/{limit}', 'w').write('1')", "value = len(os.listdir('out'))"], "1234", False),
+        (
+            ["value = os.path.exists(f'out/{limit - 1}') + open(f'out/{limit}', 'w').write('1')"],
+            "1222",
+            False,
+        ),
+        (
+            ["open('f', 'w').write('1')", "open('f', 'w').write('2')", "value = int(open('f').read())"],
+            "2222",
+            False,
+        ),
+    ],
+    ids=["disjoint paths", "cleared tree", "listing", "probe", "two shared writers"],
+)
+def test_sweep_runs_variants_at_once_only_if_their_paths_are_disjoint(
+    project, cells, expected, is_concurrent
+):
+    (project.directory / "out").mkdir()
+    project.write_notebook(["import os, shutil", *cells])
+    values, stderr = run_concurrent_sweep(project, "-p", "limit", "1,2,3,4")
+    assert (values, "one at a time" not in stderr) == (list(expected), is_concurrent)
+
+
 @pytest.mark.parametrize("first_writer", [1, 2], ids=["seen in advance", "seen afterwards"])
 def test_sweep_gives_each_variant_its_own_version_of_a_shared_file(project, first_writer):
     project.write_notebook(
@@ -135,10 +180,9 @@ def test_sweep_gives_each_variant_its_own_version_of_a_shared_file(project, firs
             "value = int(open(path).read()) + 0 * limit",
         ]
     )
-    options = ["--name", project.name, "-p", "limit", "1,2,3,4", "--show", "value", "--json"]
-    process = project.run_command("sweep", project.notebook_path, *options)
-    assert [item["variables"]["value"] for item in json.loads(process.stdout)["variants"]] == list("1234")
-    assert "overwrite shared.txt" in process.stderr and ("raced" in process.stderr) == (first_writer == 2)
+    values, stderr = run_concurrent_sweep(project, "-p", "limit", "1,2,3,4")
+    assert values == list("1234")
+    assert "overwrite shared.txt" in stderr and ("raced" in stderr) == (first_writer == 2)
     assert (project.directory / "shared.txt").read_text() == "4"
 
 
@@ -276,9 +320,7 @@ def test_uses_follows_an_output_through_a_link_but_not_an_equal_marker(project, 
 )
 def test_sweep_does_not_race_for_a_file_that_no_effect_shows(project, source):
     project.write_notebook(["import time", source])
-    options = ["--name", project.name, "-p", "limit", "1,2,3,4", "--show", "value", "--json"]
-    process = project.run_command("sweep", project.notebook_path, *options, exit_code=None)
-    values = [item["variables"]["value"] for item in json.loads(process.stdout)["variants"]]
+    values, _ = run_concurrent_sweep(project, "-p", "limit", "1,2,3,4")
     assert values == ([None, None, "3", None] if "assert" in source else list("1234"))
 
 

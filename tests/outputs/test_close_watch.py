@@ -1,11 +1,14 @@
 """The watch of a cell's files, with its event reader delayed."""
 
+import ctypes
+import errno
 import fcntl
 
 import pytest
 
 from recell.formats.file_locks import LOCK_STRUCT
 from recell.tracing.files.timestamps import is_settled
+from recell.tracing.outputs import close_watch, writer_locks
 from recell.tracing.outputs.close_watch import CloseWatch, _start_event_reader
 from tests.support.cluster import wait_until
 
@@ -118,3 +121,49 @@ def test_cell_keeps_its_posix_lock_on_a_file_that_another_cell_has_open(tmp_path
             watch.close()
         reply = fcntl.fcntl(file, fcntl.F_OFD_GETLK, LOCK_STRUCT.pack(fcntl.F_WRLCK, 0, 0, 0, 0))
     assert LOCK_STRUCT.unpack(reply)[0] == fcntl.F_WRLCK
+
+
+def test_open_file_stays_locked_and_watched_beyond_the_bounds(tmp_path, monkeypatch):
+    monkeypatch.setattr(close_watch, "MAX_WATCH_COUNT", 2)
+    monkeypatch.setattr(writer_locks, "MAX_DIRECTORY_COUNT", 2)
+    path, watch, other_watch = tmp_path / "shared.txt", create_independent_watch(), create_independent_watch()
+    watch.add_open(str(path))
+    with path.open("wb", buffering=0) as file:
+        for index in range(5):
+            (directory := tmp_path / str(index)).mkdir()
+            watch.add_open(str(directory / "file"))
+            (directory / "file").write_text("")
+        other_watch.add_open(str(path))
+        path.write_text("other")
+        file.write(b"first")
+    assert other_watch.close()[0] == watch.close()[0] == {str(path)}
+
+
+@pytest.mark.parametrize("function", ["inotify_init1", "inotify_add_watch"])
+def test_file_that_cannot_be_watched_is_a_failure(tmp_path, monkeypatch, function):
+    def fail_call(*arguments):
+        ctypes.set_errno(errno.ENOSPC)
+        return -1
+
+    with monkeypatch.context() as patch:
+        patch.setattr(close_watch.libc, function, fail_call)
+        watch = create_independent_watch()
+        watch.add_open(str(tmp_path / "file"))
+        watch.close()
+    assert "fs.inotify.max_user_watches" in watch.failure
+    watch = CloseWatch()
+    watch.add_open(str(tmp_path / "file"))
+    watch.add_open(str(tmp_path / "absent/file"))
+    watch.close()
+    assert not watch.failure
+
+
+def test_lost_events_are_a_failure_and_keep_the_versions_of_closed_files(tmp_path):
+    watch = create_independent_watch()
+    for name in ("closed", "open"):
+        watch.add_open(str(tmp_path / name))
+    (tmp_path / "closed").write_text("")
+    with watch._events:
+        watch.handle_event(-1, close_watch._IN_Q_OVERFLOW, "")
+    assert list(watch.close()[1]) == [str(tmp_path / "closed")]
+    assert "max_queued_events" in watch.failure

@@ -22,7 +22,9 @@ from recell.formats.volatility import VolatileKind, VolatileReason
 from recell.tracing.files.states import ABSENT, ABSENT_OR_FILE
 from recell.tracing.locations.paths import PathMapper, iterate_ancestors
 from recell.tracing.outputs.aliases import LinkResolver, iterate_components
+from recell.tracing.outputs.foreign_entries import describe_foreign_entry
 from recell.tracing.outputs.input_backups import InputBackups
+from recell.tracing.outputs.trees import list_kept_paths
 from recell.tracing.recording.access_log import AccessLog
 from recell.tracing.scope import suspend_tracing
 
@@ -120,6 +122,18 @@ class WrittenFiles:
             if item.kind is ObservationKind.FILE or item.kind is ObservationKind.PROBE
             if (path := self._get_mapper(view).to_path(item.subject))
             and any(times.get(tree, -math.inf) > read_time for tree in (path, *iterate_ancestors(path)))
+        ]
+
+    def describe_foreign_entries(self, paths: set[str], view: View) -> list[VolatileReason]:
+        """Return a reason for those of the physical `paths` that the cell's tasks have not changed either."""
+        if not paths:
+            return []
+        with suspend_tracing():
+            resolve_entry = LinkResolver(self._get_mapper(view)).resolve_entry
+            task_paths = list_kept_paths([resolve_entry(path)[1] for path in self.list_changed_paths()])
+        return [
+            VolatileReason(describe_foreign_entry(path), VolatileKind.EXTERNAL_ACCESS)
+            for path in sorted(paths - task_paths)[:MAX_DESCRIBED_PATHS]
         ]
 
     def _describe_changed_links(self, change_times: dict[str, float]) -> list[VolatileReason]:

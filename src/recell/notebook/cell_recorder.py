@@ -88,6 +88,7 @@ from recell.tracing.observations.withheld import list_variable_searches
 from recell.tracing.options import monitor
 from recell.tracing.outputs.backups import Backups
 from recell.tracing.outputs.effects import BatchedFiles, save_effects
+from recell.tracing.outputs.errors import OutputConflictError
 from recell.tracing.outputs.invalid_outputs import list_implicit_creations, remove_files
 from recell.tracing.outputs.log_files import remove_log_suffix
 from recell.tracing.outputs.updates import convert_updates
@@ -427,6 +428,9 @@ class CellRecorder:
         if cell is not None:
             cell.tasks.wait()
             record_existing_files(record, cell.log, cell.tasks, cell.view)
+            record.volatile_reasons += cell.tasks.written_files.describe_foreign_entries(
+                cell.log.foreign_paths, cell.view
+            )
             if cell.forced_execution:
                 cell.forced_execution.finish_execution(record.has_volatile_kind(VolatileKind.EXCEPTION))
         if cell is not None and (cell.tasks.batches or cell.tasks.pickled_contents):
@@ -590,8 +594,9 @@ class CellRecorder:
             record, changes = rebased
             entry = replace(candidate.entry, result=_add_tree(changes.trees, record.encode()))
             unsaved = SavedCell(record, entry, unsaved_trees=[*changes.trees, build_reads_tree(record)])
+            self._sequence.files.check_aliases(unsaved)
             step = self._sequence.adopt_cell(index, source.text, self._sequence.store_cell(unsaved))
-        except (ContentMissingError, SerializationError):
+        except (ContentMissingError, SerializationError, OutputConflictError):
             return miss
         return step
 

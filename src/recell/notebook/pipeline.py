@@ -87,10 +87,20 @@ class CellPipeline:
         return self.sequence.explain_miss(source, miss)
 
     def save_cell(self, index: int, source: str, capture: "CellCapture", cell: "RunningCell | None") -> Step:
-        """Wait for the tasks of `cell`, store `capture`, and append the execution that was saved first."""
+        """Wait for the tasks of `cell`, store `capture`, and append the execution that was saved first.
+
+        If this one has changes that cannot be undone, append it instead, as a volatile one.
+        """
         for notice in list(exclusion_notices.values()):
             self.sequence.emit_notice(notice)
-        saved_cell = self.sequence.store_cell(self.recorder.build_cell(capture, cell))
+        saved_cell = self.sequence.store_cell(own := self.recorder.build_cell(capture, cell))
+        if saved_cell.record is not own.record:
+            from recell.notebook.saving.adoption import keep_execution, report_adoption, undo_execution
+
+            if obstacle := undo_execution(self.sequence, own, saved_cell, capture.trace.new_paths):
+                saved_cell = keep_execution(self.sequence, index, own, obstacle)
+            else:
+                report_adoption(self.sequence, index, own, saved_cell)
         return self.recorder.append_cell(index, source, capture, saved_cell)
 
     def check_files(self, step: Step) -> None:

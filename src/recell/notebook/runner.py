@@ -325,7 +325,7 @@ class NotebookRunner:
             finally:
                 self._sequence.later_sources = ()
         if step.messages != messages:  # Another run saved the cell first.
-            self._emit(events.OutputsRecorded(report.index, step.messages))
+            self._emit(events.OutputsRecorded(report.index, step.messages, are_new=True))
         report.status = "executed"
         report_execution(report, step, cell)
         if (

@@ -475,7 +475,8 @@ class InteractiveEngine:
                 cell.tasks.wait()
                 request.status_line.publish_outputs(self._collect_task_output(cell, capture, warning_filters))
                 early_reads.complete_dependencies(capture.record)
-                self._races.save_step(step, self.recorder.complete_cell(capture, cell), lookup)
+                saved_cell = self.recorder.complete_cell(capture, cell)
+                self._races.save_step(step, saved_cell, lookup, capture.trace.new_paths)
             except RecellError as error:
                 self._add_notice(f"Cell [{cell.index}] was not saved: {error}")
                 step.cell = self.recorder.abandon_cell(capture)

@@ -14,11 +14,13 @@ Both events can merge, so cells do not rely on them alone: each holds a lock (wr
 `open` until its `close` is handled. The later of two cells sees the lock of the earlier one, and causes one
 more close event before it releases its own. The earlier one sees that lock or that event.
 
-Without inotify no version is known, and nothing is detected. Another program can be missed if both its `open`
-and its `close` merge with the cell's, and so can a process on another machine until the `close` is handled.
+A cell whose files cannot be watched, or whose events are lost, is volatile. Another program can be missed if
+both its `open` and its `close` merge with the cell's, and so can a process on another machine until the
+`close` is handled.
 """
 
 import contextlib
+import errno
 import fcntl
 import functools
 import os
@@ -43,7 +45,7 @@ from recell.tracing.outputs.writer_locks import WriterLocks
 from recell.tracing.recording.access_log import AccessLog
 from recell.tracing.scope import suspend_thread, suspend_tracing
 
-# All processes of a user share a limit, which was 8,192 before Linux 5.11.
+# Of directories without an open file. A user's processes share a limit, which was 8,192 before Linux 5.11.
 MAX_WATCH_COUNT = 1024
 # The bytes at each end of a file that tell apart two versions of one size from the same second.
 SAMPLE_SIZE = 2**20
@@ -54,6 +56,11 @@ _IN_MODIFY, _IN_CREATE, _IN_DELETE, _IN_Q_OVERFLOW = 0x2, 0x100, 0x200, 0x4000
 _IN_CLOSE_NOWRITE, _IN_OPEN = 0x10, 0x20
 _COUNTED_EVENTS = _IN_OPEN | _IN_CLOSE_WRITE | _IN_CLOSE_NOWRITE
 _HANDLED_EVENTS = _IN_ATTRIB | _COUNTED_EVENTS | _IN_MOVED_FROM | _IN_MOVED_TO | _IN_CREATE | _IN_DELETE
+_LIMITS = {
+    errno.EMFILE: "fs.inotify.max_user_instances or the limit on open files is reached",
+    errno.ENOSPC: "fs.inotify.max_user_watches is reached",
+    errno.EOVERFLOW: "fs.inotify.max_queued_events was reached",
+}
 
 # Inode, size, a digest if times are whole seconds, and modification time. The change time would also differ
 # after the cell's own rename or chmod.
@@ -76,9 +83,13 @@ class _File:
 
 
 class CloseWatch:
-    """Watches the files of one cell. It is told of each operation before that happens, by physical path."""
+    """Watches the files of one cell. It is told of each operation before that happens, by physical path.
+
+    `failure` says why another process's change may have gone unnoticed.
+    """
 
     def __init__(self) -> None:
+        self.failure = ""
         self._files: dict[str, _File] = {}
         self._overwritten_paths: set[str] = set()
         self._links: dict[int | None, set[str]] = {}
@@ -90,6 +101,7 @@ class CloseWatch:
         # From before the cell's first open of each path.
         self._initial_signatures: dict[str, bytes] = {}
         self._events = _start_event_reader(os.getpid())
+        self._events.open_instance()
         self._events.watch = self
 
     def add_open(self, path: str) -> None:
@@ -104,7 +116,10 @@ class CloseWatch:
                 self._initial_signatures[path] = _read_settled_signature(path) if version else b""
             file = self._files.setdefault(path, _File())
             file.open_count += 1
-            self._locks.acquire_lock(path)
+            try:
+                self._locks.acquire_lock(path)
+            except OSError as error:
+                self._record_failure(path, error.errno)
             if self._locks.has_other_writer(path):
                 self._contended_paths.add(path)
                 self._overwritten_paths.add(path)
@@ -171,8 +186,11 @@ class CloseWatch:
         if mask == _IN_MODIFY:
             return
         if mask & _IN_Q_OVERFLOW:
-            self._files.clear()
-            self._locks.close()
+            for path in [
+                path for path, file in self._files.items() if file.open_count or file.unclosed_count
+            ]:
+                self._record_failure(path, errno.EOVERFLOW)
+                self._forget_file(path)
         path = os.path.join(self._directories.get(watch_descriptor, ""), name)
         if (file := self._files.get(path)) is None:
             return
@@ -245,10 +263,23 @@ class CloseWatch:
                 self._overwritten_paths.update(filter(lacks_close_event, closed_paths))
 
     def _watch_file(self, path: str) -> None:
-        if path not in self._file_watches and len(self._file_watches) < MAX_WATCH_COUNT:
-            result = libc.inotify_add_watch(self._events.descriptor, os.fsencode(path), _COUNTED_EVENTS)
-            if result >= 0:
-                self._file_watches[path] = result
+        if path not in self._file_watches and (watch_descriptor := self._add_watch(path, _COUNTED_EVENTS)):
+            self._file_watches[path] = watch_descriptor
+
+    def _add_watch(self, path: str, mask: int) -> int | None:
+        if self._events.descriptor < 0:
+            self._record_failure(path, self._events.error_number)
+            return None
+        try:
+            return check_result(libc.inotify_add_watch(self._events.descriptor, os.fsencode(path), mask))
+        except OSError as error:
+            self._record_failure(path, error.errno)
+            return None
+
+    def _record_failure(self, path: str, error_number: int | None) -> None:
+        if error_number not in (errno.ENOENT, errno.ENOTDIR):  # The cell's own call then fails too.
+            cause = _LIMITS.get(error_number or 0) or os.strerror(error_number or errno.EIO)
+            self.failure = self.failure or f"wrote to {path!a}, where other writers cannot be seen ({cause})"
 
     def _unwatch_file(self, path: str) -> None:
         if (watch_descriptor := self._file_watches.pop(path, None)) is not None:
@@ -256,13 +287,13 @@ class CloseWatch:
 
     def _watch_directory(self, directory: str) -> bool:
         descriptor = self._events.descriptor
-        if directory not in self._watches and descriptor >= 0:
-            if len(self._watches) >= MAX_WATCH_COUNT:
-                oldest = self._watches.pop(next(iter(self._watches)))
-                self._directories.pop(oldest, None)
-                libc.inotify_rm_watch(descriptor, oldest)
-            mask = _HANDLED_EVENTS | _IN_MODIFY
-            if (watch_descriptor := libc.inotify_add_watch(descriptor, os.fsencode(directory), mask)) >= 0:
+        if directory not in self._watches:
+            # The versions of closed files are compared at the end, also without a watch.
+            unused = (item for item in self._watches if not self._locks.has_locks(item))
+            if len(self._watches) >= MAX_WATCH_COUNT and (oldest := next(unused, "")):
+                self._directories.pop(self._watches[oldest], None)
+                libc.inotify_rm_watch(descriptor, self._watches.pop(oldest))
+            if watch_descriptor := self._add_watch(directory, _HANDLED_EVENTS | _IN_MODIFY):
                 self._watches[directory], self._directories[watch_descriptor] = watch_descriptor, directory
         return directory in self._watches
 
@@ -281,9 +312,17 @@ class _EventReader:
     def __init__(self) -> None:
         self.watch: CloseWatch | None = None
         self.descriptor = -1
+        self.error_number: int | None = None
         self._lock = threading.Lock()
-        with contextlib.suppress(AttributeError, OSError):
-            self.descriptor = check_result(libc.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC))
+
+    def open_instance(self) -> None:
+        """Set `descriptor`, or else `error_number`. A limit may have been raised since the last attempt."""
+        if self.descriptor < 0:
+            try:
+                self.descriptor = check_result(libc.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC))
+            except OSError as error:
+                self.error_number = error.errno
+                return
             threading.Thread(target=self._read_forever, name="recell-inotify", daemon=True).start()
 
     def __enter__(self) -> None:

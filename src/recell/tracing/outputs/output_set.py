@@ -6,13 +6,14 @@ import posix
 import shutil
 import stat
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
 from recell.formats.trace import EffectKind
 from recell.tracing.files.states import get_status, read_link
 from recell.tracing.locations.paths import is_covered, is_utf8, iterate_ancestors
 from recell.tracing.outputs.aliases import iterate_components
+from recell.tracing.outputs.foreign_entries import ForeignEntries
 from recell.tracing.outputs.free_space import may_be_truncated
 from recell.tracing.outputs.overlay import Overlay
 from recell.tracing.outputs.permissions import (
@@ -67,6 +68,7 @@ class OutputSet:
         self._assigned_modes: set[tuple[int, int]] = set()
         self._temporary_prefix = temporary_prefix
         self._overlay = overlay
+        self.foreign_entries = ForeignEntries(overlay.locate)
         self._outputs: dict[str, _Output] = {}
         self._names: dict[str, set[str]] = {}
         self._cleared_trees: set[str] = set()
@@ -109,6 +111,9 @@ class OutputSet:
         """Capture the entries below `path`, which are about to be removed by calls that are not observed."""
         for link in [link for link in self._link_targets if is_covered(link, {self.resolve_parents(path)})]:
             self._prepare_link_change(link)
+        root = self.resolve_parents(path)
+        for physical_path in [item for item in self._outputs if item.startswith(root + "/")]:
+            self.foreign_entries.add_removal(physical_path, get_status(physical_path, follow_symlinks=False))
         if self._previous_entries:
             from recell.tracing.outputs.trees import list_removals, map_requests
 
@@ -126,6 +131,7 @@ class OutputSet:
         """Record that `path` is about to be replaced by another entry, or opened if `is_new` is given."""
         self.on_change(path)
         self._add_output(path, not self._add_replacement(path) if is_new is None else is_new)
+        self.foreign_entries.add_entry(self.resolve_parents(path))
 
     def add_directory(self, path: str) -> None:
         """Record that `path` is about to be a directory, whether or not it is one now."""
@@ -134,11 +140,13 @@ class OutputSet:
             self.add_entry(path, is_new=True)
         elif not stat.S_ISLNK(status.st_mode):
             self._add_output(path, is_new=False)
+            self.foreign_entries.add_entry(self.resolve_parents(path))
 
     def add_removal(self, path: str) -> None:
         self.on_change(path)
-        self._add_replacement(path)
+        status = self._add_replacement(path)
         self._add_output(path, is_new=False)
+        self.foreign_entries.add_removal(self.resolve_parents(path), status)
 
     def add_mode_change(self, status: os.stat_result, mode: int) -> None:
         """Record that the output with `status` is about to get the permissions `mode`."""
@@ -163,7 +171,15 @@ class OutputSet:
         output = self._outputs.get(physical_path := self.resolve_parents(path))
         if output and output.path != path:
             self._add_alias(path, physical_path)
-        return self.is_cleared(path) or output is not None
+        if is_determined := self.is_cleared(path) or output is not None:
+            self.foreign_entries.check_entry(physical_path, is_output=output is not None)
+        return is_determined
+
+    def check_entries(self, directory: str, names: Iterable[str]) -> None:
+        """The work has found `names` in the physical `directory`, which is in a tree that it has cleared."""
+        for name in names:
+            path = f"{directory}/{name}"
+            self.foreign_entries.check_entry(path, is_output=path in self._outputs)
 
     def is_cleared(self, path: str) -> bool:
         if not self._cleared_trees:
@@ -234,6 +250,7 @@ class OutputSet:
             if links and is_covered(physical_path, links):  # A link has replaced its directory.
                 continue
             path = self._get_saved_path(physical_path)
+            self.foreign_entries.check_entry(physical_path, is_output=True)
             location = self._overlay.locate(physical_path)
             status = get_status(location, follow_symlinks=False)
             types = self._replaced_types.get(physical_path, set())
@@ -272,14 +289,14 @@ class OutputSet:
             return EXACT_MODE | stat.S_IMODE(status.st_mode)
         return (is_staged and self._overlay.get_mode(status)) or infer_creation_mode(status)
 
-    def _add_replacement(self, path: str) -> bool:
-        """Record the type of the entry that is about to leave `path`, and return whether there is one."""
+    def _add_replacement(self, path: str) -> os.stat_result | None:
+        """Record the type of the entry that is about to leave `path`, and return its status."""
         types = self._replaced_types.setdefault(self.resolve_parents(path), set())
         if status := get_status(self.locate(path), follow_symlinks=False):
             types.add(stat.S_IFMT(status.st_mode))
             if stat.S_ISLNK(status.st_mode):
                 self._prepare_link_change(self.resolve_parents(path))
-        return status is not None
+        return status
 
     def _prepare_link_change(self, link: str) -> None:
         self.link_change_times[link] = time.monotonic()

@@ -12,34 +12,46 @@ import posix
 from recell.formats.digest import hash_parts
 from recell.formats.file_locks import LOCK_STRUCT
 
-# Descriptors are kept for the cell's duration, since opening a directory can take a network round trip.
+# Opening a directory can take a network round trip, so this many without a lock stay open.
 MAX_DIRECTORY_COUNT = 64
 
 
 class WriterLocks:
-    """The locks of one cell. A directory that cannot be opened or locked shows no other writer."""
+    """The locks of one cell. A file system without locks on directories shows no other writer."""
 
     def __init__(self) -> None:
         self._descriptors: dict[str, int] = {}
+        self._locked_names: dict[str, set[str]] = {}
+        self._unlocked_directories: dict[str, None] = {}  # The least recently used first.
+
+    def has_locks(self, directory: str) -> bool:
+        return bool(self._locked_names.get(directory))
 
     def acquire_lock(self, path: str) -> None:
-        directory = os.path.dirname(path)
-        with contextlib.suppress(OSError):
-            descriptor = self._descriptors.pop(directory, None)
-            if descriptor is None:
-                if len(self._descriptors) >= MAX_DIRECTORY_COUNT:
-                    self.close_directory(next(iter(self._descriptors)))
-                descriptor = posix.open(directory, os.O_RDONLY | os.O_DIRECTORY)
-            self._descriptors[directory] = descriptor
+        """Raises OSError if the directory of `path` cannot be opened."""
+        directory, name = os.path.split(path)
+        if directory not in self._descriptors:
+            while len(self._unlocked_directories) >= MAX_DIRECTORY_COUNT:
+                self.close_directory(next(iter(self._unlocked_directories)))
+            self._descriptors[directory] = posix.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+        self._unlocked_directories.pop(directory, None)
+        self._locked_names.setdefault(directory, set()).add(name)
         self._send_request(path, fcntl.F_OFD_SETLK, fcntl.F_RDLCK)
 
     def release_lock(self, path: str) -> None:
         self._send_request(path, fcntl.F_OFD_SETLK, fcntl.F_UNLCK)
+        directory, name = os.path.split(path)
+        if (names := self._locked_names.get(directory)) is not None:
+            names.discard(name)
+            if not names:
+                self._unlocked_directories[directory] = None
 
     def has_other_writer(self, path: str) -> bool:
         return self._send_request(path, fcntl.F_OFD_GETLK, fcntl.F_WRLCK) != fcntl.F_UNLCK
 
     def close_directory(self, directory: str) -> None:
+        self._locked_names.pop(directory, None)
+        self._unlocked_directories.pop(directory, None)
         if (descriptor := self._descriptors.pop(directory, None)) is not None:
             with contextlib.suppress(OSError):  # A forked child would keep the locks after the `close`.
                 fcntl.fcntl(

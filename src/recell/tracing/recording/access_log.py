@@ -136,6 +136,7 @@ class AccessLog(msgspec.Struct, omit_defaults=True):
     the monotonic time of the first probe of each path, and `change_times` that of its last change,
     where a key that ends in "/" stands for the entries of a tree. `creation_times` are those of `new_paths`.
     `link_change_times` has that of the last replacement or removal of each symbolic link, by physical path.
+    `foreign_paths` are the physical paths at which it met changes that it had not made (foreign_entries.py).
     `rehashed_paths` are inputs whose times may lag their content, so only hashing reveals a write. If there
     are too many, the signatures of the inputs must not be checked before the monotonic `recheck_time`.
     `refusal` says why a call on a file of an abandoned task failed (outputs/orphaned_files.py).
@@ -181,6 +182,7 @@ class AccessLog(msgspec.Struct, omit_defaults=True):
     change_times: dict[str, float] = {}
     creation_times: dict[str, float] = {}
     link_change_times: dict[str, float] = {}
+    foreign_paths: set[str] = set()
     has_denied_effect: bool = False
     killed_programs: list[tuple[int, int, int]] = []
     failure: str = ""

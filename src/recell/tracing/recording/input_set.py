@@ -35,6 +35,7 @@ from recell.tracing.files.states import (
     hash_file_content,
     hash_listing,
     matches_probe_state,
+    select_listed_names,
 )
 from recell.tracing.files.status import StatusReader
 from recell.tracing.locations.paths import is_covered, make_listing_subject
@@ -67,6 +68,8 @@ class InputSet:
         self._policy, self._overlay, self._outputs, self._log = policy, overlay, outputs, log
         self._inputs: dict[tuple[ObservationKind, str], Observation] = {}
         self._listings: dict[tuple[str, str], Observation] = {}
+        self._listed_names: dict[tuple[str, str], set[str]] = {}
+        self._opened_directories: set[str] = set()  # One listing takes several system calls.
         self._first_statuses: dict[str, os.stat_result] = {}
         # For each probed path, the only caller that probed it, or else STRICT_CALLER.
         self._probing_callers: dict[str, Caller] = {}
@@ -135,16 +138,28 @@ class InputSet:
         if not self.ignore_depth and path not in self._library_signatures:
             self._library_signatures[path] = _read_file_signature(path)
 
+    def add_directory_open(self, path: str) -> None:
+        """Record that the next listing of `path` is a new one."""
+        self._opened_directories.add(path)
+
     def add_listing(self, path: str, pattern: str = "*") -> None:
-        if self.ignore_depth or (path, pattern) in self._listings or self._outputs.is_cleared(path):
+        is_new_listing, is_cleared = path in self._opened_directories, self._outputs.is_cleared(path)
+        self._opened_directories.discard(path)
+        is_repeated = (path, pattern) in self._listings
+        if self.ignore_depth or ((is_repeated or is_cleared) and not is_new_listing):
             return
         try:
+            if is_cleared or is_repeated:
+                self._check_listing(path, pattern, is_cleared)
+                return
             signature = get_directory_signature(path, self._get_reader())
             signature = b"" if self._outputs else signature
             entries = self._overlay.list_directory(self._outputs.resolve_directory(path))
         except OSError as error:
             self._log.mark_volatile(f"could not list {path}: {error.strerror}")
             return
+        if not self._overlay.directory:
+            self._listed_names[path, pattern] = select_listed_names(entries, pattern, ())
         if assumed_entries := self._policy.assumed_entries.get(path):
             entries, signature = assumed_entries | entries, b""
         self._listings[path, pattern] = _observe_listing(
@@ -211,6 +226,17 @@ class InputSet:
         if self._recheck_delay:
             log.rehashed_paths, log.recheck_time = set(), time.monotonic() + self._recheck_delay
         self._report_event(WorkEnded(is_volatile=bool(log.volatile_reasons or log.connections)))
+
+    def _check_listing(self, path: str, pattern: str, is_cleared: bool) -> None:
+        """Find the entries of `path` that neither the work's own changes nor its first listing explain."""
+        if is_cleared or (path, pattern) in self._listed_names:
+            directory = self._outputs.resolve_directory(path)
+            names = select_listed_names(self._overlay.list_directory(directory), pattern, ())
+            if is_cleared:
+                self._outputs.check_entries(directory, names)
+                return
+            for name in (names ^ self._listed_names[path, pattern]) - self._outputs.get_names(path):
+                self._outputs.foreign_entries.add_path(f"{directory.rstrip('/')}/{name}")
 
     def _guard_read(self, path: str, status: os.stat_result) -> bytes:
         """As `guard_racy_read`, and also for a write whose times have not reached the server."""

@@ -29,6 +29,7 @@ from recell.tracing.locations.paths import MODULE_SEARCH_PATTERNS, is_covered, i
 from recell.tracing.outputs.accounts import UNREACHABLE_ROOT_NAME, AccountError, has_permission, is_foreign
 from recell.tracing.outputs.close_watch import CloseWatch
 from recell.tracing.outputs.destination_space import DestinationSpace
+from recell.tracing.outputs.foreign_entries import describe_foreign_entry
 from recell.tracing.outputs.hidden_entries import remove_hidden_entries
 from recell.tracing.outputs.input_backups import (
     InputBackups,
@@ -112,6 +113,7 @@ class Recorder:
         self.paths = PathNormalizer(policy, self.outputs, self.log, self.record_link_read)
         self.inputs = InputSet(policy, self.overlay, self.outputs, self.log)
         self.outputs.on_link_use = self._record_followed_links
+        self.outputs.foreign_entries.is_ignored = lambda path: not policy.is_tracked(path)
         self.paths.on_library_file = self.inputs.add_library_file
         if policy.input_backup_directory and not staging_directory:
             self.inputs.on_read = self._log_input
@@ -167,6 +169,7 @@ class Recorder:
             elif note.kind == NoteKind.LINK:
                 self.record_link_read(path)
             elif note.kind == NoteKind.GLOB:
+                self.inputs.add_directory_open(path)
                 self.check_access(path, os.R_OK)
                 self.record_listing(path, "*" if note.detail in MODULE_SEARCH_PATTERNS else note.detail)
             elif note.kind == NoteKind.TREE_REMOVAL and self._close_watch:
@@ -200,6 +203,7 @@ class Recorder:
             return
         path = self.paths.follow_own_links(path)
         self.paths.add_probe(path)
+        self.inputs.add_directory_open(path)
         self.log.probe_times.setdefault(path, time.monotonic())
         self.inputs.add_probe(path)
 
@@ -351,8 +355,8 @@ class Recorder:
                 self._close_watch.forget_directory(self.outputs.resolve_parents(path))
                 remove_hidden_entries(path)
 
-    def record_link(self, source: str | None, destination: str) -> None:
-        """Record a hard link to `source`, or a symbolic link if `source` is None."""
+    def record_link(self, source: str | None, destination: str, target: str = "") -> None:
+        """Record a hard link to `source`, or a symbolic link to `target` if `source` is None."""
         if source:
             self.record_read(source)
         self.record_probe(destination)
@@ -361,6 +365,10 @@ class Recorder:
         if not os.path.lexists(self.outputs.locate(destination)):
             self.outputs.add_entry(destination)
             self.outputs.has_made_hard_links |= source is not None
+            if target:
+                self.outputs.foreign_entries.add_link(
+                    self.outputs.resolve_parents(destination), os.fsencode(target)
+                )
             if source and self._close_watch:
                 self._close_watch.add_link(*map(self.outputs.resolve_parents, (source, destination)))
 
@@ -374,7 +382,9 @@ class Recorder:
             self.log.mark_volatile(f"moved {source}, which has a name that is not valid UTF-8")
             tree = {suffix: kind for suffix, kind in tree.items() if is_utf8(suffix)}
         is_source_tracked = self.policy.is_tracked(source)
-        links = [item for item in tree if os.path.islink(self.overlay.locate(physical_source + item))]
+        links = {
+            item: link for item in tree if (link := read_link(self.overlay.locate(physical_source + item)))
+        }
         for suffix in links if is_source_tracked else ():
             self.record_link_read(source + suffix)
         if is_source_tracked:
@@ -395,6 +405,10 @@ class Recorder:
                 self.inputs.weaken_probe(destination, Tolerance.FILE, ABSENT_OR_FILE)
             for suffix in tree:
                 self.outputs.add_entry(destination + suffix)
+            for suffix, target in links.items():
+                self.outputs.foreign_entries.add_link(
+                    self.outputs.resolve_parents(destination) + suffix, target
+                )
             for backups in self._input_backups if self._writes_in_place() else ():
                 suffixes = [suffix for suffix, is_directory in tree.items() if not is_directory]
                 backups.add_move(physical_source, self.outputs.resolve_parents(destination), suffixes)
@@ -524,6 +538,10 @@ class Recorder:
             else write
             for write in self.outputs.list_writes(self.list_consumed_paths())
         ]
+        own_paths = map(self.outputs.resolve_parents, self.signatures_before_update)
+        log.foreign_paths = self.outputs.foreign_entries.paths.difference(own_paths)
+        if self.gate and log.foreign_paths:  # Only the client knows what a cell's tasks have changed.
+            log.mark_volatile(describe_foreign_entry(min(log.foreign_paths)), VolatileKind.EXTERNAL_ACCESS)
         for link in self.outputs.list_retargeted_links() if log.writes else ():
             log.mark_volatile(f"followed the link {link!a}, which another process then changed")
         for path, status in self.outputs.list_hard_links().items():
@@ -670,6 +688,8 @@ class Recorder:
         log.previous_entries = self.outputs.get_previous_entries()
         if close_watch := vars(self).get("_close_watch"):
             log.overwritten_paths, log.closed_versions = close_watch.close()
+            if close_watch.failure:
+                log.mark_volatile(close_watch.failure, VolatileKind.EXTERNAL_ACCESS)
         existing_paths = (
             write.source or write.path for write in log.writes if write.kind != EffectKind.DELETE
         )

@@ -44,6 +44,10 @@ class Call:
             self.paths[index] = self._decode_path(index)
         return self.paths[index]
 
+    def read_link_target(self) -> str:
+        """Return the first argument of `symlink` or `symlinkat`."""
+        return memory.read_string(self.thread_id, self.arguments[0])
+
     def list_path_indices(self) -> tuple[int, ...]:
         """Return the `index` of each path that the call looks up."""
         if self.syscall.operation in ("link", "rename"):

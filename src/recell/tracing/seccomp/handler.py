@@ -438,7 +438,7 @@ class SyscallHandler:
         if path := self._read_path(call, 1):
             if self._boundary.is_staging:
                 self._stop_staging(f"created the symbolic link {path}")
-            self.recorder.record_link(None, path)
+            self.recorder.record_link(None, path, call.read_link_target())
 
     def _handle_mknod(self, call: Call) -> None:
         if self.has_staged_entries():

@@ -8,9 +8,7 @@ Trigger. The file's directory is in RECELL_IGNORE_PATHS, which inputs.md recomme
 says that such writes are not tracked, but no page says that a sweep then runs the variants concurrently. The same
 values in a loop of `recell run -p` are right. --control does not ignore the directory.
 
-Cause (inferred from the behaviour). notebook/sweep.py finds shared paths in the variants' recorded outputs, which omit
-ignored paths.
-
+Cause. notebook/sweep.py found shared paths in the variants' recorded outputs, which omit ignored paths.
 """
 
 import re

@@ -8,10 +8,11 @@
 
 --control passes `--jobs 1`.
 
-Cause (read from the code): `_find_conflicts` (notebook/sweep.py) exempts a path that every variant changes by
-the same saved cells, and compares equal subjects only, not a removed tree with the paths below it. A failed
-cell's writes are unknown, and a variant that failed beside others is not repeated.
+Cause: `_find_conflicts` (notebook/sweep.py) did not compare a removed tree with the paths below it, and a variant
+that failed beside others was not repeated.
 """
+
+# cases: --cleared --failed
 
 import nbformat
 

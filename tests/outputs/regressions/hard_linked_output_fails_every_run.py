@@ -7,11 +7,7 @@ with 1. So does each later run.
 
 Trigger: a hard link, and an output that differs between executions. With --control, the backup is a copy.
 
-Cause (read from the code): `CellSequence._reject_cell` puts the saved entry into `rejected_entries`, so that it cannot win
-against the execution that follows. But that execution has the same variant, so the index keeps the saved entry, and
-`CellPublication._has_same_inputs` accepts an equal variant before it looks at `rejected_entries`. `CellRecorder.append_cell`
-adopts that entry, and nothing handles the OutputConflictError of `CellSequence.adopt_cell`. The loser of a race between two
-users fails in the same way.
+Cause: the execution lost to the saved entry, and nothing handled the OutputConflictError of adopting it.
 """
 
 import gzip

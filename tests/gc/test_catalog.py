@@ -3,8 +3,11 @@
 import pytest
 
 from recell.cluster import catalog_messages as messages
+from recell.cluster import catalog_service, coordinator
 from recell.cluster.catalog_messages import NotebookNotFoundError, PinKind, Run
-from recell.formats.errors import InvalidInputError, PermissionDeniedError
+from recell.cluster.catalog_tables import PINS
+from recell.formats.content import make_stored_content
+from recell.formats.errors import ContentMissingError, InvalidInputError, PermissionDeniedError
 from tests.support.gc_simulation import SimulatedUser, create_gc_cluster
 from tests.support.simulation.loop import simulated
 
@@ -36,9 +39,9 @@ async def test_delayed_commit_does_not_move_the_head_back():
     async with create_gc_cluster() as cluster:
         catalog, store = await open_catalog(cluster), await cluster.connect_client()
         for number in (2, 1):
-            run = Run("notebook", "run", bytes([number]), client_id="client", commit_number=number)
+            run = Run("notebook", "run", bytes([0, number]), client_id="client", commit_number=number)
             await store.call_any(messages.COMMIT, messages.CommitRequest(catalog.session, run))
-        assert (await catalog.get_head("notebook")).checkpoint == b"\2"
+        assert (await catalog.get_head("notebook")).checkpoint == b"\0\2"
 
 
 @simulated
@@ -46,15 +49,41 @@ async def test_prune_spans_several_transactions():
     async with create_gc_cluster() as cluster:
         catalog = await open_catalog(cluster)
         for number in range(200):
-            await catalog.commit("notebook", bytes([number]), str(number))
+            await catalog.commit("notebook", bytes([0, number]), str(number))
         assert await catalog.prune("notebook", 2) == 198
-        assert await list_checkpoints(catalog, "notebook") == [bytes([199]), bytes([198])]
+        assert await list_checkpoints(catalog, "notebook") == [bytes([0, 199]), bytes([0, 198])]
         with pytest.raises(NotebookNotFoundError, match="no longer has"):
-            await catalog.pin("export", PinKind.EXPORT, "notebook", bytes([5]))
+            await catalog.pin("export", PinKind.EXPORT, "notebook", bytes([0, 5]))
         assert await catalog.prune("notebook", 0) == 2
         assert await catalog.list_notebooks() == []
         with pytest.raises(NotebookNotFoundError):
             await catalog.prune("notebook", 0)
+
+
+@simulated
+async def test_export_pins_more_runs_than_fit_in_a_transaction(monkeypatch):
+    async with create_gc_cluster() as cluster:
+        catalog, checkpoints = await open_catalog(cluster), [b"\0%999d" % number for number in range(50)]
+        for checkpoint in checkpoints:
+            await catalog.commit("notebook", checkpoint, checkpoint[-2:].decode())
+        monkeypatch.setattr(coordinator, "MAX_TRANSACTION_BYTES", 30_000)
+        monkeypatch.setattr(catalog_service, "CHECKPOINTS_PER_PIN_RECORD", 8)
+        for keep_count in (50, 20):
+            await catalog.prune("notebook", keep_count)
+            await catalog.pin("export", PinKind.EXPORT, "notebook")
+            (pin,) = await catalog.list_pins()
+            assert pin.other_checkpoints == tuple(checkpoints[-keep_count:])
+        await catalog.unpin("export")
+        assert not any(key.startswith(PINS.prefix) for key in cluster.coordinator_state.records)
+
+
+@simulated
+async def test_commit_of_an_absent_manifest_is_refused():
+    async with create_gc_cluster() as cluster:
+        catalog = await open_catalog(cluster)
+        with pytest.raises(ContentMissingError, match="lacks its manifest"):
+            await catalog.commit("notebook", make_stored_content(bytes(32), 1000), "run")
+        assert await catalog.list_notebooks() == []
 
 
 @simulated

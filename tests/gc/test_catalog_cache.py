@@ -5,10 +5,11 @@ import asyncio
 import pytest
 
 from recell.cluster.catalog_cache import CatalogCache
-from recell.cluster.catalog_tables import PINS, RUNS
+from recell.cluster.catalog_tables import NOTEBOOKS, PINS, RUNS
 from recell.cluster.coordinator import Coordinator
 from recell.server.catalog_merge import CATALOG_PREFIXES, merge_records
 from tests.support.gc_simulation import SimulatedUser, create_gc_cluster
+from tests.support.simulation.coordinator import CoordinatorState
 from tests.support.simulation.loop import simulated
 
 PREFIXES = (RUNS.prefix, PINS.prefix)
@@ -63,3 +64,12 @@ async def test_snapshots_are_exact_during_commits_prunes_and_restores(seed):
         coordinator.run_count = 0
         snapshot = await cache.read(*PREFIXES)
         assert (snapshot, coordinator.run_count) == (coordinator.expected[snapshot.revision], 1)
+
+
+@pytest.mark.parametrize("value", [b"run", None])
+@simulated
+async def test_change_of_a_run_without_its_ref_is_refused(value):
+    cache = CatalogCache(RecordingCoordinator(state := CoordinatorState()), "cluster/instance")
+    with pytest.raises(ValueError, match="must also write"):
+        await cache.transact({}, {RUNS.make_key("a/b", "run"): value, NOTEBOOKS.make_key("a"): b"ref"})
+    assert not state.records

@@ -188,6 +188,8 @@ async def test_kernel_pins_and_abandoned_sessions_expire():
         await user.catalog.pin("kernel", PinKind.KERNEL, "notebook")
         await user.catalog.prune("notebook", 0)
         assert (await other.collect_garbage()).reclaimed_bytes == 0
+        usage = await call_collector(other.store, messages.MEASURE_USAGE, None)
+        assert (usage.notebooks, usage.users) == ([], [])  # A pin counts for no quota.
         await user.catalog.open_session()
         await user.run_cell(CELL)
         await asyncio.sleep(2 * SESSION_TIMEOUT)

@@ -449,6 +449,7 @@ GUARDS = {
     "commit_needs_session": (
         Races.commit_after_expiry,
         (catalog_service, "_require_session", lambda *arguments: SessionRecord("admin", 1)),
+        (CatalogService, "_confirm_manifest", lambda *_: asyncio.sleep(0)),
     ),
     "commit_condition": (
         Races.expire_during_commit,

@@ -104,7 +104,7 @@ async def test_unpin_does_not_remove_a_later_pin(drops_close):
         await catalog.unpin("export")
         pin = await other.pin("export", PinKind.EXPORT, "notebook")
         await catalog.transport.repeat_requests()
-        assert await other.list_pins() == [pin]
+        assert [item.created_at for item in await other.list_pins()] == [pin.created_at]
 
 
 @simulated

@@ -1,4 +1,4 @@
-"""No request of the store's protocol writes GC's marks or a change log."""
+"""No request of the store's protocol writes GC's marks, a change log or a retired entry."""
 
 import msgspec
 import pytest
@@ -14,7 +14,9 @@ from recell.formats.errors import PermissionDeniedError
 from recell.formats.history import Archival
 
 
-@pytest.mark.parametrize("kind", [EntryKind.GC_MARKS, EntryKind.CHANGE_LOG], ids=lambda kind: kind.name)
+@pytest.mark.parametrize(
+    "kind", [EntryKind.GC_MARKS, EntryKind.CHANGE_LOG, EntryKind.RETIRED], ids=lambda kind: kind.name
+)
 def test_member_cannot_write_a_reserved_key_directly_or_through_a_store_node(cluster, kind):
     store = BlockingStore(load_config(cluster.issue_credential(f"member-{kind.value}")))
     client, entry = store.client, Entry(b"", NO_CONTENT)

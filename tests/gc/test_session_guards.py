@@ -117,6 +117,27 @@ def test_idle_kernel_releases_the_session_that_a_callback_resumed(session, tmp_p
         wait_until(lambda: session.catalog.session is None)
 
 
+def test_idle_kernel_renews_its_pin_also_after_the_notebook_is_deleted(session, tmp_path, monkeypatch):
+    def get_pin_time():
+        pins = session.store.run(session.catalog.list_pins())
+        return max((pin.created_at for pin in pins if pin.run.name == "renewed"), default=0)
+
+    monkeypatch.setattr(kernel_checkpoints, "IDLE_TIMEOUT", 0)
+    monkeypatch.setattr(kernel_checkpoints, "SAVE_POLL_INTERVAL", 0.01)
+    notebook = kernel_checkpoints.SavedNotebook(str(tmp_path))
+    with contextlib.closing(
+        kernel_checkpoints.KernelCheckpoints(session, "renewed", notebook)
+    ) as checkpoints:
+        checkpoints.commit_steps([], is_idle=True)
+        wait_until(lambda: session.catalog.session is None)
+        first_time = get_pin_time()
+        session.store.run(session.catalog.prune("renewed", 0))
+        checkpoints._pin_time -= 2 * kernel_checkpoints.PIN_RENEWAL_INTERVAL
+        wait_until(lambda: get_pin_time() > first_time and session.catalog.session is None)
+        collect_garbage(session)
+        assert session.store.find_missing([checkpoints._commit.result()]) == []
+
+
 @pytest.mark.xfail(reason="a pin needs a run of the notebook", raises=AssertionError, strict=True)
 def test_idle_kernel_releases_its_session_after_the_notebook_is_deleted(session, tmp_path):
     notebook = kernel_checkpoints.SavedNotebook(str(tmp_path))

@@ -2,7 +2,7 @@
 
 import asyncio
 import itertools
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -28,6 +28,19 @@ class _History(NamedTuple):
     compressed_runs: bytes
 
 
+def _check_run_writes(writes: Collection[str]) -> None:
+    """Any node's cache would miss such a change, and GC would take its roots from outdated runs."""
+    for key in writes:
+        if key.startswith(RUNS.prefix) and MERGE_KEY not in writes:
+            ref_key = NOTEBOOKS.prefix + _get_notebook_part(key)
+            if ref_key not in writes:
+                raise ValueError(f"A transaction that writes {key} must also write {ref_key} or {MERGE_KEY}")
+
+
+def _get_notebook_part(run_key: str) -> str:
+    return run_key[len(RUNS.prefix) : run_key.index("/", len(RUNS.prefix)) + 1]
+
+
 class CatalogCache(Coordinator):
     """Returns the snapshots of `coordinator`. Each change of a run also writes its ref or MERGE_KEY.
 
@@ -48,6 +61,7 @@ class CatalogCache(Coordinator):
     async def _execute_transaction(
         self, conditions: Mapping[str, int], writes: Mapping[str, bytes | None], read_prefixes: Sequence[str]
     ) -> Snapshot | None:
+        _check_run_writes(writes)
         if conditions or writes or RUNS.prefix not in read_prefixes:
             return await self._coordinator.transact(conditions, writes, read_prefixes)
         other_prefixes = tuple(prefix for prefix in read_prefixes if prefix != RUNS.prefix)
@@ -100,9 +114,7 @@ class CatalogCache(Coordinator):
         """`snapshot` has all runs of `names`, and of each notebook of which it has any."""
         runs_by_name: dict[str, dict[str, Record]] = {name: {} for name in names}
         run_keys = (key for key in snapshot.records if key.startswith(RUNS.prefix))
-        for name, keys in itertools.groupby(
-            run_keys, lambda key: key[len(RUNS.prefix) : key.index("/", len(RUNS.prefix)) + 1]
-        ):
+        for name, keys in itertools.groupby(run_keys, _get_notebook_part):
             runs_by_name[name] = {key: snapshot.records[key] for key in keys}
         for count, (name, runs) in enumerate(runs_by_name.items(), 1):
             if (ref := snapshot.records.get(NOTEBOOKS.prefix + name)) or runs:

@@ -41,10 +41,12 @@ from recell.cluster.coordinator import MAX_OPERATIONS, Coordinator, Snapshot
 from recell.cluster.exchanges import fetch_small_blobs, limit_duration
 from recell.cluster.gc.guard import GC_STATE_KEY, NO_SESSION_EPOCH, decode_gc_state
 from recell.cluster.store_client import StoreClient
+from recell.formats.batches import split_by_length
 from recell.formats.blob import Blob
-from recell.formats.content import NO_CONTENT
+from recell.formats.content import NO_CONTENT, Content, get_digest, is_stored
 from recell.formats.errors import (
     ClusterUnavailableError,
+    ContentMissingError,
     InvalidInputError,
     PermissionDeniedError,
     SessionExpiredError,
@@ -54,6 +56,8 @@ from recell.rpc.handlers import HandlerTable
 
 # Leaves room in a transaction for the notebook's ref, an audit event, the session and the node's marker.
 _RUNS_PER_TRANSACTION = MAX_OPERATIONS - 4
+# A pin with more has further records, whose keys extend its own. This many take about 700 kB.
+CHECKPOINTS_PER_PIN_RECORD = 16_384
 # The number of a request that has a session of its own.
 _SINGLE_REQUEST_NUMBER = 1
 
@@ -99,7 +103,7 @@ class CatalogService:
         server.register(messages.PIN, self._add_pin)
         server.register(messages.UNPIN, self._remove_pin)
         server.register(messages.LIST_NOTEBOOKS, self._create_list_handler(NOTEBOOKS))
-        server.register(messages.LIST_PINS, self._create_list_handler(PINS))
+        server.register(messages.LIST_PINS, self._list_pins)
         server.register(messages.LIST_IMPORTS, self._create_list_handler(IMPORTS))
         server.register(messages.LIST_AUDIT_EVENTS, self._create_list_handler(AUDIT_EVENTS))
 
@@ -155,6 +159,8 @@ class CatalogService:
                 if await self._is_commit_dropped(run):
                     return
                 raise
+            if not (import_keys or (record and record.is_attached)):  # Else a bundle may hold the manifest.
+                await self._confirm_manifest(request)
             if self._space and previous is None:
                 await self._space.admit_run(len(encode(run)))
             if ref := NOTEBOOKS.get_record(snapshot, ref_key):
@@ -168,6 +174,17 @@ class CatalogService:
                 snapshot, request.session, [ref_key, *import_keys], writes, run.commit_number
             ):
                 return
+
+    async def _confirm_manifest(self, request: messages.CommitRequest) -> None:
+        """The client has confirmed all references. A run without its manifest would stop every GC cycle."""
+        manifest = request.run.checkpoint
+        if is_stored(manifest) and all(blob.digest != get_digest(manifest) for blob in request.blobs):
+            async with limit_duration():
+                children = await self._store.get_children([get_digest(manifest)], request.session.epoch)
+            if None in children:
+                raise ContentMissingError(
+                    f"The checkpoint of {request.run.name} was not committed: the store lacks its manifest"
+                )
 
     async def _is_commit_dropped(self, run: Run) -> bool:
         events = PRUNE_EVENTS.get_records(await self._coordinator.read(PRUNE_EVENTS.prefix)).values()
@@ -232,6 +249,7 @@ class CatalogService:
                     return dropped_count
 
     async def _add_pin(self, request: messages.PinRequest, peer: Connection) -> Pin:
+        """The response lacks the `other_checkpoints`, because the session's record keeps a copy of it."""
         pin_key = PINS.make_key(request.pin_id)
         while True:
             snapshot = await self._read_with_session(request.session, pin_key, RUNS.make_key(request.name))
@@ -239,13 +257,20 @@ class CatalogService:
                 if self._confirm_records and (record := snapshot.records.get(pin_key)):
                     await self._confirm_records(Snapshot(snapshot.revision, {pin_key: record}))
                 return decode(response, type=Pin)
-            if replaced_pin := PINS.get_record(snapshot, pin_key):
+            if replaced_pin := next(iter(PINS.get_records(snapshot).values()), None):
                 _authorize_pin_change(replaced_pin, peer)
             runs = RUNS.get_records(snapshot)
             run_keys = [
                 key for key, run in runs.items() if request.checkpoint in (NO_CONTENT, run.checkpoint)
             ]
-            if not run_keys:
+            if run_keys:
+                run, others = runs[run_keys[-1]], [*request.other_checkpoints]
+            elif replaced_pin and request.kind is replaced_pin.kind is PinKind.KERNEL:
+                run, others = (
+                    replaced_pin.run,
+                    [*request.other_checkpoints, *filter(None, [request.checkpoint])],
+                )
+            else:
                 raise NotebookNotFoundError(
                     f"Notebook {request.name!r} no longer has that checkpoint"
                     if runs
@@ -253,24 +278,46 @@ class CatalogService:
                 )
             # An export includes files that other runs of the notebook wrote.
             other_runs = runs if request.kind is PinKind.EXPORT else {}
-            others = [*request.other_checkpoints, *(run.checkpoint for run in other_runs.values())]
+            others += (item.checkpoint for item in other_runs.values())
             pin = Pin(
                 request.pin_id,
                 request.kind,
-                runs[run_keys[-1]],
+                run,
                 request.location,
                 peer.identity.user,
                 self._get_time(),
-                tuple(dict.fromkeys(others)),
             )
-            keys = [pin_key, run_keys[-1], *list(other_runs)[:1]]  # A prune drops the oldest run first.
-            writes: dict[str, bytes | None] = {pin_key: encode(pin)}
-            if pin.kind is PinKind.EXPORT:
-                writes |= self._make_audit_write(peer, "export started", request.name, pin.location)
-            if await self._write_in_session(
-                snapshot, request.session, keys, writes, _SINGLE_REQUEST_NUMBER, pin
-            ):
+            keys = [*run_keys[-1:], *list(other_runs)[:1]]  # A prune drops the oldest run first.
+            if await self._write_pin(snapshot, request, pin, list(dict.fromkeys(others)), keys, peer):
                 return pin
+
+    async def _write_pin(
+        self,
+        snapshot: Snapshot,
+        request: messages.PinRequest,
+        pin: Pin,
+        checkpoints: list[Content],
+        run_keys: list[str],
+        peer: Connection,
+    ) -> bool:
+        """Write `pin` with the other `checkpoints`, unless `run_keys` have changed since `snapshot`.
+
+        The record under the pin's own key has the oldest ones. It is written last, and finishes the request.
+        """
+        pin_key, batches = PINS.make_key(pin.pin_id), split_by_length(checkpoints, CHECKPOINTS_PER_PIN_RECORD)
+        keys = [pin_key, *(PINS.make_key(pin.pin_id, f"{index:04}") for index in range(1, len(batches)))]
+        values = [encode(msgspec.structs.replace(pin, other_checkpoints=tuple(item))) for item in batches]
+        conditions = [pin_key, *run_keys, SESSIONS.make_key(request.session.session_id)]
+        for key, value in zip(keys[1:], values[1:], strict=True):
+            if not await self._write_if_unchanged(snapshot, conditions, {key: value}):
+                return False
+        writes: dict[str, bytes | None] = dict.fromkeys(PINS.get_records(snapshot).keys() - keys)
+        writes[pin_key] = values[0] if values else encode(pin)
+        if pin.kind is PinKind.EXPORT:
+            writes |= self._make_audit_write(peer, "export started", request.name, pin.location)
+        return await self._write_in_session(
+            snapshot, request.session, conditions, writes, _SINGLE_REQUEST_NUMBER, pin
+        )
 
     async def _remove_pin(self, request: messages.UnpinRequest, peer: Connection) -> None:
         key = PINS.make_key(request.pin_id)
@@ -278,14 +325,23 @@ class CatalogService:
             snapshot = await self._read_with_session(request.session, key)
             if _require_session(snapshot, request.session).response:
                 return
-            writes: dict[str, bytes | None] = {key: None}
-            if pin := PINS.get_record(snapshot, key):
+            records = PINS.get_records(snapshot)
+            writes: dict[str, bytes | None] = dict.fromkeys([key, *records])
+            if pin := next(iter(records.values()), None):
                 _authorize_pin_change(pin, peer)
                 if pin.kind is PinKind.EXPORT:
                     action = f"export {request.outcome}"
                     writes |= self._make_audit_write(peer, action, pin.run.name, pin.location)
             if await self._write_in_session(snapshot, request.session, [key], writes, _SINGLE_REQUEST_NUMBER):
                 return
+
+    async def _list_pins(self, request: None, peer: Connection) -> list[Pin]:
+        """Join the records of each pin, whose keys sort in the order of their checkpoints."""
+        records, pins = PINS.get_records(await self._coordinator.read(PINS.prefix)), dict[str, Pin]()
+        for _, pin in sorted(records.items(), key=lambda item: (item[1].created_at, item[0])):
+            earlier = pins[pin.pin_id].other_checkpoints if pin.pin_id in pins else ()
+            pins[pin.pin_id] = msgspec.structs.replace(pin, other_checkpoints=earlier + pin.other_checkpoints)
+        return list(pins.values())
 
     def _create_list_handler(
         self, table: CatalogTable[T]

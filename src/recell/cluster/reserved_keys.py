@@ -1,7 +1,8 @@
 """Refuses requests that would write the index records which only their own primary may write.
 
-A forged mark could make GC delete live data, and a forged change log could hide a loss. The peer's role is no
-criterion, because a store node uses its own credential for exchanges and forwarded requests. Other store
+A forged mark could make GC delete live data, a forged change log could hide a loss, and a retired entry keeps
+the blobs that a running session has used. The peer's role is no criterion,
+because a store node uses its own credential for exchanges and forwarded requests. Other store
 nodes send marks with `gc.add_marks`, which requires their role and is never forwarded.
 """
 
@@ -12,7 +13,9 @@ from recell.formats.entry import EntryKind, Key
 from recell.formats.errors import PermissionDeniedError
 from recell.rpc.handlers import HandlerTable
 
-_RESERVED_KINDS = {bytes([kind]): kind for kind in (EntryKind.GC_MARKS, EntryKind.CHANGE_LOG)}
+_RESERVED_KINDS = {
+    bytes([kind]): kind for kind in (EntryKind.GC_MARKS, EntryKind.CHANGE_LOG, EntryKind.RETIRED)
+}
 
 
 def protect_reserved_keys(server: HandlerTable) -> None:

@@ -24,7 +24,8 @@ class Roots:
         self.pins = list(PINS.get_records(snapshot).values())
         # GC may have collected the checkpoint of a kernel's pin that a backup restored.
         intact_pins = (pin for pin in self.pins if pin.kind is PinKind.EXPORT or not pin.run.is_restored)
-        self.runs = [*RUNS.get_records(snapshot).values(), *(pin.run for pin in intact_pins)]
+        self.unpruned_runs = list(RUNS.get_records(snapshot).values())
+        self.runs = [*self.unpruned_runs, *(pin.run for pin in intact_pins)]
         self.imports = list(IMPORTS.get_records(snapshot).values())
         sessions = SESSIONS.get_records(snapshot).values()
         self.session_epochs = [session.epoch for session in sessions if session.epoch != NO_SESSION_EPOCH]

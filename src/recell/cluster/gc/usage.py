@@ -39,7 +39,7 @@ class UsageMeter:
     async def measure_usage(self) -> UsageReport:
         placement, roots = await fetch_indexed_placement(self._store), await read_roots(self._coordinator)
         runs_by_notebook, runs_by_user = defaultdict(list), defaultdict(list)
-        for run in {(run.name, run.run_id, run.checkpoint): run for run in roots.runs}.values():
+        for run in roots.unpruned_runs:  # A run's user cannot remove the pins on it.
             runs_by_notebook[run.name].append(run)
             runs_by_user[run.user].append(run)
         root_sets: dict[Digest, list[Mark]] = {}

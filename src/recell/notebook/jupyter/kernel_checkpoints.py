@@ -36,6 +36,8 @@ from recell.tracing.scope import suspend_thread
 # After this many seconds without a cell, the kernel holds GC back by only a pin on what it can still use.
 IDLE_TIMEOUT = 30.0
 SAVE_POLL_INTERVAL = 2.0
+# GC removes a pin that is KERNEL_PIN_LIFETIME old, as that of a killed kernel.
+PIN_RENEWAL_INTERVAL = 86400.0
 
 _TRANSIENT_ERRORS = (ClusterUnavailableError, SessionExpiredError, StorageFullError)
 
@@ -60,6 +62,7 @@ class KernelCheckpoints:
         self._request_time = self._commit_time = 0.0
         self._idle_timer: asyncio.TimerHandle | None = None
         self._has_released_session = False
+        self._pin_time = 0.0
         self._lock = threading.RLock()
         threading.Thread(target=self._commit_after_saves, name="recell-notebook", daemon=True).start()
 
@@ -149,8 +152,14 @@ class KernelCheckpoints:
                 self._schedule_repeated_release()
 
     def _schedule_repeated_release(self) -> None:
-        """A callback or a thread can resume the session, and no commit follows that."""
+        """A callback or a thread can resume the session, and no commit follows that.
+
+        Resuming it here renews the pin.
+        """
         with self._lock:
+            is_pin_due = abs(time.time() - self._pin_time) > PIN_RENEWAL_INTERVAL
+            if self._has_released_session and self._idle_commit and is_pin_due:
+                self._session.resume()
             if self._has_released_session and self._session.catalog.session is not None:
                 self._has_released_session = False
                 if self._idle_commit:
@@ -189,6 +198,7 @@ class KernelCheckpoints:
             if not session.submitter.evaluator.pending_batches:
                 contents = set(list_live_references()[0])
                 self._pin_checkpoint(commit.result())
+                self._pin_time = time.time()
                 session.release()
                 if not session.submitter.evaluator.pending_batches and contents.issuperset(
                     list_live_references()[0]

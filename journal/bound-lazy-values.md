@@ -39,6 +39,8 @@ unread chunks is an error too. This is the one place where two clocks are compar
 
 ## Files that the run never read
 
+The checks of this section were later [replaced](observed-lazy-reads.md).
+
 Three cases gave a wrong answer. Each has a test that reproduces it.
 
 **An older file in the place of an unread one.** The recorded size and an old mtime sufficed, so that `chmod` and `cp -a` were accepted. `mv` and

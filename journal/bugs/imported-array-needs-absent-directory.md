@@ -13,4 +13,4 @@ pure built-ins and listed numpy functions. It cannot reach a file.
 
 **Cost.** None.
 
-**Left.** Any other function is still refused (`tests/known_bugs/scripts/bundle/imported_array_needs_absent_directory.py --library`).
+**Later fixed** by [checking observed reads](../observed-lazy-reads.md). Any other function was still refused (`tests/bundle/regressions/imported_array_needs_absent_directory.py --library`).

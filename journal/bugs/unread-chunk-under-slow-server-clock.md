@@ -10,4 +10,7 @@
 refused an unchanged store whose chunks Dask had written 2 s after its metadata, which is the usual order. That was undone. The run cannot
 read the server's clock without writing there, and [listing every chunk](../bound-lazy-values.md#options) grows with the store.
 
-This is [a limit](../limits-of-observation.md).
+**Fix.** The run cannot write there, but the reader often can. It creates one temporary file per mount, and takes that file's change time minus its own
+clock as the offset. Without a writable directory, a file must be a day older than the commit. See [the design](../observed-lazy-reads.md#ages).
+
+**Test.** `tests/dask_integration/regressions/checkpoint_reads_changed_chunk_under_slow_clock.py`.

@@ -9,9 +9,9 @@ other data raise `InputChangedError`.
 
 **Fix.** A formula opens no file, and is exempt.
 
-**Test.** `tests/dask_integration/regressions/checkpoint_refuses_array_after_unrelated_change.py`. With `--opaque` it is an expected failure.
+**Test.** `tests/dask_integration/regressions/checkpoint_refuses_array_after_unrelated_change.py`.
 
-**Left.** Any other function is still refused where its blocks are not saved. Comparing only the cells that share
+**Later fixed** by [checking observed reads](../observed-lazy-reads.md). Any other function was still refused where its blocks are not saved. Comparing only the cells that share
 variables with the value would narrow that, and was not attempted. The refusal replaces a silent wrong answer.
 
 **Cost.** The exemption adds no rerun or refusal, and other user functions are refused as before.

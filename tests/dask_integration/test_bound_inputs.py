@@ -73,11 +73,11 @@ def test_editable_bundle_has_saved_blocks_and_only_the_inputs_of_later_cells(
 )
 def test_checkpoint_reads_the_version_that_its_run_wrote(project, write, read):
     for value in (1, 2):
-        dataset = f"xr.Dataset({{'tas': ('x', [0, 0, {value}, {value}])}}).chunk(x=2)"
+        dataset = f"xr.Dataset({{'tas': ('x', [5, 5, {value}, {value}])}}).chunk(x=2)"
         project.run([IMPORTS, f"{dataset}.{write};", f"tas = {read}.tas"])
-    assert evaluate_in_checkpoint(project, "state['tas'].values", "~1") == "[0 0 1 1]"
+    assert evaluate_in_checkpoint(project, "state['tas'].values", "~1") == "[5 5 1 1]"
     shutil.move(project.directory / "saved", project.root / "purged")
-    assert evaluate_in_checkpoint(project, "state['tas'].compute(scheduler='sync').values") == "[0 0 2 2]"
+    assert evaluate_in_checkpoint(project, "state['tas'].compute(scheduler='sync').values") == "[5 5 2 2]"
 
 
 def test_checkpoint_refuses_a_chunk_that_it_never_read_once_that_is_purged(project):
@@ -135,7 +135,7 @@ def test_computed_array_needs_no_file_of_the_dataset_that_shares_its_coordinate(
     assert "pr.nc" in partner.run([*cells, "print(repr(dataset.pr))"], exit_code=1).process.stderr
     project.run_python("-c", source.format(5))
     assert evaluate_in_checkpoint(project, "int(state['total'])") == "3"
-    assert "pr.nc" in evaluate_in_checkpoint(project, "state['total'], state['dataset']", exit_code=1)
+    assert "pr.nc" in evaluate_in_checkpoint(project, "state['total'], state['dataset'].load()", exit_code=1)
 
 
 def test_only_values_that_read_by_path_are_refused_after_a_file_changes(project):
@@ -151,7 +151,7 @@ persisted, saved, unsaved = dd.read_csv('counts.csv').persist(), create_array(1)
     project.run([IMPORTS, cell, "print(saved.sum().compute())"])
     project.write_file("counts.csv", "count\n7\n8\n")
     assert evaluate_in_checkpoint(project, "state['persisted']['count'].sum().compute()") == "3"
-    assert "counts.csv" in evaluate_in_checkpoint(project, "state['tables']", exit_code=1)
+    assert "counts.csv" in evaluate_in_checkpoint(project, "state['tables'][0].compute()", exit_code=1)
     for scheduler in ("'sync'", "recell.dask_get"):
         assert evaluate_in_checkpoint(project, f"state['saved'].compute(scheduler={scheduler})") == "[1. 2.]"
         expression = f"state['unsaved'].compute(scheduler={scheduler})"
@@ -378,9 +378,8 @@ pathlib.Path('values.pickle').write_bytes(pickle.dumps(values))
     assert output.split() == ["3"] * 9 + ["refused"] * 9 + ["3"] * 9
 
 
-def test_saved_layers_stay_loaded_while_inputs_are_unchanged(project):
-    project.write_file("counts.csv", "1\n2\n")
-    project.run(COLLECTION_CELLS)
+def test_saved_layers_stay_loaded(project):
+    project.run(["import dask.array\narray = dask.array.arange(3)"])
     reader = f"""
 import recell
 from unittest import mock
@@ -409,9 +408,8 @@ from dask.callbacks import Callback
 
 path = pathlib.Path('counts.csv')
 def restore_file(*_): path.write_text('1\\n2\\n')
-for name in ('column', 'bag', 'call', 'blocks'):
+for total in (state['column'].sum(), state['column'].to_delayed()[0].sum()):
     for method in ('compute', 'persist'):
-        total = state[name].sum()
         print(int(total.compute(scheduler='sync')))
         with Callback(start=lambda _: path.write_text('7\\n8\\n'), finish=restore_file):
             try:
@@ -423,10 +421,24 @@ for name in ('column', 'bag', 'call', 'blocks'):
 
 def test_file_that_is_written_during_the_computation_is_refused(project):
     project.write_file("counts.csv", "1\n2\n")
-    blocks = "blocks = dask.array.zeros(2).map_blocks(lambda block: numpy.loadtxt('counts.csv'), dtype=float)"
-    project.run([*COLLECTION_CELLS, f"import dask.array\n{blocks}"])
+    project.run(COLLECTION_CELLS)
     reader = f"state = recell.load_checkpoint({project.name!r})" + WRITE_DURING_COMPUTATION
-    assert project.run_python("-c", PRINT_TOTALS + reader).stdout.split() == ["3", "refused"] * 8
+    assert project.run_python("-c", PRINT_TOTALS + reader).stdout.split() == ["3", "refused"] * 4
+
+
+def test_file_that_is_written_back_after_a_traced_step_read_it_is_refused(project):
+    project.write_file("counts.csv", "1\n2\n")
+    project.run([*COLLECTION_CELLS, "call.compute()"])
+    reader = f"""
+import dask, pathlib, recell
+def restore_file(values):
+    pathlib.Path('counts.csv').write_text('1\\n2\\n')
+    return values
+call = recell.load_checkpoint({project.name!r})['call']
+pathlib.Path('counts.csv').write_text('7\\n8\\n')
+dask.delayed(restore_file)(call).compute()
+"""
+    assert "counts.csv: it is missing" in project.run_python("-c", reader, exit_code=1).stderr
 
 
 DISTRIBUTED_READER = """
@@ -468,7 +480,7 @@ async def compute_totals(total, is_asynchronous):
 def test_file_that_is_written_while_a_distributed_future_runs_is_refused(project, is_asynchronous):
     project.write_file("counts.csv", "1\n2\n")
     project.run(COLLECTION_CELLS)
-    total = f"dask.delayed(int)(recell.load_checkpoint({project.name!r})['bag'].sum())"
+    total = f"dask.delayed(int)(recell.load_checkpoint({project.name!r})['column'].sum())"
     reader = f"{DISTRIBUTED_READER}asyncio.run(compute_totals({total}, {is_asynchronous}))"
     expected = ["3", "3", "refused", "refused", "refused", "4"]
     assert project.run_python("-c", PRINT_TOTALS + reader).stdout.split() == expected
@@ -491,7 +503,7 @@ async def gather_totals(total):
         except InputChangedError:
             print('refused')
 
-asyncio.run(gather_totals(dask.delayed(int)(recell.load_checkpoint({project.name!r})['bag'].sum())))
+asyncio.run(gather_totals(dask.delayed(int)(recell.load_checkpoint({project.name!r})['column'].sum())))
 """
     output = project.run_python("-c", PRINT_TOTALS + DISTRIBUTED_READER + reader).stdout
     assert output.split() == ["True", "refused"]
@@ -504,7 +516,7 @@ def test_file_that_is_written_while_a_future_runs_is_refused(project):
 import os, threading, time
 from recell.client.dask.attached_client import AttachedClient
 
-def delay_result(total):
+def delay_result(total, name=''):
     time.sleep(0.5)
     return total
 
@@ -513,13 +525,13 @@ def touch_input():
         os.utime('counts.csv')
         time.sleep(0.01)
 
-total, client = recell.load_checkpoint({project.name!r})['bag'].sum(), AttachedClient()
+total, client = recell.load_checkpoint({project.name!r})['column'].sum(), AttachedClient()
 future = client.compute(dask.delayed(delay_result)(total))
 print(future.done() and future.result())
 threading.Thread(target=touch_input, daemon=True).start()
 for method in (client.compute, client.persist):
     try:
-        method(dask.delayed(delay_result)([total, method.__name__]))
+        method(dask.delayed(delay_result)(total, method.__name__))
     except InputChangedError:
         print('refused')
 client.close()
@@ -617,7 +629,6 @@ array = da.ones(1, int).map_blocks(lambda block: block * read_natively(1), meta=
     project.run([cell])
     reader = f"""
 import distributed, os
-from recell.formats.errors import InvalidInputError
 state = recell.load_checkpoint({project.name!r})
 values = [state[name] for name in ('native', 'program', 'array')]
 def print_results():
@@ -635,8 +646,8 @@ with distributed.Client(n_workers=0, **options) as client:
     for value in values:
         try:
             client.compute(value)
-        except InvalidInputError as error:
-            print('load_checkpoint' in str(error))
+        except InputChangedError as error:
+            print('count1.txt' in str(error))
 """
     process = project.run_python("-c", PRINT_TOTALS + reader)
     assert process.stdout.split() == ["1"] * 6 + ["True"] * 9

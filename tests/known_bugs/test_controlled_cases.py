@@ -273,13 +273,13 @@ def test_editable_bundle_omits_the_input_of_reused_work(project, has_trigger, ex
 
 def test_unrelated_gather_ignores_a_changed_input(project, has_trigger, expect_failure):
     project.write_file("counts.csv", "1\n2\n")
-    project.run(["import dask.bag", "bag = dask.bag.read_text('counts.csv').map(int)"])
+    project.run(["import dask.dataframe as dd", "column = dd.read_csv('counts.csv', names=['n']).n"])
     source = f"""
 import dask, distributed, os, recell
 from recell.formats.errors import InputChangedError
 
 touch_input = dask.delayed(lambda total: {has_trigger} and os.utime('counts.csv', (1, 1)))
-total = dask.delayed(int)(recell.load_checkpoint({project.name!r})['bag'].sum())
+total = dask.delayed(int)(recell.load_checkpoint({project.name!r})['column'].sum())
 options = dict(processes=False, dashboard_address=None, host='127.0.0.1', protocol='tcp')
 with distributed.Client(n_workers=1, threads_per_worker=2, **options) as client:
     distributed.wait(future := client.compute(touch_input(total)))

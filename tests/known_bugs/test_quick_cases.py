@@ -97,16 +97,31 @@ def test_closed_dataset_reads_its_replaced_file(project, expect_failure):
     assert result.texts[-1] == "2.0\n", result.process.stderr
 
 
-@pytest.mark.parametrize("mode", ["r", "w"], ids=["touched input", "output"])
-def test_checkpoint_computes_a_function_that_names_a_file(project, expect_failure, mode):
+def test_checkpoint_computes_a_function_that_opens_a_touched_file(project, expect_failure):
     path = project.write_file("a.txt", "1")
-    project.run([f"import dask\nvalue = dask.delayed(lambda: open('a.txt', {mode!r}).close() or 7)()"])
-    if mode == "r":
-        os.utime(path, (1, 1))
-    else:
-        path.write_text("")  # As an earlier computation of `value` does.
-    expect_failure("only the signature of a named file is recorded")
+    project.run(["import dask\nvalue = dask.delayed(lambda: open('a.txt').close() or 7)()"])
+    os.utime(path, (1, 1))
+    expect_failure("the run never read the file, so only its change time is known")
     assert evaluate_in_checkpoint(project, "state['value'].compute()") == "7"
+
+
+@pytest.mark.parametrize("handle", ["numpy.load('a.npy', mmap_mode='r')", "netCDF4.Dataset('a.nc')['tas']"])
+def test_native_handle_from_a_checkpoint_ignores_a_later_overwrite(project, expect_failure, handle):
+    write = "import numpy, xarray; values = numpy.full(4, {1}); numpy.save('{0}.npy', values)"
+    write += "; xarray.Dataset({{'tas': ('x', values)}}).to_netcdf('{0}.nc', format='NETCDF4')"
+    for name, value in (("a", 1.0), ("b", 2.0)):
+        project.run_python("-c", write.format(name, value))
+    project.run([f"import netCDF4, numpy\nvalues = {handle}"])
+    reader = f"""
+import recell, shutil
+values = recell.load_checkpoint({project.name!r})['values']
+for suffix in ('npy', 'nc'):
+    shutil.copyfile(f'b.{{suffix}}', f'a.{{suffix}}')
+print(values[:].sum())
+"""
+    process = project.run_python("-c", reader, exit_code=None)
+    expect_failure("a read through a mapping or a compiled class calls no Python code")
+    assert process.stdout == "4.0\n" or "InputChangedError" in process.stderr
 
 
 def test_client_computes_a_checkpoints_graph_without_blocking(project, expect_failure):

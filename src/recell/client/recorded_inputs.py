@@ -2,93 +2,47 @@
 
 Opening a netCDF file observes all of it, but opening a Zarr store observes only its metadata, and Zarr reads
 an absent chunk as fill values. Hashing every chunk when a store is opened would cost far more than a notebook
-that reads a few. So each read of a chunk is checked instead. A chunk that the run read or wrote must have its
-recorded content. Any other chunk, and the directories above it, must not have changed since the commit.
+that reads a few. So each read is checked instead, by the rule in recorded_files.py.
 """
 
-import functools
 import os
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
-from typing import NamedTuple
 
 from recell.client.file import copy_saved_file
+from recell.client.file_ages import identify_roots
 from recell.client.file_view import FileView
 from recell.client.live_references import add_holder
-from recell.client.pickled_inputs import PickledInputs, UnreadFiles, hash_directory, predates_commit
-from recell.cluster.catalog_client import CatalogClient
+from recell.client.recorded_files import (
+    UNKNOWN_VERSION,
+    Input,
+    RecordedDirectory,
+    RecordedFile,
+    RecordedFiles,
+    Version,
+    identify_input,
+)
 from recell.cluster.catalog_messages import Run
-from recell.cluster.imports import load_import_details
-from recell.cluster.process_store import get_process_store
-from recell.fingerprint.context import get_decoding_context
+from recell.fingerprint.bound_managers import install_manager_hooks
 from recell.fingerprint.files import get_file_states
 from recell.formats.cached_property import cached_property
 from recell.formats.checkpoint import Checkpoint
-from recell.formats.content import NO_CONTENT, Content, get_digest
+from recell.formats.content import Content, get_digest
 from recell.formats.digest import Digest, hash_parts
 from recell.formats.entry import Entry
-from recell.formats.errors import InputChangedError
-from recell.formats.file_content import hash_file
 from recell.formats.records import load_record
 from recell.formats.task_tree import TaskTable
 from recell.formats.trace import EffectKind, Effects, FileEffect, Observation, ObservationKind, View
 from recell.formats.volatility import IN_PLACE_KINDS, VolatileKind, VolatileReason
-from recell.tracing.files.states import ABSENT, hash_listing, list_directory, select_listed_names
+from recell.tracing.files.states import ABSENT, list_directory
 from recell.tracing.hooks.callers import get_library_prefixes
-from recell.tracing.locations.paths import (
-    MODULE_SEARCH_PATTERNS,
-    NOTEBOOK_ROOT,
-    PathMapper,
-    group_by_directory,
-    is_covered,
-    iterate_ancestors,
-    split_listing_subject,
-    strip_selector,
-)
-from recell.tracing.recording.policy import create_policy
-from recell.tracing.scope import make_absolute, mark_volatile, suspend_tracing
-from recell.tracing.view import capture_view
+from recell.tracing.locations.paths import NOTEBOOK_ROOT, PathMapper, is_covered
+from recell.tracing.recording.policy import PathPolicy, create_policy
+from recell.tracing.scope import make_absolute, suspend_tracing
 
 # A cell with one of these reasons may have changed files that its effects do not list.
 _UPDATE_KINDS = IN_PLACE_KINDS | {VolatileKind.OPEN_FILE}
-
-
-class _Version(NamedTuple):
-    """`state` is a digest or ABSENT. `content` is set if the notebook wrote the file."""
-
-    state: bytes
-    content: Content = NO_CONTENT
-
-
-_UNKNOWN_VERSION = _Version(b"unknown")
-
-
-@dataclass
-class _RecordedDirectory:
-    """The paths are relative. `versions` has every file under the `complete_directories`."""
-
-    versions: dict[str, _Version]
-    complete_directories: set[str]
-    commit_time: float
-
-    def get_replacement(self, root: str, relative_path: str) -> bytes | None:
-        path, name = os.path.join(root, relative_path), f"./{relative_path}"
-        version = self.versions.get(name)
-        if version is None and is_covered(name, self.complete_directories):
-            version = _Version(ABSENT)
-        if version is None:
-            if all(
-                predates_commit(os.path.join(root, item), self.commit_time)
-                for item in (name, *iterate_ancestors(name))
-            ):
-                return None
-            raise InputChangedError(path)
-        if (get_digest(hash_file(path)) if os.path.isfile(path) else ABSENT) == version.state:
-            return None if version.state else b""
-        if version.state != ABSENT and not version.content:
-            raise InputChangedError(path)
-        mark_volatile(f"read a saved version of {root}", VolatileKind.EXTERNAL_ACCESS)
-        return bytes(get_process_store().get([version.content])[0][0]) if version.content else b""
+# The values that releases up to 0.4.0 saved under `--from-cell` refer to these names.
+_Version, _RecordedDirectory = Version, RecordedDirectory
 
 
 class CheckpointInputs:
@@ -104,7 +58,6 @@ class CheckpointInputs:
     def __init__(
         self,
         file_view: FileView,
-        catalog: CatalogClient,
         run: Run,
         cells: Sequence[tuple[Entry, Sequence[VolatileReason]]],
         *,
@@ -112,18 +65,23 @@ class CheckpointInputs:
     ) -> None:
         self._accepts_updates, self._last_update_index = accepts_updates, -1
         self._store, self._mapper = file_view.store, PathMapper(file_view.get_view())
-        self._catalog = catalog
-        self.namespace, self._create_validator = run.namespace, file_view.create_validator
+        self.namespace, self._view = run.namespace, file_view.get_view()
+        with suspend_tracing():
+            self._notebook_directory = os.path.realpath(self._view.directory)
         later_cells = load_record(file_view.store, run.checkpoint, Checkpoint).cells
         entries, self._reasons = [entry for entry, _ in cells], [reasons for _, reasons in cells]
         self._cells = [*entries, *(cell for cell in later_cells if cell not in entries)]
         # The times of this site's files say nothing about a run at another site.
         self._commit_time = 0.0 if run.namespace else run.committed_at
-        self._complete_directories: set[str] = set()
+        roots = identify_roots(self._view).items() if run.root_ids else ()  # Earlier releases saved none.
+        self._other_roots = tuple(os.path.normpath(path) for path, item in roots if item not in run.root_ids)
         self._deleted_later: set[str] = set()
         digest = hash_parts(run.checkpoint, b"%d" % len(cells), os.fsencode(file_view.get_view().directory))
         self.name_suffix = f"-{digest[:8].hex()}{'' if accepts_updates else '0'}"
         add_holder(self)
+
+    def bind_values(self, values: Iterable[object]) -> None:
+        """Under `--from-cell`, other steps than the reads of netCDF and Zarr see the present files."""
 
     def list_references(self) -> list[Entry]:
         return self._cells
@@ -153,32 +111,67 @@ class CheckpointInputs:
         versions = _list_versions([observation], self._mapper).items()
         return any(self._versions.get(path, version).state != version.state for path, version in versions)
 
-    def locate_file(self, path: str) -> str:
-        version = self._versions.get(path) or self._versions.get(os.path.realpath(path))
-        if version is None or get_file_states([path]) == [version.state]:
-            return path  # Only an ignored path can be open without having been observed.
-        if not version.content:
-            # An error now would leave the holder of the path half built, and its `__del__` would fail.
-            get_decoding_context().finalizers.append(functools.partial(refuse_file, path))
-            return path
-        return copy_saved_file(os.path.basename(path), version.content)
+    @cached_property
+    def files(self) -> RecordedFiles:
+        versions = self._versions
+        states: dict[Input, bytes] = {}
+        for index, cell in enumerate(self._cells):
+            for item in self._load_observations(cell):
+                if item.kind is not ObservationKind.FILE and (found := identify_input(item, self._mapper)):
+                    is_later = index >= len(self._reasons)
+                    states[found] = states.get(found, item.state) if is_later else item.state
+        return RecordedFiles(versions, self._commit_time, self._notebook_directory, self._other_roots, states)
 
-    def find_directory(self, path: str) -> _RecordedDirectory | None:
-        path = os.path.normpath(make_absolute(path))
-        versions = _select_versions(self._versions, path) or _select_versions(
-            self._versions, os.path.realpath(path)
+    def locate_file(self, path: str, expected_state: bytes | None) -> str | RecordedFile | None:
+        """A run compares `expected_state` itself, because it can replay the cell after a mismatch."""
+        if expected_state is not None or (version := self.files.find_version(path)) is None:
+            return None
+        if get_file_states([path]) == [version.state]:  # Its tasks keep their fingerprints.
+            return None
+        return self._bind_file(path, version)
+
+    def _bind_file(self, path: str, version: Version | None) -> str | RecordedFile:
+        if version and version.content and get_file_states([path]) != [version.state]:
+            return copy_saved_file(os.path.basename(path), version.content)
+        install_manager_hooks()
+        versions = {path: Version(version.state)} if version else {}
+        commit_time = 0.0 if version else self._get_commit_time(path)
+        return RecordedFile(
+            path, RecordedFiles(versions, commit_time, self._notebook_directory, self._other_roots)
         )
-        directories = {
-            f".{item.removeprefix(path)}" for item in self._complete_directories if is_covered(item, {path})
-        }
-        if is_covered(path, self._complete_directories):
-            directories = {"."}
-        # Times cannot show a change that the later cells made before the commit.
+
+    def find_directory(self, path: str) -> RecordedDirectory | None:
+        path = os.path.normpath(make_absolute(path))
+        with suspend_tracing():
+            versions = _select_versions(self._versions, os.path.realpath(path))
+        versions |= _select_versions(self._versions, path)
+        if not (versions or self._policy.is_tracked(path)):
+            return None
+        is_in_other_root = is_covered(path, self._other_roots)
+        return RecordedDirectory(
+            versions, self._get_commit_time(path), self._notebook_directory, is_in_other_root
+        )
+
+    def _get_commit_time(self, path: str) -> float:
+        """Times cannot show a change that the later cells made before the commit."""
         is_deleted = is_covered(path, self._deleted_later) or any(
             is_covered(item, {path}) for item in self._deleted_later
         )
-        commit_time = 0.0 if is_deleted else self._commit_time
-        return _RecordedDirectory(versions, directories, commit_time) if versions else None
+        return 0.0 if is_deleted else self._commit_time
+
+    @cached_property
+    def _policy(self) -> PathPolicy:
+        with suspend_tracing():
+            return create_policy(self._view, get_library_prefixes())
+
+    def _load_observations(self, cell: Entry) -> list[Observation]:
+        """An export replaces the excluded outputs of a cell by absences, and removes that cell's tasks."""
+        observations = load_record(self._store, cell.observations, list[Observation])
+        if self.namespace and not cell.tasks:
+            return [
+                item for item in observations if (item.kind, item.state) != (ObservationKind.PROBE, ABSENT)
+            ]
+        return observations
 
     @cached_property
     def task_tables(self) -> list[TaskTable]:
@@ -187,33 +180,36 @@ class CheckpointInputs:
         ]
 
     @cached_property
-    def _versions(self) -> dict[str, _Version]:
+    def _versions(self) -> dict[str, Version]:
         """By absolute path. What a later cell read is what there was before, unless a later cell wrote it.
 
         A file that another process changed during the run has an unknown version, because the run's lazy
         values may have read either.
         """
-        versions: dict[str, _Version] = {}
+        versions: dict[str, Version] = {}
         updatable_paths: set[str] = set()  # A cell may have updated these since they were last observed.
         for index, cell in enumerate(self._cells):
             is_later = index >= len(self._reasons)
             reasons = () if is_later else self._reasons[index]
             has_updates = any(item.kind in _UPDATE_KINDS for item in reasons)
-            observations = load_record(self._store, cell.observations, list[Observation])
-            for path, version in _list_versions(observations, self._mapper).items():
+            if reasons:  # The effects of a volatile cell may lack files that it created.
+                versions = {path: item for path, item in versions.items() if item.state != ABSENT}
+            for path, version in _list_versions(self._load_observations(cell), self._mapper).items():
                 previous = versions.setdefault(path, version)
+                if previous.state == version.state and not is_later:
+                    versions[path] = previous._replace(signature=version.signature)
                 if previous.state != version.state and not is_later:
                     is_explained = previous.state == ABSENT or _is_written_through_link(
                         versions, path, version
                     )
                     if not is_explained and (has_updates or path in updatable_paths):
                         is_explained, self._last_update_index = self._accepts_updates, index
-                    versions[path] = version if is_explained else _UNKNOWN_VERSION
+                    versions[path] = version if is_explained else UNKNOWN_VERSION
                 updatable_paths.discard(path)
             if has_updates:
                 updatable_paths.update(versions)
             else:
-                versions.update(dict.fromkeys(self._list_changed_inputs(reasons), _UNKNOWN_VERSION))
+                versions.update(dict.fromkeys(self._list_changed_inputs(reasons), UNKNOWN_VERSION))
             for effect in load_record(self._store, cell.effects, Effects).files:
                 if (path := self._mapper.to_path(effect.path) or "") and not is_later:
                     self._apply_effect(versions, path, effect)
@@ -221,7 +217,8 @@ class CheckpointInputs:
                     if effect.kind is EffectKind.SYMLINK:
                         updatable_paths.update(item for item in versions if is_covered(item, {path}))
                 elif path:
-                    versions.setdefault(path, _UNKNOWN_VERSION)
+                    if versions.get(path, Version(ABSENT)).state == ABSENT:
+                        versions[path] = UNKNOWN_VERSION
                     self._deleted_later.update([path] * (effect.kind is EffectKind.DELETE))
         return versions
 
@@ -231,151 +228,28 @@ class CheckpointInputs:
         to_path = self._mapper.to_path
         return [path for item in subjects if (path := to_path(item) or to_path(f"{NOTEBOOK_ROOT}/{item}"))]
 
-    def _apply_effect(self, versions: dict[str, _Version], path: str, effect: FileEffect) -> None:
+    def _apply_effect(self, versions: dict[str, Version], path: str, effect: FileEffect) -> None:
+        """The files of a deleted tree become unrecorded, because anything may have written them again."""
         if effect.kind is EffectKind.WRITE:
-            versions[path] = _Version(get_digest(effect.content), effect.content)
+            versions[path] = Version(get_digest(effect.content), effect.content)
         elif effect.kind is EffectKind.DELETE:
-            deleted = (
-                [path]
-                if versions.get(path, _Version(ABSENT)).state
-                else [item for item in versions if item.startswith(f"{path}/")]
-            )
-            versions.update(dict.fromkeys(deleted, _Version(ABSENT)))
-        # An export may have left out some of the written files.
-        if effect.kind in (EffectKind.DELETE, EffectKind.MAKE_DIRECTORY) and self._commit_time:
-            self._complete_directories.add(path)
+            is_file = path in versions and versions[path].state != ABSENT
+            for item in [] if is_file else [item for item in versions if item.startswith(f"{path}/")]:
+                del versions[item]
+            versions[path] = Version(ABSENT)
 
 
 class LoadedInputs(CheckpointInputs):
-    """The binding of `load_checkpoint`. Its values rename their layers, and check reads by path."""
+    """The binding of `load_checkpoint`. Its values rename their layers, and load without their files."""
 
-    # The strings of the loaded graphs that have a user function, or None if there is no such graph.
-    function_texts: frozenset[str] | None = None
-
-    def add_function_texts(self, texts: frozenset[str] | None) -> None:
-        if texts is not None:
-            self.function_texts = texts.union(self.function_texts or ())
-
-    def select_changed_files(self, paths: list[str]) -> list[str]:
-        """Return those of `paths` that may have changed, apart from the files in `list_files`."""
-        return self.select_unread_files(paths, (), None).list_changed_files()
-
-    def list_changed_files(self) -> list[str]:
-        """Return the files that cells read while they used Dask, and that are not as recorded.
-
-        An import is expected to lack files, whose readers then fail by themselves. The listed directories
-        with other entries follow, each with a trailing slash.
-        """
-        files = [item for item in self._dask_observations if item.kind is ObservationKind.FILE]
+    def locate_file(self, path: str, expected_state: bytes | None) -> str | RecordedFile | None:
+        version = self.files.find_version(path)
+        if expected_state is not None and (version is None or version.state != expected_state):
+            version = Version(expected_state)
         with suspend_tracing():
-            paths = sorted(_list_versions(files, self._mapper))
-            pairs = zip(paths, get_file_states(paths), strict=True)
-            paths = [path for path, state in pairs if state != self._versions[path].state]
-            return (
-                [*filter(os.path.exists, paths), *self._list_changed_import_directories()]
-                if self.namespace
-                else paths + self._list_changed_directories()
-            )
-
-    def create_pickled_inputs(self) -> PickledInputs:
-        """A directory that `list_changed_files` accepts now must keep its present entries."""
-        files = [item for item in self._dask_observations if item.kind is ObservationKind.FILE]
-        with suspend_tracing():
-            changed = (
-                self._list_changed_import_directories()
-                if self.namespace
-                else self._list_changed_directories()
-            )
-            listings = [
-                (path, item.subject, b"" if f"{path}/" in changed else hash_directory(path, item.subject))
-                for item in self._dask_observations
-                if item.kind is ObservationKind.LISTING
-                and (path := self._mapper.to_path(strip_selector(item.subject)))
-            ]
-            states = [(path, self._versions[path].state) for path in _list_versions(files, self._mapper)]
-        unread_files = UnreadFiles((), self._commit_time, self.function_texts)
-        return PickledInputs(
-            tuple(sorted(states)), tuple(sorted(listings)), bool(self.namespace), unread_files
-        )
-
-    def list_files(self) -> list[str]:
-        files = [item for item in self._dask_observations if item.kind is ObservationKind.FILE]
-        return list(_list_versions(files, self._mapper))
-
-    def select_unread_files(
-        self, opened_paths: Iterable[str], texts: Iterable[str], function_texts: frozenset[str] | None
-    ) -> PickledInputs:
-        """Return the files of one loaded value that the run's Dask cells never read.
-
-        The value is certain to read `opened_paths`. One of its `texts` counts if the run found a file there,
-        and one of its `function_texts` if there is a file now.
-        """
-        probe_states = {
-            path: item.state
-            for item in self._dask_observations
-            if item.kind is ObservationKind.PROBE
-            and item.state[1:].isdigit()  # The state of a file ends with its size.
-            and (path := self._mapper.to_path(item.subject))
-        }
-        with suspend_tracing():
-            named_paths = select_tracked_files(map(os.path.abspath, function_texts or ()))
-            paths = (probe_states.keys() & texts).union(opened_paths, named_paths)
-            versions = {
-                path: self._versions.get(path) or self._versions.get(os.path.realpath(path))
-                for path in sorted(paths.difference(self.list_files()))
-            }
-        files = tuple((path, version.state) for path, version in versions.items() if version)
-        states = tuple((path, probe_states.get(path, b"")) for path, item in versions.items() if not item)
-        unread_files = UnreadFiles(states, self._commit_time, function_texts)
-        return PickledInputs(files, (), bool(self.namespace), unread_files)
-
-    def _list_changed_directories(self) -> list[str]:
-        """The run's own later outputs change listings too, but not after its commit."""
-        directories = {
-            item: path
-            for item in self._dask_observations
-            if item.kind is ObservationKind.LISTING
-            and (path := self._mapper.to_path(strip_selector(item.subject)))
-            and not predates_commit(path, self._commit_time)
-        }
-        return sorted(
-            {f"{directories[item]}/" for item in self._create_validator().find_changes(directories)}
-        )
-
-    def _list_changed_import_directories(self) -> list[str]:
-        """Return those that have an entry which the author's did not, or lack one that the run used."""
-        used_names = group_by_directory(path for path, version in self._versions.items() if version.state)
-        directories = set()
-        for item in self._dask_observations:
-            subject, pattern, excluded_names = split_listing_subject(item.subject)
-            if item.kind is not ObservationKind.LISTING or pattern in MODULE_SEARCH_PATTERNS:
-                continue
-            path = self._mapper.to_path(subject) or ""
-            entries = list_directory(path)
-            if hash_listing(entries, pattern, excluded_names) != item.state:
-                names = select_listed_names(entries, pattern, excluded_names)
-                listed, used = self._listed_names.get(item.subject, set()), used_names.get(path, set())
-                if names - listed - used or (listed & used) - names:
-                    directories.add(f"{path}/")
-        return sorted(directories)
-
-    @cached_property
-    def _listed_names(self) -> dict[str, set[str]]:
-        """The inputs that the author of the import found, by the subject of the listing."""
-        details = self._store.run(load_import_details(self._catalog, self._store.contents, self.namespace))
-        listings = details.layout.listings if details.layout else []
-        return {item.observation.subject: set(item.other_names) for item in listings}
-
-    @cached_property
-    def _dask_observations(self) -> set[Observation]:
-        found: set[Observation] = set()
-        for cell in self._cells:
-            observations = load_record(self._store, cell.observations, list[Observation])
-            if any(
-                (item.kind, item.subject) == (ObservationKind.DISTRIBUTION, "dask") for item in observations
-            ):
-                found.update(observations)
-        return found
+            if os.path.isdir(path) or not (version or self._policy.is_tracked(path)):
+                return None
+        return self._bind_file(path, version)
 
 
 class AssumedInputs:
@@ -387,13 +261,16 @@ class AssumedInputs:
         self._mapper, self._assumed = PathMapper(view), assumed
 
     @cached_property
-    def _versions(self) -> dict[str, _Version]:
+    def _versions(self) -> dict[str, Version]:
         return _list_versions(self._assumed, self._mapper)
 
-    def locate_file(self, path: str) -> str:
-        return path
+    def bind_values(self, values: Iterable[object]) -> None:
+        """They need nothing more."""
 
-    def find_directory(self, path: str) -> _RecordedDirectory | None:
+    def locate_file(self, path: str, expected_state: bytes | None) -> None:
+        return None
+
+    def find_directory(self, path: str) -> RecordedDirectory | None:
         path = os.path.normpath(make_absolute(path))
         versions = _select_versions(self._versions, path)
         parents = {os.path.join(path, os.path.dirname(name)) for name in versions}
@@ -402,30 +279,19 @@ class AssumedInputs:
             if not os.path.isdir(path):
                 return None  # A store refuses an absent root, and its tasks keep their fingerprints.
         is_complete = all(os.path.join(path, name) in present for name in versions)
-        return None if is_complete else _RecordedDirectory(versions, set(), 0.0)
+        return None if is_complete else RecordedDirectory(versions, 0.0)
 
 
-def select_tracked_files(paths: Iterable[str]) -> list[str]:
-    """Return those of the absolute `paths` that are regular files and would be inputs of a run."""
-    if not (files := list(filter(os.path.isfile, paths))):
-        return []
-    return list(filter(create_policy(capture_view("."), get_library_prefixes()).is_tracked, files))
-
-
-def refuse_file(path: str) -> None:
-    raise InputChangedError(path)
-
-
-def _is_written_through_link(versions: dict[str, _Version], path: str, version: _Version) -> bool:
+def _is_written_through_link(versions: dict[str, Version], path: str, version: Version) -> bool:
     """Return whether the notebook wrote `version` to the file at `path`. Effects have resolved paths."""
     with suspend_tracing():
         written = versions.get(os.path.realpath(path))
     return written is not None and bool(written.content) and written.state == version.state
 
 
-def _list_versions(observations: Sequence[Observation], mapper: PathMapper) -> dict[str, _Version]:
+def _list_versions(observations: Sequence[Observation], mapper: PathMapper) -> dict[str, Version]:
     return {
-        path: _Version(item.state)
+        path: Version(item.state, signature=item.signature)
         for item in observations
         if (
             item.kind is ObservationKind.FILE or (item.kind is ObservationKind.PROBE and item.state == ABSENT)
@@ -434,7 +300,7 @@ def _list_versions(observations: Sequence[Observation], mapper: PathMapper) -> d
     }
 
 
-def _select_versions(versions: dict[str, _Version], directory: str) -> dict[str, _Version]:
+def _select_versions(versions: dict[str, Version], directory: str) -> dict[str, Version]:
     prefix = f"{directory}/"
     return {
         f"./{path.removeprefix(prefix)}": item for path, item in versions.items() if path.startswith(prefix)

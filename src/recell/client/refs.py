@@ -136,8 +136,11 @@ class RefList(Sequence[Ref]):
             values = iter(RefList(ref for ref in self if not _has_task_failed(ref)).result())
             return [_create_exception(ref) if _has_task_failed(ref) else next(values) for ref in self]
         record_poll(self.segments, is_done=True)
-        with bind_inputs(self.segments[0][0].binding if self.segments else None):
-            return fetch_values(self._iterate_blocks())
+        with bind_inputs(binding := self.segments[0][0].binding if self.segments else None):
+            results = fetch_values(self._iterate_blocks())
+        if binding:
+            binding.bind_values(results)
+        return results
 
     def wait(self, timeout: float | None = None) -> bool:
         """Block until every task is saved or has failed, fetching nothing. Return False on timeout."""

@@ -59,6 +59,7 @@ class Registration:
         remarks: tuple[str, ...],
         trees: Sequence[ContentTree],
         closes_session: bool,
+        root_ids: tuple[bytes, ...] = (),
     ) -> None:
         """`trees` are stored first. Small ones travel with the commit."""
         while True:
@@ -99,6 +100,7 @@ class Registration:
                         remarks,
                         list(map(encode_blob, nodes)),
                         closes_session,
+                        root_ids,
                     )
                     is_attached = any(item.is_attached and item.namespace == namespace for item in imports)
                     proven_cells = [] if is_attached or uses_attached else cells

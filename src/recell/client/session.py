@@ -114,10 +114,11 @@ class Session:
         remarks: tuple[str, ...] = (),
         trees: Sequence[ContentTree] = (),
         releases: bool = False,
+        root_ids: tuple[bytes, ...] = (),
     ) -> None:
         """Store `trees` and commit. If that `releases`, it includes `release`."""
         await self._registration.commit_checkpoint(
-            name, checkpoint, run_id, self.namespace, cell_outcomes, remarks, trees, releases
+            name, checkpoint, run_id, self.namespace, cell_outcomes, remarks, trees, releases, root_ids
         )
 
     def resume(self) -> None:

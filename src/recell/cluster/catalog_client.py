@@ -82,6 +82,7 @@ class CatalogClient:
         remarks: tuple[str, ...] = (),
         blobs: Sequence[Blob] = (),
         closes_session: bool = False,
+        root_ids: tuple[bytes, ...] = (),
     ) -> None:
         """Make `checkpoint` the head of `name`, in place of any earlier checkpoint of `run_id`.
 
@@ -103,6 +104,7 @@ class CatalogClient:
                 cell_outcomes,
                 required_imports=tuple(required_imports),
                 remarks=remarks,
+                root_ids=root_ids,
             )
             request = messages.CommitRequest(session, run, import_record, closes_session=closes_session)
             if not (blobs and await self._commit_with_blobs(request, blobs)):

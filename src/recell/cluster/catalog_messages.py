@@ -71,6 +71,8 @@ class Run(msgspec.Struct, frozen=True):
     """Set if `committed_at` does not exceed the logical time of the notebook's previous run."""
     remarks: tuple[str, ...] = ()
     """How the checkpoint may differ from a fresh run by a user's decision, for display."""
+    root_ids: tuple[bytes, ...] = ()
+    """Identify the notebook's directory and the data roots of the run (client/file_ages.py)."""
 
     @property
     def commit_id(self) -> tuple[str, int]:

@@ -157,6 +157,8 @@ class DecodingContext(msgspec.Struct):
     resolved_tokens: set[Digest] = set()
     # The indexes of the segments of Dask graphs, by digest.
     segments: dict[Digest, Any] = {}
+    # By path, the FileChecks that no file manager has taken over (bound_managers.py).
+    file_checks: dict[str, list[Any]] = {}
     # Called after the rest of the payload has loaded.
     finalizers: list[Callable[[], None]] = []
 

@@ -5,6 +5,7 @@ import os
 from collections.abc import Sequence
 from typing import Any, Protocol
 
+from recell.fingerprint.context import get_decoding_context
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.input_binding import get_binding
 from recell.fingerprint.registry import Reduction, make_call
@@ -60,6 +61,10 @@ def set_file_resolver(resolver: FileResolver | None) -> None:
     _resolver = resolver or _AbsolutePathResolver()
 
 
+def has_file_resolver() -> bool:
+    return not isinstance(_resolver, _AbsolutePathResolver)
+
+
 def reduce_path(path: object) -> object:
     """Return a stand-in that decodes to the loading site's form of `path`, if it is an absolute path."""
     if not isinstance(path, str) or not os.path.isabs(path):
@@ -90,20 +95,44 @@ def restore_path(logical_path: str, is_retained: bool = True) -> str:
 
 
 def restore_file(logical_path: str, expected_state: bytes | None) -> str:
-    path = restore_path(logical_path)
-    if (
-        expected_state is not None
-        and checks_file_states.get()
-        and get_file_states([path])[0] != expected_state
-    ):
-        raise SerializationError(f"Cannot load a value backed by {path}: the file changed or is missing")
-    binding = get_binding() if expected_state is None else None
-    return binding.locate_file(path) if binding else path
+    return _locate_file(restore_path(logical_path), expected_state)
 
 
 def bind_relative_path(path: str) -> str:
     """Return `path`, or the file with its recorded content if a binding is active."""
-    if not (binding := get_binding()):
+    if not get_binding():
         return path
-    located = binding.locate_file(absolute_path := os.path.abspath(path))
-    return path if located == absolute_path else located
+    return _locate_file(os.path.abspath(path), None, path)
+
+
+def _locate_file(path: str, expected_state: bytes | None, alias: str = "") -> str:
+    """The value knows `path` as `alias`, if that is set."""
+    binding, name = get_binding(), alias or path
+    located = binding.locate_file(path, expected_state) if binding else None
+    if located is None:
+        _require_state(path, expected_state)
+    elif isinstance(located, str):
+        return located
+    else:
+        context = get_decoding_context()
+        checks = context.file_checks.setdefault(name, [])
+        checks.append(located)
+
+        def check_opened_file() -> None:
+            """A holder that has not taken the check over has opened the file by now."""
+            if checks:
+                _require_state(path, expected_state)
+                if expected_state is None:
+                    located.check_file()
+
+        context.finalizers.append(check_opened_file)
+    return name
+
+
+def _require_state(path: str, expected_state: bytes | None) -> None:
+    if (
+        expected_state is not None
+        and checks_file_states.get()
+        and get_file_states([path]) != [expected_state]
+    ):
+        raise SerializationError(f"Cannot load a value backed by {path}: the file changed or is missing")

@@ -6,6 +6,7 @@ reads give what a fresh run would. `load_checkpoint` checks nothing, so its valu
 
 import contextlib
 import contextvars
+from collections.abc import Iterable
 from typing import Protocol
 
 from recell.formats.context_variables import use_value
@@ -21,9 +22,24 @@ class RecordedDirectory(Protocol):
         """
 
 
+class FileCheck(Protocol):
+    """The recorded state of the file at the absolute `path`. It is serializable."""
+
+    path: str
+
+    def check_file(self) -> None:
+        """Raise InputChangedError unless the file may be read now."""
+
+
 class InputBinding(Protocol):
-    def locate_file(self, path: str, /) -> str:
-        """Return a file with the recorded content of `path`, or raise InputChangedError."""
+    def bind_values(self, values: Iterable[object], /) -> None:
+        """Add to `values`, which have just been loaded, the checks that their decoding could not."""
+
+    def locate_file(self, path: str, expected_state: bytes | None, /) -> "str | FileCheck | None":
+        """Return a file with the recorded content of `path`, or what checks `path` at each read, or None.
+
+        `expected_state` is the state that the value itself recorded. After None, the caller compares it.
+        """
 
     def find_directory(self, path: str, /) -> RecordedDirectory | None:
         """Return what restricts the reads under the directory `path`, if anything does."""

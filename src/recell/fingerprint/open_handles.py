@@ -4,12 +4,14 @@ import contextlib
 import contextvars
 import os
 import weakref
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.files import get_logical_path, reduce_file
+from recell.fingerprint.input_binding import FileCheck
 from recell.fingerprint.registry import Reduction
+from recell.formats.errors import InputChangedError
 from recell.formats.untraced_files import stat_untraced
 
 # With the logical path of a file, the entry of `global_names` that marks the variables that have it open.
@@ -29,6 +31,8 @@ closed_managers: weakref.WeakSet[Any] = weakref.WeakSet()
 closed_versions: dict[str, tuple[int, int] | None] = {}
 # The read-only file managers that a kernel has restored, and whose files may not be open.
 unopened_managers: weakref.WeakSet[Any] = weakref.WeakSet()
+# For the h5py files from `load_checkpoint`, by HDF5's identifier of the opening, which is never used again.
+h5py_checks: dict[int, FileCheck] = {}
 # While a group is loaded, the paths of its closed chunked datasets.
 loaded_closed_paths = contextvars.ContextVar[set[str]]("loaded_closed_paths")
 
@@ -45,6 +49,17 @@ def read_file_version(path: str) -> tuple[int, int] | None:
         status = stat_untraced(path)
         return status.st_ino, status.st_ctime_ns
     return None
+
+
+@contextlib.contextmanager
+def require_same_file(path: str) -> Iterator[None]:
+    """Raise InputChangedError at the end, in place of any other error, if `path` was written meanwhile."""
+    version = read_file_version(path)
+    try:
+        yield
+    finally:
+        if read_file_version(path) != version:
+            raise InputChangedError(path)
 
 
 def record_closed_files(paths: Iterable[object]) -> None:

@@ -5,6 +5,7 @@ import functools
 from collections.abc import Iterator, Mapping
 from typing import Any
 
+from recell.client.dask.lazy_values import LAZY_PACKAGES, ValueInputs
 from recell.client.dask.persisted_blocks import has_modifications
 from recell.client.recorded_inputs import LoadedInputs
 from recell.client.session import Session, get_session
@@ -23,7 +24,7 @@ from recell.notebook.records import Group, ReadKind
 from recell.notebook.state import Binding, Origin
 from recell.notebook.variables.external_variables import install_external_values
 from recell.notebook.variables.group_values import deserialize_group
-from recell.notebook.variables.value_description import hash_live_values, search_references
+from recell.notebook.variables.value_description import hash_live_values
 from recell.tracing.scope import mark_volatile
 
 
@@ -38,9 +39,7 @@ class CheckpointMapping(Mapping[str, Any]):
         self._cells = [cell for _, cell in checkpoint.list_cells(last_index)]
         session.protect_checkpoint(checkpoint.run)
         cells = [(cell.entry, cell.record.volatile_reasons) for cell in self._cells]
-        create_inputs = functools.partial(
-            LoadedInputs, session.file_view, session.catalog, checkpoint.run, cells
-        )
+        create_inputs = functools.partial(ValueInputs, session.file_view, checkpoint.run, cells)
         self._inputs = create_inputs()
         self._get_strict_inputs = functools.cache(lambda: create_inputs(accepts_updates=False))
         self._loaded_bindings: set[Binding] = set()
@@ -70,8 +69,7 @@ class CheckpointMapping(Mapping[str, Any]):
                     f"cannot be loaded: {error}"
                 ) from error
         if "dask" in map(get_package, modules):
-            inputs = self._select_inputs(self._state.bindings[name].origin)
-            self._check_graphs([self._namespace[item] for item in names], modules, inputs)
+            self._check_modules(modules)
         return self._namespace[name]
 
     def _select_inputs(self, origin: Origin) -> LoadedInputs:
@@ -79,10 +77,8 @@ class CheckpointMapping(Mapping[str, Any]):
         is_earlier = origin.position < self._inputs.last_update_index
         return self._get_strict_inputs() if is_earlier else self._inputs
 
-    def _check_graphs(self, values: list[Any], module_names: set[str], inputs: LoadedInputs) -> None:
-        """Raise InputChangedError if the graphs in `values` may run edited code or read a changed file."""
-        from recell.client.dask.loaded_graphs import bind_collections
-
+    def _check_modules(self, module_names: set[str]) -> None:
+        """Raise InputChangedError if a graph that uses `module_names` may run edited code."""
         digests = {
             item.read.name.partition(" ")[0]: item.state
             for cell in self._cells
@@ -92,7 +88,6 @@ class CheckpointMapping(Mapping[str, Any]):
         for name in sorted(find_import_closure(filter(is_local_module, module_names)) & digests.keys()):
             if (path := find_source_path(name)) and hash_local_module(name) != digests[name]:
                 raise InputChangedError(path)
-        bind_collections(search_references(values)[0].values(), inputs)
 
     def _prepare_variable(self, binding: Binding, name: str) -> None:
         """Load the objects of libraries that `name` holds and that later cells changed."""
@@ -121,8 +116,13 @@ class CheckpointMapping(Mapping[str, Any]):
         return None
 
     def _decode_group(self, group: Group, origin: Origin) -> dict[str, Any]:
-        with bind_inputs(self._select_inputs(origin)), use_value(copy_selector, self._library_objects.get):
-            return deserialize_group(group, self._store.get([group.content])[0], self._namespace)
+        inputs = self._select_inputs(origin)
+        with bind_inputs(inputs), use_value(copy_selector, self._library_objects.get):
+            values = deserialize_group(group, self._store.get([group.content])[0], self._namespace)
+        modules = {module for item in group.variables.values() for module in item.modules}
+        if not LAZY_PACKAGES.isdisjoint(map(get_package, modules)):
+            inputs.bind_values(values.values())
+        return values
 
     def _decode_intact_members(self, group: Group, origin: Origin) -> dict[str, Any]:
         """Return the members of `group` that hold no changed file. A digest covers the content of those."""

@@ -37,7 +37,7 @@ class Continuation:
         self._earlier_state = sequence.initial_state
         cells = [(cell.entry, cell.record.volatile_reasons) for _, cell in self.cells]
         session.protect_checkpoint(checkpoint.run)
-        self._inputs = CheckpointInputs(session.file_view, session.catalog, checkpoint.run, cells)
+        self._inputs = CheckpointInputs(session.file_view, checkpoint.run, cells)
         set_continued_binding(self._inputs)
         identity = hash_parts(*(entry.result + entry.variant for entry in entries))
         sequence.initial_state = State(

@@ -2,7 +2,7 @@
 
 Trigger: a delayed function sums the files of a glob, and a file is added after the commit. The control adds none.
 
-Cause: `client/recorded_inputs.py:LoadedInputs.list_changed_files` compares only the files that the run read.
+Cause: only the files that the run read were compared.
 """
 
 from tests.support.scenarios.reference import DaskProject

@@ -2,9 +2,11 @@
 
 Trigger: one cell computes with a CSV file, which later gains a row. Other cells apply a user function to a synthetic
 array, to a netCDF variable whose blocks are all saved, and to a persisted dataframe.
-Cause: client/dask/unbound_reads.py refuses every user function if any file that any Dask cell read has changed.
-Formulas are exempt. With --opaque the function is no formula.
+Cause: every user function was refused if any file that any Dask cell read had changed.
+With --opaque the function is no formula.
 """
+
+# cases: default --opaque
 
 import sys
 

@@ -1,11 +1,10 @@
-"""Recognizes the graphs that cannot reach a file: their user functions name only numbers and numpy."""
+"""Recognizes the user functions that cannot reach a file, because they name only numbers and numpy."""
 
 import dis
 import sys
 import types
-from typing import Any
 
-from recell.client.dask.graph.costs import Kind, estimate_profile, get_defining_package, is_opaque_function
+from recell.client.dask.graph.costs import is_opaque_function
 from recell.formats.instructions import iterate_instructions
 
 _PURE_BUILTINS = {
@@ -33,23 +32,7 @@ _SCALAR_TYPES = (bool, int, float, complex, types.NoneType)
 _ARRAY_PROPERTIES = frozenset({"T", "dtype", "ndim", "shape", "size"})
 
 
-def is_numeric_constant(value: Any) -> bool:
-    """A graph reads no file if this holds for all its constants, so that no block has a user's methods."""
-    if callable(value):
-        profile = estimate_profile([value])
-        return (
-            _uses_only_arrays(value)
-            if is_opaque_function(value)
-            else not profile.is_reader and profile.kind <= Kind.INEXACT
-        )
-    if type(value) in (list, tuple, set, dict):
-        return all(map(is_numeric_constant, value.items() if type(value) is dict else value))
-    if get_defining_package(type(value)) == "numpy":
-        return not getattr(getattr(value, "dtype", value), "hasobject", True)
-    return type(value) in (*_SCALAR_TYPES, str, bytes, slice, range, types.EllipsisType)
-
-
-def _uses_only_arrays(function: object) -> bool:
+def is_numeric_function(function: object) -> bool:
     """Unlike a formula (graph/array_formulas.py), `function` may have branches, loops and subscripts."""
     if type(function) is not types.FunctionType or "numpy" not in sys.modules:
         return False

@@ -9,6 +9,7 @@ from dask.core import flatten
 from recell.client.dask.futures import Future, load_persisted_block
 from recell.client.dask.graph.costs import Kind
 from recell.client.dask.graph.expressions import CALL, CONSTANT, OPERAND
+from recell.client.dask.graph.loaded_steps import refuses_marks
 from recell.client.dask.graph.nodes import Graph, Node
 from recell.client.dask.graph.source import GraphSource
 from recell.client.dask.graph.translation import translate_source
@@ -20,7 +21,7 @@ from recell.client.dask.local.compilations import freeze_compiled_globals
 from recell.client.dask.local.fallback import describe_shared_process
 from recell.client.dask.local.persisted_operands import find_viewed_blocks, save_mutated_blocks
 from recell.client.dask.local.semantics import has_client
-from recell.client.dask.local.steps import evaluate_nodes
+from recell.client.dask.local.steps import evaluate_nodes, local_step_listener
 from recell.client.dask.persisted_blocks import persisted_blocks
 from recell.client.dask.planning.subtrees import UntranslatedSubtreeError
 from recell.client.dask.submission import Submission
@@ -29,6 +30,7 @@ from recell.client.dask.summaries.reuse import SavedBlocks, withdraw_batches
 from recell.client.failures import ResultDivergedError
 from recell.client.refs import Ref, RefList
 from recell.client.session import get_session
+from recell.formats.context_variables import use_value
 from recell.formats.cyclic_gc import pause_cyclic_gc
 from recell.formats.errors import ContentMissingError
 
@@ -158,7 +160,7 @@ def _translate_confirmed(
     def submit_window(window: Graph) -> bool:
         return saved_blocks.confirm_nodes(window) and submission.submit_window(window)
 
-    with pause_cyclic_gc():
+    with pause_cyclic_gc(), use_value(refuses_marks, local_step_listener.get(None) is None):
         graph = translate_source(source, keys, submit_window, submission.subtrees.create_root)
         return graph if saved_blocks.confirm_nodes(graph) else None
 

@@ -1,112 +1,102 @@
-"""Finds the files that tasks opened during one computation of a graph from `load_checkpoint`.
+"""Checks what the tasks of one computation read, if part of its graph is from `load_checkpoint`.
 
-A user function may compute a path, so only its execution shows the file. recell's workers report their reads.
-For a task in this process, the `open` audit event does.
+Tasks fuse the loaded steps with those that the caller added, which may read newer files. So if a task read an
+input that has changed, the loaded part is computed by itself, to observe whether it reads that input too.
 """
 
-import functools
-import os
-import sys
-import types
-import weakref
-from collections.abc import Callable, Collection
-from typing import TYPE_CHECKING, Any
+from collections.abc import Callable, Collection, Iterable
+from typing import Any
 
-from dask._task_spec import Task
+from dask._task_spec import Task, TaskRef
+from dask.highlevelgraph import HighLevelGraph, MaterializedLayer
 
-from recell.client.dask.graph.array_files import locate_container
-from recell.client.dask.graph_data import list_graph_data, select_texts
-from recell.client.pickled_inputs import PickledInputs
-from recell.client.recorded_inputs import LoadedInputs, select_tracked_files
-from recell.client.session import find_session
-from recell.formats.trace import ObservationKind
-from recell.tracing.hooks.audit_events import set_audit_handler
-from recell.tracing.locations.paths import PathMapper, is_covered
-from recell.tracing.scope import make_absolute, suspend_tracing
+from recell.client.dask.evaluation import compute_keys
+from recell.client.dask.graph.costs import Kind
+from recell.client.dask.graph.nodes import Node
+from recell.client.dask.graph.source import GraphSource
+from recell.client.dask.graph_data import inspect_objects
+from recell.client.dask.internals import is_finalize_key
+from recell.client.dask.layers.segments import InnerLayers
+from recell.client.dask.layers.writer import get_key_name
+from recell.client.dask.local.steps import local_step_listener
+from recell.client.observed_reads import TaskReads, create_unchecked_error
+from recell.client.recorded_files import RecordedFiles
+from recell.formats.context_variables import use_value
+from recell.formats.errors import InputChangedError
 
-if TYPE_CHECKING:
-    from recell.client.batch import Batch
-
-
-class TaskReads:
-    """Collects the reads of all Dask tasks from its construction until it is garbage collected."""
-
-    def __init__(self) -> None:
-        self.opened_paths: set[str] = set()
-        self.written_paths: set[str] = set()
-        self._batches: list[Batch] = []
-        _install_hook()
-        _collectors[id(self)] = self
-        if session := find_session():
-            session.submitter.batch_listeners.add(self)
-
-    def add_batch(self, batch: "Batch") -> None:
-        if batch.definition.group.function:  # A batch without one stands for blocks that the run saved.
-            self._batches.append(batch)
-
-    def find_changed_file(
-        self, inputs: Collection[LoadedInputs | PickledInputs], list_graph_objects: Callable[[], list[Any]]
-    ) -> str:
-        """Return a file that a task read and that may have changed since a commit of `inputs`, or "".
-
-        The files that the graph names are exempt. They either belong to a part that the caller added, or
-        have been checked before the computation.
-        """
-        checked_paths = {path for item in inputs for path in item.list_files()}
-        if not (inputs := [item for item in inputs if item.function_texts is not None]):
-            return ""
-        with suspend_tracing():
-            paths = [path for path in self._list_read_paths() if path not in checked_paths]
-            changed_paths = sorted({path for item in inputs for path in item.select_changed_files(paths)})
-            if not changed_paths:
-                return ""
-            objects = list_graph_data(list_graph_objects())
-            texts = select_texts(objects).difference(*(item.function_texts or () for item in inputs))
-            arrays = (item for item in objects if hasattr(type(item), "shape"))
-            exempt_paths = {
-                os.path.realpath(item)
-                for item in (*texts, *map(str, filter(None, map(locate_container, arrays))))
-                if os.path.exists(item) and os.path.basename(os.path.normpath(item)) not in ("", ".", "..")
-            }
-            return next(
-                (path for path in changed_paths if not is_covered(os.path.realpath(path), exempt_paths)), ""
-            )
-
-    def _list_read_paths(self) -> list[str]:
-        paths, written_paths = self.opened_paths.copy(), self.written_paths.copy()
-        for batch in self._batches.copy():
-            to_path = PathMapper(batch.definition.group.view).to_path
-            observations = batch.observations.copy()
-            paths.update(
-                to_path(item.subject) or "" for item in observations if item.kind is ObservationKind.FILE
-            )
-            effects = batch.effects.copy().values()
-            written_paths.update(to_path(file.path) or "" for item in effects for file in item.files)
-        return select_tracked_files(paths - written_paths)
+# Returns a graph, and the keys of its loaded part that the computation needs.
+GraphBuilder = Callable[[], tuple[Any, list[Any]]]
+_SINK_NAME = "recell-observed-block"
 
 
-_collectors: weakref.WeakValueDictionary[int, TaskReads] = weakref.WeakValueDictionary()
+class GraphObserver(TaskReads):
+    """Also notices the steps that may open a file and that run in this process, which has no tracer."""
+
+    has_local_step = False
+
+    def add_local_steps(self, steps: Iterable[Node]) -> None:
+        self.has_local_step |= bool(_find_untraced_step(steps))
+
+    def check_part(self, files: RecordedFiles, build_graph: GraphBuilder) -> None:
+        """Raise an error if the loaded part from `build_graph` read an input that differs in `files`."""
+        changed = self.list_changed_inputs(files)
+        if not (changed or self.has_local_step or self.find_unobserved_read()):
+            return
+        own_reads = TaskReads()
+        with use_value(local_step_listener, _refuse_untraced_step):
+            compute_keys(*_discard_outputs(*build_graph()))
+        own_inputs = {item for item, _ in own_reads.list_inputs()}
+        if shared := next(filter(own_inputs.__contains__, changed), None):
+            raise InputChangedError(shared.name)
+        own_reads.check_inputs(files)
 
 
-@functools.cache
-def _install_hook() -> None:
-    set_audit_handler("open", _record_open)
+def select_used_keys(graph: HighLevelGraph, names: Collection[str]) -> tuple[Any, list[Any]]:
+    """Return `graph`, and the keys of its layers `names` that its outputs are or use."""
+    source, used_keys = GraphSource(graph), []
+    layers = (graph.layers[name] for name, dependents in graph.dependents.items() if not dependents)
+    pending = [key for layer in layers if type(layer) is not InnerLayers for key in layer.get_output_keys()]
+    visited = set(pending)
+    while pending:
+        if get_key_name(key := pending.pop()) in names:
+            used_keys.append(key)
+        else:
+            operands = set(source.define_key(key)[1]) - visited
+            visited |= operands
+            pending += operands
+    return graph, used_keys or [key for name in names for key in graph.layers[name].get_output_keys()]
 
 
-def _record_open(path: Any, _mode: Any, flags: int) -> None:
-    if _collectors and not isinstance(path, int) and _is_opened_by_task(sys._getframe(2)):
-        path = os.path.normpath(make_absolute(path))
-        for collector in filter(None, (reference() for reference in _collectors.valuerefs())):
-            if flags & os.O_TRUNC:
-                collector.written_paths.add(path)
-            elif flags & os.O_ACCMODE != os.O_WRONLY:
-                collector.opened_paths.add(path)
+def discard_block(block: object) -> None:
+    """Keeps `block` from being saved or fetched."""
 
 
-def _is_opened_by_task(frame: types.FrameType | None) -> bool:
-    """Imports do not count, because the code of local modules has a check of its own."""
-    while frame and not frame.f_code.co_filename.startswith("<frozen importlib"):
-        if frame.f_code.co_filename == Task.fuse.__code__.co_filename:
-            return True
-        frame = frame.f_back
-    return False
+def _discard_outputs(graph: Any, keys: list[Any]) -> tuple[Any, list[Any]]:
+    sinks = {
+        (_SINK_NAME, index): Task((_SINK_NAME, index), discard_block, TaskRef(key))
+        for index, key in enumerate(keys)
+    }
+    if not isinstance(graph, HighLevelGraph):
+        return {**graph.__dask_graph__(), **sinks}, list(sinks)
+    layers = {**graph.layers, _SINK_NAME: MaterializedLayer(sinks)}
+    names = graph.layers.keys() & set(map(get_key_name, keys))
+    return HighLevelGraph(layers, {**graph.dependencies, _SINK_NAME: names}), list(sinks)
+
+
+def _find_untraced_step(steps: Iterable[Node]) -> str:
+    """Return the name of one of `steps` that may open any file, or "". Dask's writers open only targets."""
+    constants = [
+        constant.value
+        for step in steps
+        if not (
+            step.operation.is_data or step.operation.profile.kind is Kind.LOCAL or is_finalize_key(step.key)
+        )
+        for node in (step, *(item for item in step.operands if item.operation.is_data))
+        for constant in node.operation.constants
+    ]
+    return inspect_objects(item for item in constants if item is not discard_block).traced_name
+
+
+def _refuse_untraced_step(steps: Iterable[Node]) -> None:
+    if name := _find_untraced_step(steps):
+        raise create_unchecked_error(f"({name}) must run in this process, where recell does not trace it")

@@ -1,10 +1,12 @@
-"""Checks the inputs of a collection from `load_checkpoint` again whenever Dask optimizes a graph with it.
+"""Checks the reads of each computation whose graph has a part from `load_checkpoint`.
 
-Every computation, under any scheduler, starts with `Expr.simplify`. Until then, a derived collection contains
-the loaded dataframe's expression, or the loaded output layer of another collection, as the same object.
-An optimized, converted or pickled copy inherits the checks of its original.
-A file that is written while `compute` or `persist` runs fails that call at its end, or the next gather of a
-`distributed.Client`. A loaded user function that may open a file runs on recell's workers, which trace it.
+graph_data.py decides how. Sources that check themselves need nothing here. The files of Dask's readers are
+checked before and after the computation, under any scheduler. A graph with any other step runs on recell's
+workers, and what its tasks were observed to read is checked at the end (function_reads.py).
+
+Every computation starts with `Expr.simplify`. Until then, a derived collection contains the loaded
+dataframe's expression, or the loaded output layer of another collection, as the same object. An optimized,
+converted or pickled copy inherits the checks of its original.
 """
 
 import contextvars
@@ -14,17 +16,20 @@ import sys
 import types
 import warnings
 import weakref
+from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator
 from copy import copy as copy_object
+from dataclasses import dataclass
 from typing import Any
 
 import dask.config
-from dask._expr import HLGExpr
+from dask._expr import HLGExpr, _ExprSequence
 from dask.base import (
     DaskMethodsMixin,
     collections_to_expr,
     compute,
     compute_as_if_collection,
+    is_dask_collection,
     optimize,
     persist,
     unpack_collections,
@@ -34,68 +39,85 @@ from dask.delayed import Delayed
 from dask.highlevelgraph import HighLevelGraph
 
 from recell.client.dask.client_watches import gather_checked, get_checked_result, watch_futures
-from recell.client.dask.function_reads import TaskReads
-from recell.client.dask.graph_data import is_user_function, list_graph_data
-from recell.client.dask.internals import optimize_collection
-from recell.client.dask.layers.segments import DeferredLayer
-from recell.client.dask.scheduler import dask_get
-from recell.client.dask.unbound_reads import (
-    FileWatch,
-    check_graph,
-    find_readable_path,
-    find_reading_function,
-    find_unread_files,
-    list_segment_objects,
-    list_unbound_collections,
-    segment_watches,
+from recell.client.dask.function_reads import GraphBuilder, GraphObserver, select_used_keys
+from recell.client.dask.graph.loaded_steps import mark_tasks
+from recell.client.dask.graph_data import (
+    GraphReads,
+    find_traced_step,
+    inspect_objects,
+    inspect_segment,
+    mark_layer,
 )
-from recell.client.dask.waiting import wait_for_futures
+from recell.client.dask.layers.segments import DeferredLayer, Segment
+from recell.client.dask.local.steps import local_step_listener
+from recell.client.dask.scheduler import dask_get
 from recell.client.pickled_inputs import PickledInputs
+from recell.client.recorded_files import RecordedFiles
 from recell.client.recorded_inputs import LoadedInputs
+from recell.fingerprint.open_handles import read_file_version
 from recell.formats.context_variables import use_value
-from recell.formats.errors import InputChangedError, InvalidInputError
+from recell.formats.errors import InputChangedError
 from recell.libraries.patching import patch_function
 
-_Inputs = LoadedInputs | PickledInputs
+
+@dataclass(eq=False)
+class LoadedPart:
+    """What the graph of a loaded value may read, and what those reads are checked against."""
+
+    reads: GraphReads
+    files: RecordedFiles
+
+
 # By the id of a live expression or layer. Equal expressions of two checkpoints are one object.
-_bindings: dict[int, set[_Inputs]] = {}
-# The inputs of a loaded part, and a function that returns its graph and output keys.
-_Check = tuple[_Inputs, Callable[[], tuple[Any, list[Any]]]]
-# By the id of a live copy, and then by those of the loaded part and its inputs.
+_bindings: dict[int, set[LoadedPart]] = {}
+_Check = tuple[LoadedPart, GraphBuilder]
+# By the id of a live copy, and then by those of the loaded root and its LoadedPart.
 _inherited_checks: dict[int, dict[tuple[int, int], _Check]] = {}
+_segment_parts: weakref.WeakKeyDictionary[Segment, LoadedPart | None] = weakref.WeakKeyDictionary()
 _FRAME_MODULE = "dask.dataframe.dask_expr._collection"
+_SHUFFLE_OPTION = "dataframe.shuffle.method"
 _is_checking = contextvars.ContextVar("is_checking", default=False)
 
 
-def bind_collections(objects: Iterable[Any], inputs: LoadedInputs) -> None:
-    """Raise InputChangedError, now or at a computation, if one of `objects` may read a changed file."""
-    bound_inputs: list[_Inputs] = []
-    if collections := list_unbound_collections(objects):
-        unread_files = find_unread_files(collections, inputs)
-        has_checks = unread_files.list_files() or unread_files.function_texts is not None
-        bound_inputs = [inputs, unread_files] if has_checks else [inputs]
-        inputs.add_function_texts(unread_files.function_texts)
-    paths = [path for item in bound_inputs for path in item.list_changed_files()]
-    with use_value(_is_checking, True):
-        for collection in collections:
-            check_graph(functools.partial(optimize_collection, collection), paths)
-    _bind_roots([root for collection in collections for root in _list_roots(collection)], bound_inputs)
-
-
-def _bind_roots(roots: list[Any], inputs: Collection[_Inputs]) -> None:
+def bind_collections(collections: Iterable[Any], inputs: LoadedInputs) -> None:
+    """Make each computation with one of `collections` raise InputChangedError if it reads a changed input."""
     _install_hook()
-    for root in roots if inputs else ():
+    for collection in collections:
+        if "_expr" in getattr(collection, "__dict__", {}):
+            reads = inspect_objects([collection._expr])
+        else:
+            reads = GraphReads((), _mark_layers(collection))
+        if any(reads):
+            _bind_roots(_list_roots(collection), [LoadedPart(reads, inputs.files)])
+
+
+def _mark_layers(collection: Any) -> str:
+    """Mark the layers of `collection` that need a tracer. Return the name of such a step, or ""."""
+    _list_roots(collection)
+    layers, traced_name = collection.dask.layers, ""
+    for name, layer in list(layers.items()):
+        if step_name := find_traced_step([layer]):
+            layers[name], traced_name = mark_layer(layer), traced_name or step_name
+    vars(collection.dask).pop("_to_dict", None)
+    return traced_name
+
+
+def _bind_roots(roots: list[Any], parts: Collection[LoadedPart]) -> None:
+    for root in roots:
         if id(root) not in _bindings:
             weakref.finalize(root, _bindings.pop, id(root))
-        _bindings.setdefault(id(root), set()).update(inputs)
+        _bindings.setdefault(id(root), set()).update(parts)
 
 
 def _list_roots(collection: Any) -> list[Any]:
     if "_expr" in getattr(collection, "__dict__", {}):
         return [collection._expr]
-    graph = collection.dask
-    names = collection.__dask_layers__() if isinstance(graph, HighLevelGraph) else ()
-    return [graph.layers[name] for name in names if name in graph.layers]
+    if not isinstance(collection.__dask_graph__(), HighLevelGraph):
+        # A plain dictionary has no layer that derived collections would share.
+        graph = HighLevelGraph.from_collections(collection.__dask_layers__()[0], collection.dask)
+        setattr(collection, "_dask" if isinstance(collection, Delayed) else "dask", graph)
+    layers = collection.__dask_graph__().layers
+    return [layers[name] for name in collection.__dask_layers__() if name in layers] or list(layers.values())
 
 
 @functools.cache
@@ -110,9 +132,13 @@ def _install_hook() -> None:
         patch_function("dask.dataframe", name, _bind_converted, is_optional=True)
     for name in ("Bag.to_dataframe", "Bag.to_delayed", "Item.to_delayed"):
         patch_function("dask.bag.core", name, _bind_converted, is_optional=True)
+    patch_function("dask._expr", "Expr.__dask_graph__", _mark_outputs, is_optional=True)
+    patch_function("dask.dataframe.io.io", "from_dask_array", _bind_converted, is_optional=True)
+    patch_function("dask.dataframe.io", "from_dask_array", _bind_converted, is_optional=True)
+    patch_function("dask.graph_manipulation", "_bind_one", _bind_converted, is_optional=True)
     patch_function("dask.array.core", "Array.to_delayed", _bind_converted, is_optional=True)
     patch_function("dask.base", "unpack_collections", _wrap_repacking, is_optional=True)
-    patch_function("dask.base", "get_scheduler", _select_traced_scheduler)
+    patch_function("dask.base", "get_scheduler", _select_scheduler)
     patch_function("dask.delayed", "unpack_collections", _bind_arguments, is_optional=True)
     patch_function("distributed.client", "Client.compute", _watch_client_compute, is_optional=True)
     patch_function("distributed.client", "Client.persist", _watch_client_call, is_optional=True)
@@ -123,10 +149,30 @@ def _install_hook() -> None:
 
 
 def _bind_optimized(original: Any, expression: Any, stage: str) -> Any:
-    optimized = original(expression, stage)
-    if _bindings and not _is_checking.get():
-        _inherit_checks(optimized, _find_checks(expression), _find_checks(optimized))
+    checks = _find_checks(expression)
+    # The other shuffle methods need one disk or Dask's own workers.
+    is_traced = any(part.reads.traced_name for part, _ in checks.values())
+    with dask.config.set({_SHUFFLE_OPTION: "tasks"} if is_traced else {}):
+        optimized = original(expression, stage)
+    if checks and not _is_checking.get():
+        _inherit_checks(optimized, checks, _find_checks(optimized))
     return optimized
+
+
+def _mark_outputs(original: Any, expression: Any) -> Any:
+    """Wrap the materialization of a dataframe's graph, which may then be used without its collection."""
+    graph = original(expression)
+    if _is_checking.get() or local_step_listener.get(None):
+        return graph
+    for output in expression.operands if isinstance(expression, _ExprSequence) else [expression]:
+        if type(output).__module__.startswith("dask.dataframe.") and (
+            checks := _find_checks(output).values()
+        ):
+            _watch_named_files(checks)
+            if any(part.reads.traced_name for part, _ in checks):
+                keys = graph.keys() & set(flatten(output.__dask_keys__()))
+                graph = {**graph, **mark_tasks({key: graph[key] for key in keys})}
+    return graph
 
 
 def _bind_converted(original: Any, /, *args: Any, **kwargs: Any) -> Any:
@@ -149,23 +195,9 @@ def _bind_arguments(original: Any, value: Any, /, *args: Any, **kwargs: Any) -> 
 
 
 def _wrap_repacking(original: Any, /, *args: Any, **kwargs: Any) -> Any:
-    """Wrap the last step of `compute`, `persist` and `optimize`, which may be imported before the load."""
+    """Wrap the last step of `optimize`, which may be imported before the load."""
     sources, repack = original(*args, **kwargs)
-    caller = sys._getframe(2).f_code
-    if sources and caller in (inspect.unwrap(compute).__code__, inspect.unwrap(persist).__code__):
-        has_inputs, check_inputs = _watch_inputs(sources)
-
-        def repack_checked(results: Any) -> Any:
-            if has_inputs():
-                # Computed values may be large containers, which need no search for futures.
-                wait_for_futures(
-                    [item for item in results if not isinstance(item, dict | list | set | tuple)]
-                )
-                check_inputs()
-            return repack(results)
-
-        return sources, repack_checked
-    if caller is not inspect.unwrap(optimize).__code__:
+    if sys._getframe(2).f_code is not inspect.unwrap(optimize).__code__:
         return sources, repack
 
     def repack_copies(copies: list[Any]) -> Any:
@@ -176,78 +208,79 @@ def _wrap_repacking(original: Any, /, *args: Any, **kwargs: Any) -> Any:
     return sources, repack_copies
 
 
-def _watch_inputs(sources: list[Any]) -> tuple[Callable[[], bool], Callable[[], None]]:
-    """Return two functions. One says whether `sources` read inputs by path, as far as is known by then.
+def _watch_named_files(checks: Collection[_Check]) -> Callable[[], None]:
+    """Check the files of Dask's readers. The result raises if one was written since, or written back."""
+    versions = {path: read_file_version(path) for part, _ in checks for path in part.reads.paths}
+    for part in {part for part, _ in checks}:
+        part.files.check_files(part.reads.paths)
 
-    The other raises InputChangedError if such an input was written since this call.
-    """
-    expression = collections_to_expr(sources)
-    checks = _find_checks(expression).values()
-    watches = {inputs: FileWatch(inputs.list_files()) for inputs in {inputs for inputs, _ in checks}}
-    segments = {layer.segment for layer in _list_deferred_layers(expression)}
-    for segment in segments:
-        if segment in segment_watches and isinstance(segment.binding, LoadedInputs):
-            segment_watches[segment] = FileWatch(segment.binding.list_files())
-    layer_watches = {segment: segment_watches[segment] for segment in segments if segment in segment_watches}
-    layer_inputs = {item.binding for item in segments if isinstance(item.binding, LoadedInputs)}
-    task_reads = TaskReads() if watches or layer_inputs else None
-
-    def list_graph_objects() -> list[Any]:
-        return [*sources, *(item for segment in segments for item in list_segment_objects(segment))]
-
-    def has_inputs() -> bool:
-        for segment in filter(segment_watches.__contains__, segments):  # Loading a layer may have added one.
-            layer_watches.setdefault(segment, segment_watches[segment])
-        return bool(watches or layer_watches)
-
-    def check_inputs() -> None:
-        written_paths = {inputs: watch.list_written_files() for inputs, watch in watches.items()}
-        with use_value(_is_checking, True):
-            for inputs, build_graph in checks:
-                check_graph(build_graph, written_paths[inputs])
-        for segment, watch in layer_watches.items():
-            if path := find_readable_path(segment, watch.list_written_files()):
+    def check_versions() -> None:
+        for path, version in versions.items():
+            if read_file_version(path) != version:
                 raise InputChangedError(path)
-        # The inputs of a checkpoint know more contents than the subset that one of its values names.
-        all_inputs = {*watches, *layer_inputs}
-        checkpoints = [item for item in all_inputs if isinstance(item, LoadedInputs)]
-        if task_reads and (
-            path := task_reads.find_changed_file(checkpoints or all_inputs, list_graph_objects)
-        ):
-            raise InputChangedError(path)
 
-    return has_inputs, check_inputs
+    return check_versions
 
 
-def _describe_untraced_function(sources: list[Any]) -> str:
-    """Return why `sources` need a tracer: a loaded user function may open a path that it computes. Or ""."""
+def _describe_traced_step(sources: list[Any], checks: Collection[_Check]) -> str:
+    """Return why `sources` must run on recell's workers, or ""."""
+    parts = [part for part, _ in checks if part.reads.traced_name]
+    if not parts:
+        return ""
     expression = collections_to_expr(sources)
-    graphs = (
-        build for inputs, build in _find_checks(expression).values() if inputs.function_texts is not None
-    )
-    segments = {layer.segment for layer in _list_deferred_layers(expression)}
-    with use_value(_is_checking, True):
-        name = next(filter(None, map(find_reading_function, graphs)), "")
-    objects = (list_segment_objects(item) for item in segments if isinstance(item.binding, LoadedInputs))
-    if not name and any(map(is_user_function, list_graph_data(objects))):
+    if set(parts) <= set(map(_segment_parts.get, _list_segments(expression))):
         # Saved blocks replace the layers that made them, which only the materialized graph shows.
-        optimized, keys = _optimize_expression(expression)
-        name = find_reading_function(lambda: (dict(optimized.__dask_graph__()), keys))
-    return name and f"recell must trace the files that {name}, a function from load_checkpoint, opens"
+        with use_value(_is_checking, True):
+            if not any(inspect_objects(dict(expression.optimize().__dask_graph__()).values())):
+                return ""
+    return f"recell must trace the files that {parts[0].reads.traced_name}, from load_checkpoint, opens"
 
 
-def _select_traced_scheduler(original: Any, /, *args: Any, **kwargs: Any) -> Any:
+class _CheckedScheduler:
+    """Calls `scheduler`, and then checks the reads of the loaded parts of its graph."""
+
+    def __init__(self, scheduler: Any, checks: Collection[_Check], is_traced: bool) -> None:
+        self._scheduler, self._check_named_files = scheduler, _watch_named_files(checks)
+        self._is_traced = is_traced
+        self._traced_checks = [check for check in checks if check[0].reads.traced_name]
+        if method := getattr(getattr(scheduler, "__self__", scheduler), "persist", None):
+            self.persist = method  # It calls Dask's `persist` again.
+
+    def __call__(self, *args: Any, **kwargs: Any) -> Any:
+        observer = GraphObserver() if self._is_traced else None
+        try:
+            with use_value(local_step_listener, observer.add_local_steps if observer else None):
+                results = self._scheduler(*args, **kwargs)
+            if observer:
+                observer.finish_tasks()
+        finally:
+            self._check_named_files()  # It explains a reader's own error too.
+        if observer:
+            with use_value(_is_checking, True):
+                for part, build_graph in self._traced_checks:
+                    observer.check_part(part.files, build_graph)
+        return results
+
+
+def _select_scheduler(original: Any, /, *args: Any, **kwargs: Any) -> Any:
     """Wrap `get_scheduler`. Dask's own schedulers hide the reads of native code and of other processes."""
     scheduler, caller = original(*args, **kwargs), sys._getframe(2)
     is_executing = caller.f_code in (inspect.unwrap(compute).__code__, inspect.unwrap(persist).__code__)
-    if not (sources := kwargs.get("collections") if is_executing else _list_written_collections(caller)):
+    sources = kwargs.get("collections") if is_executing else _list_written_collections(caller)
+    if not sources or not (checks := list(_find_checks(collections_to_expr(sources)).values())):
         return scheduler
     is_traced = (getattr(scheduler, "__module__", None) or "").startswith("recell.")
-    if not is_traced and (reason := _describe_untraced_function(sources)):
+    if not is_traced and (reason := _describe_traced_step(sources, checks)):
         if selection := kwargs.get("scheduler") or dask.config.get("scheduler", None):
             warnings.warn(f"Using recell.dask_get instead of scheduler={selection!r}: {reason}", stacklevel=4)
-        scheduler = dask_get
-    return scheduler if is_executing else _add_input_checks(scheduler, sources)
+        scheduler, is_traced = dask_get, True
+    if _is_client_method(scheduler) and caller.f_code is inspect.unwrap(persist).__code__:
+        return scheduler  # `persist` then calls that of the Client.
+    return _CheckedScheduler(scheduler, checks, is_traced)
+
+
+def _is_client_method(scheduler: Any) -> bool:
+    return inspect.ismethod(scheduler) and type(scheduler.__self__).__module__ == "distributed.client"
 
 
 def _list_written_collections(caller: types.FrameType) -> list[Any]:
@@ -258,32 +291,17 @@ def _list_written_collections(caller: types.FrameType) -> list[Any]:
     return [item for item in writer.f_locals.values() if isinstance(item, DaskMethodsMixin)]
 
 
-def _add_input_checks(scheduler: Callable[..., Any], sources: list[Any]) -> Callable[..., Any]:
-    """Check `sources` now and after the call of `scheduler`, as `compute` would."""
-    _check_expression(lambda _: None, collections_to_expr(sources))
-    has_inputs, check_inputs = _watch_inputs(sources)
-
-    def compute_checked(*args: Any, **kwargs: Any) -> Any:
-        results = scheduler(*args, **kwargs)
-        if has_inputs():
-            check_inputs()
-        return results
-
-    return compute_checked
-
-
 def _watch_client_call(original: Any, client: Any, /, collections: Any, *args: Any, **kwargs: Any) -> Any:
     """Wrap `compute` or `persist` of a `distributed.Client`, which return before their tasks have run."""
-    if not (sources := unpack_collections(collections)[0]):
+    sources, repack = unpack_collections(collections)
+    if not sources or not (checks := list(_find_checks(collections_to_expr(sources)).values())):
         return original(client, collections, *args, **kwargs)
-    if reason := _describe_untraced_function(sources):
-        raise InvalidInputError(
-            f"Cannot compute on a distributed.Client: {reason}. Call the value's compute()"
-        )
-    has_inputs, check_inputs = _watch_inputs(sources)
+    if reason := _describe_traced_step(sources, checks):
+        warnings.warn(f"Using recell.dask_get before the distributed.Client: {reason}", stacklevel=4)
+        return original(client, *repack(dask_get.persist(sources)), *args, **kwargs)
+    check_named_files = _watch_named_files(checks)
     results = original(client, collections, *args, **kwargs)
-    if has_inputs():
-        watch_futures(client, sys.modules["distributed.client"].futures_of(results), check_inputs)
+    watch_futures(client, sys.modules["distributed.client"].futures_of(results), check_named_files)
     return results
 
 
@@ -295,35 +313,26 @@ def _watch_client_compute(
 
 
 def _copy_checks(source: Any, copies: Iterable[Any]) -> None:
-    if _is_checking.get() or not isinstance(source, DaskMethodsMixin):
+    if _is_checking.get() or not is_dask_collection(source):
         return
-    source_expression = collections_to_expr([source])
-    checks, layer_inputs = _find_checks(source_expression), _find_layer_inputs(source_expression)
-    for copy in copies if checks or layer_inputs else ():
+    checks = _find_checks(collections_to_expr([source]))
+    for copy in copies if checks else ():
         expression = getattr(copy, "__dict__", {}).get("_expr")
         own_checks = {} if expression is None else _find_checks(expression)
-        if expression is None and not isinstance(copy.dask, HighLevelGraph):
-            # A plain dictionary has no layer that derived collections would share.
-            graph = HighLevelGraph.from_collections(copy.__dask_layers__()[0], copy.dask)
-            setattr(copy, "_dask" if isinstance(copy, Delayed) else "dask", graph)
-        _bind_roots(roots := _list_roots(copy), layer_inputs)
-        for root in roots:
+        for root in _list_roots(copy):
             _inherit_checks(root, checks, own_checks)
+
+
+def list_loaded_parts(value: Any) -> list[LoadedPart]:
+    """Return the parts of the dataframe or HighLevelGraph `value` that need a check."""
+    expression = HLGExpr(value) if isinstance(value, HighLevelGraph) else value.expr
+    return list(dict.fromkeys(part for part, _ in _find_checks(expression).values()))
 
 
 def _reduce_with_inputs(original: Any, value: Any, protocol: int) -> Any:
     """Reduce the dataframe or HighLevelGraph `value` together with the inputs that it is checked against."""
-    expression = HLGExpr(value) if isinstance(value, HighLevelGraph) else value.expr
-    for layer in _list_deferred_layers(expression):
-        if isinstance(layer.segment.binding, LoadedInputs):
-            layer.is_materialized()  # Loading the layer shows whether it reads files by path.
-    inputs = _find_layer_inputs(expression).union(item for item, _ in _find_checks(expression).values())
-    reduction = original(value, protocol)
-    return (
-        (restore_bound_copy, (reduction, [item.create_pickled_inputs() for item in inputs]))
-        if inputs
-        else reduction
-    )
+    reduction, parts = original(value, protocol), list_loaded_parts(value)
+    return (restore_bound_copy, (reduction, parts)) if parts else reduction
 
 
 class _ReducedValue:
@@ -334,48 +343,44 @@ class _ReducedValue:
         return self._reduction
 
 
-def restore_bound_copy(reduction: tuple[Any, ...], inputs: list[PickledInputs]) -> Any:
+def restore_bound_copy(reduction: tuple[Any, ...], parts: list[LoadedPart | PickledInputs]) -> Any:
     """Invert `_reduce_with_inputs`. Pickles refer to this function by name."""
-    value: Any = copy_object(_ReducedValue(reduction))
+    return bind_copy(copy_object(_ReducedValue(reduction)), parts)
+
+
+def bind_copy(value: Any, parts: list[LoadedPart | PickledInputs]) -> Any:
+    """Give the dataframe or HighLevelGraph `value` the checks of `parts`. Saved values name this function."""
+    _install_hook()
     if isinstance(value, HighLevelGraph):
-        _bind_roots([value.layers[name] for name, names in value.dependents.items() if not names], inputs)
+        graph, roots = value, [value.layers[name] for name, names in value.dependents.items() if not names]
     else:
-        _bind_roots([value.expr], inputs)
+        graph, roots = value.expr, [value.expr]
+    _bind_roots(
+        roots,
+        [
+            item
+            if isinstance(item, LoadedPart)
+            else LoadedPart(inspect_objects([graph]), item.convert_files())
+            for item in parts
+        ],
+    )
     return value
 
 
-def _list_deferred_layers(expression: Any) -> list[DeferredLayer]:
+def _list_segments(expression: Any) -> list[Segment]:
     graphs = (graph for node in expression.walk() for graph in _iterate_graphs(node))
-    return [layer for graph in graphs for layer in graph.layers.values() if isinstance(layer, DeferredLayer)]
+    return [segment for graph in graphs for segment in _list_loaded_segments(graph)]
+
+
+def _list_loaded_segments(graph: HighLevelGraph) -> set[Segment]:
+    segments = {layer.segment for layer in graph.layers.values() if isinstance(layer, DeferredLayer)}
+    return {segment for segment in segments if isinstance(segment.binding, LoadedInputs)}
 
 
 def _iterate_graphs(node: Any) -> Iterator[HighLevelGraph]:
     for operand in node.operands:
         if isinstance(graph := operand.dask if isinstance(operand, Delayed) else operand, HighLevelGraph):
             yield graph
-
-
-def _find_layer_inputs(expression: Any) -> set[_Inputs]:
-    """Return the inputs of the arrays in `expression` whose loaded layers may read files by path."""
-    return {
-        layer.segment.binding
-        for layer in _list_deferred_layers(expression)
-        if layer.segment.changed_paths and isinstance(layer.segment.binding, LoadedInputs)
-    }
-
-
-def _discard_layer_checks(expression: Any) -> None:
-    """Unload the layers that may read files by path, once an input has changed. Loading checks them."""
-    layers = [item for item in _list_deferred_layers(expression) if item.segment.changed_paths]
-    for segment in {layer.segment for layer in layers if not layer.segment.has_seen_changed_input}:
-        if segment.changed_paths.get(segment) or (
-            isinstance(segment.binding, LoadedInputs) and segment.binding.list_changed_files()
-        ):
-            segment.has_seen_changed_input = True
-    for layer in layers:
-        if layer.segment.has_seen_changed_input:
-            vars(layer).pop("loaded_layer", None)
-            layer.segment.changed_paths.clear()
 
 
 def _inherit_checks(
@@ -388,12 +393,9 @@ def _inherit_checks(
 
 
 def _check_expression(original: Any, expression: Any) -> Any:
+    """Dask's planner reads Parquet files too, and can answer `len` without a task."""
     if not _is_checking.get():
-        _discard_layer_checks(expression)
-        list_changed_files = functools.cache(lambda inputs: inputs.list_changed_files())
-        with use_value(_is_checking, True):
-            for inputs, build_graph in _find_checks(expression).values():
-                check_graph(build_graph, list_changed_files(inputs))
+        _watch_named_files(_find_checks(expression).values())
     return original(expression)
 
 
@@ -402,24 +404,40 @@ def _find_checks(expression: Any) -> dict[tuple[int, int], _Check]:
     for root, build_graph in _iterate_loaded_roots(expression):
         checks |= _inherited_checks.get(id(root), {})
         checks |= {(id(root), id(item)): (item, build_graph) for item in list(_bindings.get(id(root), ()))}
+    for graph in (graph for node in expression.walk() for graph in _iterate_graphs(node)):
+        checks |= _find_segment_checks(graph)
     return checks
 
 
-def _iterate_loaded_roots(expression: Any) -> Iterator[tuple[Any, Any]]:
-    """Yield each bound part of `expression`, with a function that returns its graph and output keys."""
+def _find_segment_checks(graph: HighLevelGraph) -> dict[tuple[int, int], _Check]:
+    """Return one check for all the saved arrays of each checkpoint in `graph`."""
+    names, parts = defaultdict[int, set[str]](set), dict[int, LoadedPart]()
+    for segment in _list_loaded_segments(graph):
+        assert isinstance(segment.binding, LoadedInputs)
+        if segment not in _segment_parts:
+            name = next(iter(inspect_segment(segment).values()), "")
+            _segment_parts[segment] = (
+                LoadedPart(GraphReads((), name), segment.binding.files) if name else None
+            )
+        names[id(segment.binding)].update({segment.index.output} & graph.layers.keys())
+        if part := _segment_parts[segment]:
+            parts[id(segment.binding)] = part
+    return {
+        (id(graph), id(part)): (part, functools.partial(select_used_keys, graph, names[key]))
+        for key, part in parts.items()
+    }
+
+
+def _iterate_loaded_roots(expression: Any) -> Iterator[tuple[Any, GraphBuilder]]:
     for node in expression.walk():
         if id(node) in _bindings or id(node) in _inherited_checks:
             yield node, functools.partial(_optimize_expression, node)
         for graph in _iterate_graphs(node):
             for name, layer in graph.layers.items():
                 if id(layer) in _bindings or id(layer) in _inherited_checks:
-                    yield layer, functools.partial(_select_layer, graph, name)
+                    yield layer, functools.partial(select_used_keys, graph, {name})
 
 
 def _optimize_expression(expression: Any) -> tuple[Any, list[Any]]:
     optimized = expression.optimize()
     return optimized, list(flatten(optimized.__dask_keys__()))
-
-
-def _select_layer(graph: HighLevelGraph, name: str) -> tuple[Any, list[Any]]:
-    return graph, list(graph.layers[name].get_output_keys())

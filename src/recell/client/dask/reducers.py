@@ -1,6 +1,7 @@
 """Serializes Dask's graph objects without their caches, so that computing a collection does not change it."""
 
 import inspect
+import sys
 from typing import Any
 
 from recell.client.dask.graph.portable_paths import is_local_file_system
@@ -43,7 +44,19 @@ def _reduce_parquet_fragment(fragment: Any, encoder: Encoder) -> Reduction:
     return Reduction(function, (reduce_path(path) if is_portable else path, file_system, *options))
 
 
-def _reduce_graph(graph: Any, encoder: Encoder) -> Reduction:
+def _add_checks(reduction: Reduction | Reference, value: Any) -> Reduction | Reference:
+    """A copy of a graph or dataframe from `load_checkpoint` keeps the checks of its inputs."""
+    module = sys.modules.get("recell.client.dask.loaded_graphs")
+    if module and (parts := module.list_loaded_parts(value)):
+        return Reduction(module.bind_copy, (reduction, parts), sharing=Sharing.PRESERVED)
+    return reduction
+
+
+def _reduce_graph(graph: Any, encoder: Encoder) -> Reduction | Reference:
+    return _add_checks(_reduce_layers(graph), graph)
+
+
+def _reduce_layers(graph: Any) -> Reduction:
     """Dependencies are saved as positions, because the order of a set depends on the names in it."""
     positions = {name: position for position, name in enumerate(graph.layers)}
     try:
@@ -74,8 +87,8 @@ def _reduce_bag(bag: Any, encoder: Encoder) -> Reduction:
 
 
 def _reduce_frame(frame: Any, encoder: Encoder) -> Reduction | Reference:
-    """`__reduce_ex__` would add the absolute paths of a checkpoint's inputs (loaded_graphs.py)."""
-    return _add_attributes(convert_reduction(frame, frame.__reduce__(), Sharing.ALIASED), frame)
+    reduction = convert_reduction(frame, frame.__reduce__(), Sharing.ALIASED)
+    return _add_checks(_add_attributes(reduction, frame), frame)
 
 
 def _add_attributes(reduction: Reduction | Reference, collection: Any) -> Reduction | Reference:

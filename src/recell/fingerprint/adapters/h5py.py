@@ -11,7 +11,9 @@ import msgspec
 from recell.fingerprint.adapters.open_files import reduce_open_file
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.local_references import select_first
+from recell.fingerprint.open_handles import h5py_checks
 from recell.fingerprint.registry import Reduction, make_call, register_reducer
+from recell.formats.errors import InputChangedError
 
 
 class _OpenFile(msgspec.Struct):
@@ -39,6 +41,11 @@ def _reduce_handle(handle: Any, encoder: Encoder) -> Reduction:
     file = handle if type(handle) is h5py.File else handle.file
     if file.id.get_intent() != h5py.h5f.ACC_RDONLY or file.driver != "sec2":
         raise TypeError("it is writable or not a plain file")
+    if check := h5py_checks.get(file.id.id):
+        try:
+            check.check_file()
+        except InputChangedError as error:
+            raise TypeError(str(error)) from None
     root = _get_open_file(file.id.id, file.filename)
     return make_call(select_first, root) if handle is file else make_call(operator.getitem, root, handle.name)
 

@@ -15,6 +15,7 @@ from xarray.backends.file_manager import FILE_CACHE, CachingFileManager
 
 from recell.fingerprint.adapters.xarray_cache import load_replaced_data
 from recell.fingerprint.atoms import ATOM_ENCODERS, is_flat
+from recell.fingerprint.bound_managers import manager_checks, set_checked_state
 from recell.fingerprint.classes import is_user_class
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.files import bind_relative_path, reduce_file, reduce_path
@@ -262,9 +263,12 @@ def _reduce_file_manager(manager: Any, encoder: Encoder) -> Reduction:
         arguments = (make_call(bind_relative_path, arguments[0]), *arguments[1:])
     # A manager id of None makes the restored manager draw a new one, so it never gets a cached handle.
     state = (opener, arguments, mode, dict(keyword_arguments), lock, None, *other_state)
+    reduction = reduce_with_state(manager, state, Sharing.PRESERVED)
     if encoder.context.namespace is not None and manager in closed_managers:
-        return Reduction(create_closed_manager, (type(manager),), state, sharing=Sharing.PRESERVED)
-    return reduce_with_state(manager, state, Sharing.PRESERVED)
+        reduction = reduction._replace(function=create_closed_manager)
+    if (check := manager_checks.get(manager)) and not encoder.context.is_digest_only:
+        reduction = reduction._replace(state=(state, check), state_setter=set_checked_state)
+    return reduction
 
 
 def _find_global_lock_name(lock: object) -> str:

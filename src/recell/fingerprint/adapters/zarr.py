@@ -19,6 +19,7 @@ from zarr.storage._utils import _normalize_byte_range_index
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.files import reduce_path
 from recell.fingerprint.input_binding import RecordedDirectory, get_binding
+from recell.fingerprint.open_handles import require_same_file
 from recell.fingerprint.registry import (
     Reduction,
     Reference,
@@ -41,9 +42,14 @@ class _CheckedStore(Store):
         return self
 
     async def get(self, key: str, prototype: Any = None, byte_range: Any = None) -> Any:
-        if (data := await asyncio.to_thread(self._get_replacement, key)) is None:
-            return await super().get(key, prototype, byte_range)  # type: ignore[safe-super]
+        with require_same_file(os.path.join(self.root, key)):
+            if (data := await asyncio.to_thread(self._get_replacement, key)) is None:
+                return await super().get(key, prototype, byte_range)  # type: ignore[safe-super]
         return _select_range(data, prototype, byte_range)
+
+    async def exists(self, key: str) -> bool:
+        data = await asyncio.to_thread(self._get_replacement, key)
+        return await super().exists(key) if data is None else bool(data)  # type: ignore[safe-super]
 
     def list_dir(self, prefix: str) -> Any:
         self._check_root()
@@ -68,8 +74,9 @@ class _CheckedStore(Store):
 
 class BoundStore(_CheckedStore, LocalStore):
     def get_sync(self, key: str, *, prototype: Any = None, byte_range: Any = None) -> Any:
-        if (data := self._get_replacement(key)) is None:
-            return super().get_sync(key, prototype=prototype, byte_range=byte_range)
+        with require_same_file(os.path.join(self.root, key)):
+            if (data := self._get_replacement(key)) is None:
+                return super().get_sync(key, prototype=prototype, byte_range=byte_range)
         return _select_range(data, prototype, byte_range)
 
 

@@ -9,6 +9,7 @@ import zarr.storage
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.files import reduce_path
 from recell.fingerprint.input_binding import RecordedDirectory, get_binding
+from recell.fingerprint.open_handles import require_same_file
 from recell.fingerprint.registry import (
     Reduction,
     Reference,
@@ -44,9 +45,10 @@ class _CheckedStore(zarr.storage.Store):  # type: ignore[name-defined,misc]
         return bool(super().__contains__(key) if data is None else data)
 
     def __getitem__(self, key: str) -> Any:
-        if (data := self._find_saved_content(key)) == b"":
-            raise KeyError(key)
-        return super().__getitem__(key) if data is None else data
+        with require_same_file(os.path.join(self.path, self._normalize_key(key))):
+            if (data := self._find_saved_content(key)) == b"":
+                raise KeyError(key)
+            return super().__getitem__(key) if data is None else data
 
     def _find_saved_content(self, key: str) -> bytes | None:
         if self.recorded and (data := self.recorded.get_replacement(self.path, key)) is not None:

@@ -7,6 +7,7 @@ from collections.abc import Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
 
+from recell.client.file_ages import identify_roots
 from recell.client.session import Session
 from recell.formats.checkpoint import Checkpoint, encode_checkpoint
 from recell.formats.content import Content
@@ -47,7 +48,8 @@ class CheckpointWriter:
         self.continuation: ContinuationRecord | None = None
         self.assumed_checkpoint = ""
         self._session = session
-        self._roots = capture_view(session.directory).roots
+        self._roots = (view := capture_view(session.directory)).roots
+        self._root_ids = tuple(identify_roots(view).values())
         self._run_ids = [os.urandom(16).hex()]
         self._run_cells: set[Entry] = set()  # Those of the last commit that may have taken effect.
         self._executor = ThreadPoolExecutor(1, "recell-commit", suspend_thread)
@@ -138,7 +140,11 @@ class CheckpointWriter:
             self._run_ids.append(os.urandom(16).hex())
         self._run_cells, run_id = set(checkpoint.cells), self._run_ids[-1]
         remarks = source.list_remarks()
-        session.store.run(session.commit(self.name, tree.content, run_id, outcomes, remarks, trees, releases))
+        session.store.run(
+            session.commit(
+                self.name, tree.content, run_id, outcomes, remarks, trees, releases, self._root_ids
+            )
+        )
         change.is_committed = True
         return tree.content
 

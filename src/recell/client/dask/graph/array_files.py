@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any
 
 from recell.client.dask.graph.costs import get_defining_package
+from recell.fingerprint.bound_managers import manager_checks
 from recell.fingerprint.files import PortablePath, get_logical_path
 from recell.tracing.scope import suspend_tracing
 
@@ -77,10 +78,17 @@ def locate_source(value: Any) -> Path | None:
     return directory and _resolve_path(directory / array.path)
 
 
-def locate_container(value: Any) -> Path | None:
-    """Return the netCDF file or the whole local Zarr store that the array `value` reads, if any."""
-    array = _unwrap_array(value)
-    return locate_store(_get_chunk_store(array)) if is_zarr_array(array) else locate_array(array)
+def is_checked_store(store: Any) -> bool:
+    return getattr(store, "recorded", None) is not None or type(store).__name__ == "MemoryStore"
+
+
+def is_checked_source(value: Any) -> bool:
+    """Return whether `value` is or wraps an array that checks its own reads, or that is in memory."""
+    if is_zarr_array(array := _unwrap_array(value)):
+        return is_checked_store(_get_chunk_store(array))
+    store = getattr(array, "datastore", None) if get_defining_package(type(array)) == "xarray" else None
+    manager = getattr(store, "_manager", None)
+    return type(array).__name__ == "ndarray" or (manager is not None and manager in manager_checks)
 
 
 def locate_s3_array(value: Any) -> str:

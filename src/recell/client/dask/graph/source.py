@@ -37,11 +37,13 @@ from recell.client.dask.graph.expressions import (
     encode_literal,
     is_mutable_literal,
 )
+from recell.client.dask.graph.loaded_steps import refuse_unchecked_step, refuses_marks, remove_marks
 from recell.client.dask.graph.nodes import Constant, Grid, Node, Operation
 from recell.client.dask.graph.portable_paths import is_local_file_system, make_part_portable
+from recell.client.dask.graph_data import inspect_segment
 from recell.client.dask.internals import DaskKey, PersistedTask
 from recell.client.dask.layers.packing import find_packed_layer, load_for_translation
-from recell.client.dask.layers.segments import InnerLayers, SavedLayer, Segment
+from recell.client.dask.layers.segments import InnerLayers, SavedLayer
 from recell.client.dask.layers.writer import get_key_name
 from recell.fingerprint.open_handles import has_replaced_files
 from recell.tracing.scope import suspend_tracing
@@ -66,6 +68,7 @@ def _encode_task(
 
     With `add_container`, each list or dict becomes an operand, whose key that function returns.
     """
+    task = remove_marks(task)
     task_type = type(task)
     if task_type is Alias:
         return [OPERAND, keys.setdefault(task.target, len(keys))]
@@ -176,7 +179,6 @@ class GraphSource:
         self.high_level_graphs: list[HighLevelGraph] = []
         self._unread_layers: dict[Any, Any] = {}
         self._inner_layers: dict[str, InnerLayers] = {}
-        self._changed_paths: dict[Segment, str] = {}
         # The packed form of a layer names the path of a file, and its live form has the handle.
         with suspend_tracing():
             self._needs_live_layers = has_replaced_files()
@@ -233,8 +235,10 @@ class GraphSource:
         packed = find_packed_layer(layer)
         assert packed is not None
         dependencies = layer.record.dependencies if type(layer) is SavedLayer else packed.dependencies
+        if type(layer) is SavedLayer and refuses_marks.get() and name in inspect_segment(layer.segment):
+            refuse_unchecked_step()
         is_live = self._needs_live_layers and type(layer) is not SavedLayer
-        self._add_layer(name, layer if is_live else load_for_translation(layer, self._changed_paths))
+        self._add_layer(name, layer if is_live else load_for_translation(layer))
         if not all(item in self._unread_layers or item in self._block_sizes for item in dependencies):
             self._list_inner_layers()
         for dependency in dependencies if packed.has_foreign_keys else ():
@@ -335,7 +339,7 @@ class GraphSource:
     def _define_task(self, key: DaskKey, task: Any) -> Definition:
         # Dask wraps each task of a collection that is passed to a delayed function.
         while (
-            type(task) is Task
+            type(task := remove_marks(task)) is Task
             and task.func is ProhibitReuse._identity
             and isinstance(task.args[0], GraphNode)
         ):

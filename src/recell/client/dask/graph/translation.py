@@ -89,10 +89,6 @@ def translate_source(
 
 def list_constants(collection: Any) -> list[Any]:
     """Return the distinct objects that the graph of `collection` embeds."""
-    return list_graph_constants(*optimize_collection(collection))
-
-
-def list_graph_constants(source: Any, keys: list[Any]) -> list[Any]:
-    graph = translate_graph(source, keys)
+    graph = translate_graph(*optimize_collection(collection))
     constants = dict.fromkeys(constant for node in graph.nodes for constant in node.operation.constants)
     return [constant.value for constant in constants]

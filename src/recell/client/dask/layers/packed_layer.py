@@ -84,14 +84,14 @@ class _Unpickler(pickle.Unpickler):
 
 
 class UnloadedArray:
-    """Stands for a lazily opened variable until it is read. Tasks receive its frames as they are."""
+    """Stands for a lazily opened variable until it is read. Unless it is bound, tasks receive its frames."""
 
     def __init__(self, stored: StoredObject) -> None:
-        self.stored, self._binding = stored, get_binding()
+        self.stored, self.binding = stored, get_binding()
 
     @cached_property
     def array(self) -> Any:
-        with suspend_tracing(), bind_inputs(self._binding):
+        with suspend_tracing(), bind_inputs(self.binding):
             return load_object(self.stored)
 
     def __getitem__(self, index: Any) -> Any:

@@ -69,14 +69,9 @@ def find_packed_layer(layer: Any) -> PackedLayer | None:
     return packing.packed if packing else None
 
 
-def load_for_translation(layer: Any, changed_paths: dict[Segment, str]) -> Any:
-    """Return the packed `layer` with UnloadedArrays, which need not be serialized again.
-
-    `changed_paths` is the cache of `Segment.check_layer`.
-    """
+def load_for_translation(layer: Any) -> Any:
+    """Return the packed `layer` with UnloadedArrays, which need not be serialized again."""
     if type(layer) is SavedLayer:
-        if layer.segment.check_layer:
-            layer.segment.check_layer(layer, changed_paths)
         return layer.load_layer(loads_arrays=layer.segment.binding is not None)
     packing = _packings[id(layer)]
     if not any(item and item.is_lazy_array for item in packing.packed.objects):

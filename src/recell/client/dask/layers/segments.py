@@ -118,9 +118,7 @@ class Segment:
 
     Unless `is_stored`, the packs are inline, as in a task's result. `trees` are blobs to upload.
     `binding` says which versions of its input files the segment may read, if only the recorded ones.
-    `substitute_tasks` then adapts the tasks of each layer for schedulers that know no summaries, and
-    `check_layer` raises if those tasks may not run. `changed_paths` is its cache for `substitute_tasks`, and
-    stays empty unless a loaded layer may read files by path.
+    `substitute_tasks` then adapts the tasks of each layer for schedulers that know no summaries.
     `same_cell_parents` has the positions of the `parents` that were saved by the same cell as this segment.
     `cell_number` is that of the cell that saved it in this process, or -1 if it was loaded.
     """
@@ -139,10 +137,6 @@ class Segment:
         self.trees: list[ContentTree] = []
         self.binding = get_binding()
         self.substitute_tasks: Callable[[SavedLayer, Any], Any] | None = None
-        self.check_layer: Callable[[SavedLayer, dict[Segment, str]], None] | None = None
-        self.changed_paths: dict[Segment, str] = {}
-        # Whether an input has ever differed from `binding`. Until then, every loaded layer is valid.
-        self.has_seen_changed_input = False
 
     def list_bindings(self) -> list[InputBinding | None]:
         """Return the bindings of the ancestors, and last the segment's own."""

@@ -5,8 +5,10 @@ unserializable object. Running them in one thread gives each file and each Zarr 
 of distinct whole chunks overlap.
 """
 
+import contextvars
 import functools
 from collections import Counter, deque
+from collections.abc import Callable, Iterable
 from typing import Any
 
 from recell.client.dask.futures import gather_futures, wait_for_failure
@@ -27,6 +29,9 @@ from recell.formats.task_tree import TaskTable
 
 MAX_PREFETCH_SIZE = 64 * 2**20
 EARLY_FETCH_LENGTH = 64
+
+# Is called with the steps that are about to run in this process. It is set while reads are checked.
+local_step_listener = contextvars.ContextVar[Callable[[Iterable[Node]], None] | None]("local_step_listener")
 
 
 def load_finished_results(graph: Graph, results: dict[Node, Ref]) -> dict[Node, Any]:
@@ -61,6 +66,8 @@ def evaluate_nodes(graph: Graph, results: dict[Node, Ref], outputs: list[Node]) 
         if node in use_counts and node not in results and node not in graph.local_values:
             steps.appendleft(node)
             use_counts.update(node.operands)
+    if listener := local_step_listener.get(None):
+        listener(steps)
     if any(node.operation.profile.kind is Kind.READ for node in steps):
         get_session().submitter.add_task_table(TaskTable(LOCAL_READS_TABLE_NAME, [], [], []))
     uses = [*(operand for node in steps for operand in node.operands), *outputs]

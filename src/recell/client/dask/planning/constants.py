@@ -11,6 +11,7 @@ from recell.client.dask.graph.costs import Kind, is_opaque_function
 from recell.client.dask.graph.nodes import Constant, Graph, Operation
 from recell.client.dask.layers.packed_layer import UnloadedArray
 from recell.client.dask.local.library_state import check_library_state, get_packages
+from recell.client.recorded_inputs import CheckpointInputs
 from recell.client.refs import Ref, RefList
 from recell.client.session import get_session
 from recell.fingerprint.context import EncodingContext
@@ -88,6 +89,8 @@ class ConstantTable:
         return list(errors.values())
 
     def _capture_value(self, value: Any) -> CapturedConstant:
+        if type(value) is UnloadedArray and isinstance(value.binding, CheckpointInputs):
+            value = value.array  # Its frames lack the checks.
         if type(value) is UnloadedArray:
             return self._intern_payload(
                 Payload(value.stored.frames), _get_stored_packages(*value.stored.modules), is_mutable=True

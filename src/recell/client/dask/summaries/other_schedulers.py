@@ -5,11 +5,11 @@ from typing import Any
 from dask.highlevelgraph import MaterializedLayer
 
 from recell.client.dask.futures import Future, load_persisted_block
+from recell.client.dask.graph_data import inspect_segment, mark_layer
 from recell.client.dask.internals import PersistedTask
 from recell.client.dask.layers.segments import SavedLayer, Segment, list_closure
 from recell.client.dask.summaries.index import load_summaries
 from recell.client.dask.summaries.reuse import SavedBlocks
-from recell.client.dask.unbound_reads import check_layer, guard_tasks
 
 
 def substitute_saved_blocks(segment: Segment) -> None:
@@ -17,7 +17,8 @@ def substitute_saved_blocks(segment: Segment) -> None:
     providers: list[SavedBlocks] = []
 
     def substitute_tasks(saved_layer: SavedLayer, layer: Any) -> Any:
-        layer = guard_tasks(saved_layer, layer, segment.changed_paths)
+        if saved_layer.record.name in inspect_segment(segment):
+            layer = mark_layer(layer)
         if not providers:
             summaries = load_summaries(list_closure([segment]), emulates_threads=False)
             providers.append(SavedBlocks([item for item in summaries if item.segment is segment], None))
@@ -29,4 +30,4 @@ def substitute_saved_blocks(segment: Segment) -> None:
         }
         return MaterializedLayer({**layer, **tasks}, collection_annotations=layer.collection_annotations)
 
-    segment.substitute_tasks, segment.check_layer = substitute_tasks, check_layer
+    segment.substitute_tasks = substitute_tasks

@@ -3,9 +3,7 @@
 Trigger: the first example of docs/dask.md, but with `open_mfdataset` at its default, `parallel=False`. The last cell saves
 the blocks of `smoothed`: the partner can edit the threshold without the files, which the script checks first. Loading the
 variable raises "Cannot load a value backed by .../data/1990.nc".
-Cause (from the traceback and the code): the saved group holds the dataset's file managers outside any Dask layer, and
-`restore_file` (fingerprint/files.py) requires their files at decoding, although no computation reads them.
-`_decode_intact_members` (notebook/checkpoint_mapping.py) does not recover the variable.
+Cause: file managers outside any Dask layer required their files at decoding, although no computation reads them.
 Control: `parallel=True`.
 """
 

@@ -6,11 +6,7 @@ Trigger: xarray's recipe for distributed writes. A cell creates an empty store w
     --lock: tasks write them while holding a `distributed.Lock`.
     --other-process: in a Jupyter kernel, a program outside it, such as a batch job, writes them between two cells.
     In the notebook, the variable has all values. In the script, every chunk that the notebook did not read is NaN.
-Cause (read from the code): `CheckpointInputs._apply_effect` (client/recorded_inputs.py) takes a directory that a
-    cell created as complete: every file in it that no cell's effects list is recorded as ABSENT. Those effects lack
-    other processes' files, and the files that a volatile task applied itself (`_select_staged_writes` in
-    execution/worker/results.py, `_omit_applied_writes` in client/dask/locks.py).
-    `_RecordedDirectory.get_replacement` then returns b"" for the existing chunk.
+Cause: every file that no cell's effects listed, in a directory that a cell created, was taken to be absent.
 Control: the cell itself writes the regions.
 """
 

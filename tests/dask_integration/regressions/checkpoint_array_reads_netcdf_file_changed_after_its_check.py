@@ -9,10 +9,7 @@ Trigger: the notebook saves `xr.open_mfdataset("data/*.nc").tas * 10`, and a scr
     --unchunked: the variable is `xr.open_dataset("data/2.nc")`, without Dask. The file is replaced by a rename
         between `load_checkpoint` and the first read.
     The sum then has the new file's values, and there is no error or warning.
-Cause (read from the code): `restore_file` (fingerprint/files.py) calls `locate_file` of the binding once, when the
-    array is decoded. The file manager then holds a plain path. Later opens and reads are not checked, although
-    client/dask/unbound_reads.py exempts netCDF sources from its watches because they "check their own reads".
-    Only Zarr stores do.
+Cause: the file was checked once, when the array was decoded.
 Control: the file does not change.
 """
 

@@ -2,10 +2,12 @@
 
 Promise: after importing a bundle, a partner sees identical variables and results.
 Trigger: a cell reads globbed files into memory, and maps a user function that opens no file over the array.
-Cause: `LoadedInputs._list_changed_import_directories` counts an absent directory as changed, unlike an absent file.
-Only `--library` shows the bug: a function that names only listed numpy functions is known to open no file.
+Cause: an absent directory that a cell had listed counted as changed, whatever the function read.
+With `--library` the function is not known to open no file.
 Control: the bundle includes the inputs.
 """
+
+# cases: --library
 
 import sys
 

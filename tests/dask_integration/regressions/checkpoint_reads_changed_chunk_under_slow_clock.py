@@ -3,8 +3,7 @@
 Symptom: the run opens a Zarr store without reading its chunks. The store is then updated. The checkpoint's variable gives the new
   sum, with no error. With the right clock (--control) it raises an error that names the input.
 Trigger: the server's clock is behind by more than the time from the commit to the change, here 2 minutes.
-Cause (read from the code; the control confirms the trigger): client/pickled_inputs.py, `predates_commit`, compares the file's ctime
-  with a store node's commit time.
+Cause: the file's change time, from the server's clock, was compared with the commit time as it was.
 """
 
 # requires: mounts mfusepy

@@ -1,9 +1,7 @@
 """At a partner, a lazy variable from `load_checkpoint` silently gives fill values for a store that the bundle leaves out.
 
 Trigger: a cell writes `result.zarr`, and the next one opens it. The export has `--exclude-file result.zarr`.
-Cause (read from the code): `Exclusions._observe_omitted_files` (bundle/exclusions.py) replaces each excluded write by an
-observation that the path is absent. `CheckpointInputs._versions` (client/recorded_inputs.py) takes that for the recorded
-version of each chunk that no cell read, and `_RecordedDirectory.get_replacement` then accepts its absence.
+Cause: an export replaces each excluded write by an absence, which was taken for the recorded version of the chunk.
 Control: nothing is excluded.
 """
 

@@ -30,7 +30,7 @@ Tasks fuse both, and a caller may compare a checkpoint with newer files.
 
 ## Conversions
 
-The checks are found through the identity of a layer or expression, which hooks pass on at each conversion. A test of 35 conversions showed
+The checks are found through the identity of a layer or expression, which hooks pass on at each conversion. A test of 30 conversions showed
 that this fails open: `dd.from_dask_array`, `to_dask_dataframe`, `clone`, `dask.optimize` of an xarray object and every use of a bare graph gave new values.
 More hooks fixed the first four. For the rest, and for conversions that nobody has thought of, each traced task is wrapped in a mark that raises.
 Only recell's translation removes it, and only inside a checked computation. A missing hook is now an error.

@@ -405,3 +405,31 @@ def test_import_refuses_an_unread_file_of_the_recorded_size(project, create_clus
     partner = import_for_partner(project, create_cluster, "--with-inputs")
     partner.write_file("b.csv", "n\n7\n")
     assert "b.csv: it is" in evaluate_in_checkpoint(partner, "state['column'].sum().compute()", exit_code=1)
+
+
+def test_h5py_handle_refuses_a_file_that_is_overwritten_after_the_load(project):
+    write = "import h5py, numpy\nwith h5py.File('{}.h5', 'w') as file: file['tas'] = numpy.full(10**5, {})"
+    for name, value in (("a", 1), ("b", 2)):
+        project.run_python("-c", write.format(name, value))
+    project.run(["import h5py\ntas = h5py.File('a.h5')['tas']"])
+    reader = f"""
+import recell, shutil
+tas = recell.load_checkpoint({project.name!r})['tas']
+print(tas[0])
+shutil.copyfile('b.h5', 'a.h5')
+print(tas[-1])
+"""
+    process = project.run_python("-c", reader, exit_code=1)
+    assert process.stdout == "1\n" and "a.h5: it is missing" in process.stderr
+
+
+def test_task_does_not_get_the_file_that_replaced_that_of_a_handle(project):
+    script = """
+import netCDF4, os, recell, xarray as xr
+for name, value in (('a', 1), ('b', 2)):
+    xr.Dataset({'tas': ('x', [value])}).to_netcdf(f'{name}.nc')
+dataset = netCDF4.Dataset('a.nc')
+os.replace('b.nc', 'a.nc')
+print(recell.task(lambda item: int(item['tas'][0])).submit(dataset).result())
+"""
+    assert project.run_python("-c", script).stdout == "1\n"

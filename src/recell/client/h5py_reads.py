@@ -16,7 +16,7 @@ def bind_h5py_file(handle: Any, files: RecordedFiles) -> None:
         _install_hooks()
         path = os.path.abspath(handle.file.filename)
         version = files.find_version(path) or Version(read_file_states([path])[0])
-        h5py_checks[handle.file.id.id] = RecordedFile(path, RecordedFiles({path: version}, 0.0))
+        h5py_checks[handle.id.fileno] = RecordedFile(path, RecordedFiles({path: version}, 0.0))
 
 
 @functools.cache
@@ -26,7 +26,7 @@ def _install_hooks() -> None:
 
 
 def _read_checked(original: Callable[..., Any], dataset: Any, /, *args: Any, **kwargs: Any) -> Any:
-    if not (dataset and (check := h5py_checks.get(dataset.file.id.id))):
+    if not (dataset and (check := h5py_checks.get(dataset.id.fileno))):
         return original(dataset, *args, **kwargs)
     with require_same_file(check.path):
         check.check_file()

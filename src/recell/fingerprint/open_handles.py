@@ -31,8 +31,8 @@ closed_managers: weakref.WeakSet[Any] = weakref.WeakSet()
 closed_versions: dict[str, tuple[int, int] | None] = {}
 # The read-only file managers that a kernel has restored, and whose files may not be open.
 unopened_managers: weakref.WeakSet[Any] = weakref.WeakSet()
-# For the h5py files from `load_checkpoint`, by HDF5's identifier of the opening, which is never used again.
-h5py_checks: dict[int, FileCheck] = {}
+# For the h5py files from `load_checkpoint`, by HDF5's file number, which is never used again.
+h5py_checks: dict[object, FileCheck] = {}
 # While a group is loaded, the paths of its closed chunked datasets.
 loaded_closed_paths = contextvars.ContextVar[set[str]]("loaded_closed_paths")
 

@@ -41,7 +41,7 @@ def _reduce_handle(handle: Any, encoder: Encoder) -> Reduction:
     file = handle if type(handle) is h5py.File else handle.file
     if file.id.get_intent() != h5py.h5f.ACC_RDONLY or file.driver != "sec2":
         raise TypeError("it is writable or not a plain file")
-    if check := h5py_checks.get(file.id.id):
+    if check := h5py_checks.get(handle.id.fileno):
         try:
             check.check_file()
         except InputChangedError as error:

@@ -7,6 +7,7 @@ import psutil
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.open_handles import reduce_held_file
 from recell.fingerprint.registry import Reduction
+from recell.formats.untraced_files import stat_untraced
 
 
 def reduce_open_file(name: str, encoder: Encoder) -> Reduction:
@@ -15,6 +16,8 @@ def reduce_open_file(name: str, encoder: Encoder) -> Reduction:
     The descriptors of the process show whether `name` still leads to the file that the handle opened.
     """
     target = os.path.realpath(name)
-    if {file.mode for file in psutil.Process().open_files() if file.path == target} != {"r"}:
+    # psutil also gives a descriptor this path if its file has been replaced.
+    files = [file for file in psutil.Process().open_files() if file.path == target]
+    if {file.mode for file in files if os.path.samestat(os.fstat(file.fd), stat_untraced(target))} != {"r"}:
         raise TypeError(f"{name} is open for writing, or is not the file that it opened")
     return reduce_held_file(os.path.abspath(name), encoder)

@@ -114,3 +114,30 @@ It failed in two of six CI stages: an unchanged run made 15.38 requests per chun
   The listing was that of the backups of a run's inputs. They now get the removing process's own listing, and the count for the chunks' paths is 20.8, with a limit of 22.
 
 The test now limits the two kinds of path apart. The limits for the chunks are within 3 to 12% of the measured counts. The sums are 31, 17 and 39.5, where they were 30, 15 and 36.
+
+## Listings of a running node's files
+
+`test_prune_delete_and_gc_return_disk_space` called `stat` on an index run that a merge had removed after the listing. Four other tests read a running node's directory in the same way.
+All five now use `read_live_files`, which lists again if a file vanishes. Skipping the file would not do: its content has moved to one that the listing may lack.
+The fault injectors stop the node first, or already tolerate it.
+
+## Short timeouts and discarded waits
+
+| Suspect | Finding |
+| --- | --- |
+| A ping timeout of 50 ms in `test_paused_worker_is_not_asked_until_it_answers_a_ping` | It runs in virtual time now, with the same numbers. |
+| 5 s for the failover reserve to shrink | The default 60 s now. The test is about space, not speed. |
+| An idle timeout of 1 s | Unchanged. Four commands that were stopped for 2.5 s at 6 to 17 points each all succeeded. |
+| A parent's timeout of 5 s | Unchanged. Its four attempts give a task of 7 s a margin of 13 s. |
+| The scripts' `wait_until`, which returns false | The wait for munge now raises. The other discarded waits are for an outcome that the script then compares, or for a cleanup. |
+
+## Review of five earlier changes to tests
+
+By a reader who wrote none of them, from the diffs.
+
+| Commit | Verdict |
+| --- | --- |
+| ef04e81d, 69072ab3: requests per chunk | The limits for chunks are tight and deterministic. The sums for a first and an unchanged run are 1 and 2 higher than before, all of it in the part that follows the timing of threads. Accepted: it counts requests, and is no fault test. |
+| 002dd000: a disabled logger | It applies only to the reference's ipykernel, so it can hide no message of recell's. Accepted. |
+| 11f6b8bd: SIGTERM as an import's success | Only the test sends it, after a complete report; without one, parsing fails. The check is stricter, because it reads a pending checkpoint again. Accepted. |
+| f8d07849: a bound on the search | It applies only to seeded defects, and a skipped seed does not count as a detection. Accepted. |

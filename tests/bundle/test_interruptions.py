@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from recell.cluster.catalog_tables import SESSIONS
 from recell.cluster.coordinator_factory import open_coordinator
 from tests.support.bundles import create_author, create_partner, list_names, run_json
-from tests.support.cluster import wait_until
+from tests.support.cluster import read_live_files, wait_until
 
 RESULT_COUNT = 24
 CELLS = [
@@ -228,5 +228,7 @@ def test_export_survives_deletion_gc_duplicates_and_node_kills(
     live_size = run_json(author, "gc", "--keep-unused", "0s")["live_bytes"]
     author.run_command("fsck")
     assert live_size < 9 * 2**21
-    pack_size = sum(path.stat().st_blocks * 512 for path in (cluster.path / "data").rglob("*.pack"))
+    pack_size = sum(
+        read_live_files(cluster.path / "data", lambda path: path.stat().st_blocks * 512, "*.pack")
+    )
     assert 0 < pack_size <= 1.2 * 2 * live_size

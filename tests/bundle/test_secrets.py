@@ -6,6 +6,7 @@ import json
 import os
 import random
 import string
+from pathlib import Path
 
 import pytest
 
@@ -14,6 +15,7 @@ from recell.formats.errors import CorruptDataError
 from recell.formats.pack import PACK_HEADER, read_pack
 from recell.storage.log import GROUP_HEADER_SIZE
 from tests.support.bundles import start_saving_kernel
+from tests.support.cluster import read_live_files
 from tests.support.http_server import run_http_server
 from tests.support.notebooks import Project
 
@@ -78,7 +80,7 @@ def read_bundle(directory):
 
 def read_stores(cluster):
     """A store node's pack is a series of groups: a header that starts with PACK_HEADER, and records."""
-    parts = [path.read_bytes() for path in (cluster.path / "data").rglob("*") if path.is_file()]
+    parts = read_live_files(cluster.path / "data", Path.read_bytes)
     for group in [group for data in parts for group in data.split(PACK_HEADER)[1:]]:
         records = group[GROUP_HEADER_SIZE - len(PACK_HEADER) :]
         with contextlib.suppress(CorruptDataError):  # The changes to the table follow the records.

@@ -1,12 +1,11 @@
 """The maintenance commands on real clusters, with real notebooks."""
 
-import contextlib
 import json
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from tests.support.cluster import wait_until
+from tests.support.cluster import read_live_files, wait_until
 from tests.support.notebooks import Project
 
 STORE_IDS = ["store-0", "store-1", "store-2"]
@@ -53,10 +52,6 @@ def collect_garbage(project, *arguments):
     return run_json(project, "gc", "--keep-unused", "0s", *arguments)
 
 
-def list_store_files(cluster):
-    return [path for node_id in STORE_IDS for path in cluster.get_data_directory(node_id).rglob("*")]
-
-
 def test_prune_delete_and_gc_return_disk_space(private_cluster, project):
     for seed in (1, 2):
         project.run(make_cells(seed), "--name", "alice/notebook")
@@ -69,14 +64,15 @@ def test_prune_delete_and_gc_return_disk_space(private_cluster, project):
     assert report["reclaimed_bytes"] // RESULT_SIZE == report["live_bytes"] // RESULT_SIZE == TASK_COUNT
 
     def measure_disk_bytes(excluded_name=""):
-        while True:
-            paths = list_store_files(private_cluster)
-            with contextlib.suppress(FileNotFoundError):  # A merge of the index replaced a listed file.
-                return sum(path.stat().st_size for path in paths if path.name != excluded_name)
+        def get_size(path):
+            return 0 if path.name == excluded_name else path.stat().st_size
+
+        directories = map(private_cluster.get_data_directory, STORE_IDS)
+        return sum(sum(read_live_files(directory, get_size)) for directory in directories)
 
     assert measure_disk_bytes("failover.reserve") <= 1.2 * 2 * report["live_bytes"]
     # Each node resizes its failover reserve once a second.
-    wait_until(lambda: measure_disk_bytes() <= 1.2 * 2 * report["live_bytes"], timeout=5)
+    wait_until(lambda: measure_disk_bytes() <= 1.2 * 2 * report["live_bytes"])
     assert run_json(project, "fsck")["problems"] == []
     assert not project.check(executed=[]).counts
     assert not project.check([cell.replace("data =", "data = _ =") for cell in make_cells(2)]).counts

@@ -1,8 +1,11 @@
 """Library state in checkpoints and kernels. Edit cases are in tests/reruns/cases/library_state.toml."""
 
+from pathlib import Path
+
 import pytest
 
 from tests.notebook.test_jupyter_kernel import open_kernel, run_cells, save_notebook
+from tests.support.cluster import read_live_files
 from tests.support.notebooks import Project
 
 LIBRARY = """
@@ -58,7 +61,7 @@ def test_secret_in_a_container_of_a_library_is_not_stored(project, create_cluste
     cluster_file = create_cluster(stores=1, workers=1).cluster_file
     project.environment |= {"ARCHIVE_TOKEN": "qzjxkvwp73914628", "RECELL_CLUSTER": str(cluster_file)}
     project.run(["import os, sensors", "sensors.hold(os.environ['ARCHIVE_TOKEN'])"])
-    data = b"".join(path.read_bytes() for path in cluster_file.parent.rglob("*.pack"))
+    data = b"".join(read_live_files(cluster_file.parent, Path.read_bytes, "*.pack"))
     assert (b"sensors" in data, b"qzjxkvwp73914628" in data) == (True, False)
 
 

@@ -14,7 +14,7 @@ from recell.cluster.deployment.provision import save_cluster
 from recell.cluster.deployment.topology import parse_hosts
 from recell.cluster.store_messages import GET_PLACEMENT
 from recell.server.administration import call_all_stores
-from tests.support.cluster import RECELL_COMMAND, run_recell, wait_until
+from tests.support.cluster import RECELL_COMMAND, read_live_files, run_recell, wait_until
 
 
 def test_waiting_drain_lets_up_start_the_node_that_it_needs(create_cluster):
@@ -47,7 +47,9 @@ def test_down_signals_no_pid_of_another_namespace(create_cluster):
 
 def test_cluster_files_stay_private_and_intact(create_cluster):
     cluster = create_cluster(stores=1, workers=0)
-    assert {path.stat().st_mode & 0o777 for path in cluster.path.glob("data/coordinator.sqlite*")} == {0o600}
+    assert set(
+        read_live_files(cluster.path, lambda path: path.stat().st_mode & 0o777, "coordinator.sqlite*")
+    ) == {0o600}
     directory = cluster.directory
     backup_path = cluster.get_data_directory("store-0") / "coordinator-backup.json"
     for path in (

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import time
 import types
 from collections import Counter
 
@@ -11,6 +12,7 @@ from recell.execution.files import router
 from recell.execution.files.client import ClusterFileWorkers
 from recell.execution.files.messages import ROUTE_FILE_REQUEST, FileRequest
 from recell.execution.files.placement import order_workers
+from tests.support.simulation.loop import get_time, run_simulation
 
 CLIENT = types.SimpleNamespace(identity=types.SimpleNamespace(user="user"))
 
@@ -142,7 +144,8 @@ def test_paused_worker_is_not_asked_until_it_answers_a_ping(monkeypatch):
         assert await send_bodies([b"a"]) == [b"a"]
 
     monkeypatch.setattr(router, "PING_TIMEOUT", 0.05)
-    asyncio.run(send_checks())
+    monkeypatch.setattr(time, "monotonic", get_time)
+    run_simulation(send_checks())
 
 
 def assign_shards(worker_indexes, shard_count):

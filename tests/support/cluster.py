@@ -89,6 +89,13 @@ def _get_outcome(background: Future | subprocess.Popen) -> object:
     return background
 
 
+def read_live_files(directory: Path, read: Callable[[Path], Result], pattern: str = "*") -> list[Result]:
+    """Call `read` for each file below `directory`, in which running nodes replace index runs and packs."""
+    while True:
+        with contextlib.suppress(FileNotFoundError):  # Its content is in a file that the listing may lack.
+            return [read(path) for path in list(directory.rglob(pattern)) if not path.is_dir()]
+
+
 class LocalCluster:
     """A cluster directory. Node ids are `store-0`, `worker-0` and, with `--etcd`, `etcd-0` and so on."""
 

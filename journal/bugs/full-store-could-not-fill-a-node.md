@@ -15,9 +15,12 @@
 | Blobs that a returning node missed, or that a client needs | 1/2 | Its partner accepted small uploads down to there |
 | Old records to a substitute | 1/8 | GC waits for them. They had no limit, and could fill the disk completely |
 
-The second and third rows were further bugs, which the general test showed: a node of a full cluster never caught up after a restart.
+The second and third rows are further bugs, found by reading: a node of a full cluster could neither be refilled nor catch up after a restart.
 
 **Cost.** `WriteReceipt` changes incompatibly.
 
 **Test.** `tests/gc/test_full_cluster.py` fills a simulated cluster and applies each remedy, also with a node down.
 `tests/storage/regressions/full_store_cannot_fill_empty_node.py` uses real disks.
+
+**What remains.** The planner chooses substitutes without regard to space. With one of three nodes down, doubling the cluster reduced a full node's share only from 8 to 6 of 12 partitions.
+That failed a first version of the test, whose disks lacked a third of their data's size; they now lack a ninth. Removing the absent node gives equal shares.

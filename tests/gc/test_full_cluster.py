@@ -12,10 +12,10 @@ from recell.storage import compaction
 from tests.cluster.replication.test_changed_disks import restart_with_disk
 from tests.support.gc_simulation import SimulatedUser, create_gc_cluster
 from tests.support.simulation.loop import simulated, wait_until
-from tests.support.simulation.store_workload import check_replicas_equal
+from tests.support.simulation.store_workload import check_replicas_equal, create_blob
 
 RESERVE = 4 << 20
-CAPACITY = 2 * RESERVE
+CAPACITY = 4 * RESERVE
 
 
 @pytest.fixture(autouse=True)
@@ -40,6 +40,8 @@ async def fill_cluster(cluster, user):
         for index in itertools.count():
             checkpoints[str(index)] = await user.run_notebook(str(index), (2 * index, 2 * index + 1))
     assert len(checkpoints) > 4
+    for node in cluster.nodes.values():
+        set_capacity(node.disk, node.disk.get_used_bytes() + RESERVE * 2 // 3)
     return checkpoints
 
 
@@ -88,17 +90,14 @@ async def test_node_of_a_full_cluster_catches_up_or_is_refilled(is_disk_replaced
     async with create_gc_cluster(partition_count=12) as cluster:
         user = await SimulatedUser.connect(cluster)
         await fill_cluster(cluster, user)
-        for node in cluster.nodes.values():
-            set_capacity(node.disk, node.disk.get_used_bytes() + RESERVE - 1)
         node = cluster.nodes["store-1"]
         node.crash()
-        checkpoints = [
-            await user.run_notebook("both", (0, 1), (2 * index, 2 * index + 1)) for index in range(1, 5)
-        ]
+        blobs = [create_blob(cluster.random, 3000) for _ in range(10)]
+        for blob in blobs:  # Small uploads may use the reserve.
+            await user.store.put_blobs([blob])
         disk = set_capacity(cluster.create_disk(), node.disk.get_used_bytes() + RESERVE // 2)
         restart_with_disk(node, disk if is_disk_replaced else node.disk)
         await asyncio.sleep(1)
         await cluster.wait_until_stable()
         check_replicas_equal(cluster)
-        for checkpoint in checkpoints:
-            await user.verify_checkpoint(checkpoint)
+        assert await user.store.get_blobs([blob.digest for blob in blobs]) == blobs

@@ -159,26 +159,62 @@ def test_outdated_backup_of_a_node_does_not_undo_a_deletion(create_cluster, tmp_
     assert list_names(cluster) == []
 
 
-def test_collector_detects_the_loss_of_a_commit_that_another_node_served(create_cluster, tmp_path):
+@pytest.mark.parametrize("is_undeleted", [False, True])
+def test_restore_of_an_old_backup_keeps_later_deletions(create_cluster, tmp_path, is_undeleted):
     cluster = create_cluster(workers=0)
-    copy_coordinator(cluster, tmp_path / "old")
+    for name in ("deleted", "pruned"):
+        commit_notebook(cluster, tmp_path, name)
+    cluster.run_recell("cluster", "backup", tmp_path / "backup.json")
+    cluster.run_recell("run", tmp_path / "deleted.ipynb", "--name", "pruned")
+    cluster.run_recell("prune", "pruned", "--keep", "1")
+    cluster.run_recell("delete", "deleted")
+    if is_undeleted:
+        cluster.run_recell("cluster", "restore", tmp_path / "backup.json")
+    expected = read_history(cluster, "pruned")
+    replace_coordinator(cluster, tmp_path / "backup.json")
+    cluster.start()
+    assert list_names(cluster) == ["deleted"] * is_undeleted + ["pruned"]
+    assert read_history(cluster, "pruned") == expected
+    cluster.run_recell("gc", "--keep-unused", "0s")
+    cluster.run_recell("fsck")
 
+
+def test_drain_leaves_a_backup_of_each_commit_on_the_remaining_nodes(create_cluster, tmp_path):
+    cluster = create_cluster(stores=5, workers=0)
+    cluster.run_recell("cluster", "backup", tmp_path / "backup.json")
+    replicas = wait_for_collector_replicas(cluster)
+    (address,) = [node.address for node in cluster.config.store_nodes if node.id == replicas[0]]
+    asyncio.run(commit_empty_run(cluster, address))
+    cluster.run_recell("cluster", "drain", *replicas)
+    cluster.kill_nodes()
+    replace_coordinator(cluster, tmp_path / "backup.json")
+    cluster.start()
+    assert [ref.head.name for ref in call_all_stores(cluster.config, messages.LIST_NOTEBOOKS, None)[0]] == [
+        "first"
+    ]
+
+
+def wait_for_collector_replicas(cluster):
     def get_replicas():
         partition = call_all_stores(cluster.config, GET_PLACEMENT, None)[0].partitions[0]
         return partition.replicas == partition.target and partition.replicas
 
-    replicas = wait_until(get_replicas)
+    return wait_until(get_replicas)
+
+
+async def commit_empty_run(cluster, address):
+    with contextlib.closing(ConnectionPool(cluster.config.credential)) as pool:
+        session = await pool.call(address, messages.OPEN_SESSION, messages.OpenSessionRequest("id", False))
+        run = Run("first", "run", NO_CONTENT, commit_number=1)
+        await pool.call(address, messages.COMMIT, messages.CommitRequest(session, run))
+
+
+def test_collector_detects_the_loss_of_a_commit_that_another_node_served(create_cluster, tmp_path):
+    cluster = create_cluster(workers=0)
+    copy_coordinator(cluster, tmp_path / "old")
+    replicas = wait_for_collector_replicas(cluster)
     (address,) = [node.address for node in cluster.config.store_nodes if node.id not in replicas]
-
-    async def commit_run():
-        with contextlib.closing(ConnectionPool(cluster.config.credential)) as pool:
-            session = await pool.call(
-                address, messages.OPEN_SESSION, messages.OpenSessionRequest("id", False)
-            )
-            run = Run("first", "run", NO_CONTENT, commit_number=1)
-            await pool.call(address, messages.COMMIT, messages.CommitRequest(session, run))
-
-    asyncio.run(commit_run())
+    asyncio.run(commit_empty_run(cluster, address))
     cluster.stop()
     move_files(cluster.path / "data", "coordinator.sqlite*", tmp_path / "lost")
     move_files(tmp_path / "old", "coordinator.sqlite*", cluster.path / "data")

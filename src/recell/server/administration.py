@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable, Sequence
 
 from recell.cluster.config import ClusterConfig
+from recell.cluster.gc.client import COLLECTOR_NAME
 from recell.cluster.placement import Partition
 from recell.cluster.replication.planner import plan_member_change
 from recell.cluster.store_client import StoreClient
@@ -16,7 +17,10 @@ from recell.rpc.method import Method, Request, Response
 from recell.rpc.pool import ConnectionPool
 from recell.server.status import LIST_STATUSES
 
+SAVE_BACKUP = Method("catalog.save_backup", None, None)
+
 _TIMEOUT = 10.0
+_BACKUP_TIMEOUT = 600.0
 _POLL_INTERVAL = 0.2
 _REPORT_INTERVAL = 10.0
 
@@ -100,6 +104,14 @@ async def evacuate_stores(
         for node_id in filter(members.__contains__, node_ids):
             await store.change_member(node_id, "drain")
         await _wait_for_partitions(store, is_released, report)
+
+
+async def copy_catalog(config: ClusterConfig) -> None:
+    """Have the nodes that receive a copy of each new commit save all earlier ones."""
+    with contextlib.closing(await StoreClient.connect(config)) as store:
+        placement = await store.fetch_placement()
+        for node_id in placement.partitions[placement.get_indexes([COLLECTOR_NAME])[0]].replicas:
+            await store.pool.call(placement.members[node_id].address, SAVE_BACKUP, None, _BACKUP_TIMEOUT)
 
 
 async def remove_store(config: ClusterConfig, node_id: str) -> None:

@@ -1,7 +1,9 @@
 """Adds the records of a backup to a coordinator. Several processes may do so at once, in any order."""
 
 import itertools
+import math
 import operator
+import os
 from collections import Counter
 from collections.abc import Callable, Mapping
 
@@ -9,7 +11,15 @@ from msgspec.msgpack import decode, encode
 from msgspec.structs import replace
 
 from recell.cluster.catalog_messages import NotebookRef, Pin, Run, order_run_after
-from recell.cluster.catalog_tables import AUDIT_EVENTS, IMPORTS, MERGE_KEY, NOTEBOOKS, PINS, RUNS
+from recell.cluster.catalog_tables import (
+    AUDIT_EVENTS,
+    IMPORTS,
+    MERGE_KEY,
+    NOTEBOOKS,
+    PINS,
+    PRUNE_EVENTS,
+    RUNS,
+)
 from recell.cluster.coordinator import MAX_OPERATIONS, Coordinator
 from recell.cluster.limits import CORE_TIME_PREFIX, LIMITS_KEY, decode_amounts, decode_limits_record
 from recell.server.coordinator_guard import REVOCATION_PREFIX
@@ -47,8 +57,47 @@ async def merge_records(
         if extends_histories or key not in snapshot.records:
             owner = decode(records[key], type=NotebookRef).owner if key in records else runs[-1].user
             # Releases 0.1.0 and 0.2.0 did not adjust the times.
-            await _merge_history(coordinator, owner, list(itertools.accumulate(runs, order_run_after)))
+            runs = list(itertools.accumulate(runs, order_run_after))
+            await _merge_history(
+                coordinator, owner, runs if extends_histories else list(map(_renew_run, runs))
+            )
     return len(runs_by_ref.keys() - snapshot.records.keys())
+
+
+async def repeat_prunes(coordinator: Coordinator) -> None:
+    """Drop the runs that a merge has added although an audit event lists them as dropped.
+
+    Each process calls this after its last merge, so the last of them sees every event and every run.
+    """
+    # By name and client. A prune drops the oldest runs, and so the client's earlier commits too.
+    last_numbers: dict[str, dict[str, int]] = {}
+    for event in PRUNE_EVENTS.get_records(await coordinator.read(PRUNE_EVENTS.prefix)).values():
+        for client_id, number in (item for item in event.dropped_commits if item[0]):
+            numbers = last_numbers.setdefault(event.name, {})
+            numbers[client_id] = max(number, numbers.get(client_id, number))
+    for name, numbers in last_numbers.items():
+        ref_key = NOTEBOOKS.make_key(name)
+        while True:
+            snapshot = await coordinator.read(MERGE_KEY, ref_key, RUNS.make_key(name))
+            runs = RUNS.get_records(snapshot)
+            dropped_keys = [
+                key for key, run in runs.items() if run.commit_number <= numbers.get(run.client_id, -1)
+            ]
+            if not dropped_keys:
+                break
+            writes: dict[str, bytes | None] = dict.fromkeys(dropped_keys[: MAX_OPERATIONS // 2])
+            if ref := NOTEBOOKS.get_record(snapshot, ref_key):
+                remaining = [run for key, run in runs.items() if key not in writes]
+                writes[ref_key] = encode(NotebookRef(ref.owner, remaining[-1])) if remaining else None
+            conditions = {key: snapshot.get_revision(key) for key in (MERGE_KEY, ref_key)}
+            await coordinator.transact(conditions, {MERGE_KEY: b"", **writes})
+
+
+def _renew_run(run: Run) -> Run:
+    """Return a later commit of a deleted `run`, which the audit event of its deletion does not list."""
+    return replace(
+        run, client_id=os.urandom(8).hex(), adjusted_time=math.nextafter(run.logical_time, math.inf)
+    )
 
 
 async def _merge_value(

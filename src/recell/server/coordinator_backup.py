@@ -29,7 +29,9 @@ from recell.formats.errors import (
     InvalidInputError,
     StorageFullError,
 )
-from recell.server.catalog_merge import CATALOG_PREFIXES, merge_records
+from recell.rpc.handlers import HandlerTable
+from recell.server.administration import SAVE_BACKUP
+from recell.server.catalog_merge import CATALOG_PREFIXES, merge_records, repeat_prunes
 from recell.server.coordinator_guard import (
     INSTANCE_KEY,
     MARKER_PREFIX,
@@ -206,6 +208,7 @@ async def restore_records(coordinator: Coordinator, config: ClusterConfig, recor
         # A higher restore number would keep store nodes from detecting a rollback to after the backup.
         await coordinator.transact({}, {_RESTORE_MARKER_KEY: b""})
         return notebook_count
+    await repeat_prunes(coordinator)
     previous_number = max(
         map(get_restore_number, (snapshot.get_value(RESTORE_NUMBER_KEY), records.get(RESTORE_NUMBER_KEY)))
     )
@@ -250,6 +253,9 @@ class BackupService:
         self._change_directory = path.with_name(CHANGE_DIRECTORY_NAME)
         self._restore_number = 0
         self._lock = asyncio.Lock()
+
+    def register(self, server: HandlerTable) -> None:
+        server.register(SAVE_BACKUP, lambda request, peer: self._replace_backup(), ["admin"])
 
     async def save_change(self, change: CatalogChange) -> None:
         """Keep `change` until a backup includes it. The guarded coordinator must already expect it."""
@@ -301,6 +307,10 @@ class BackupService:
         await self.update_backup()
 
     async def update_backup(self) -> None:
+        with contextlib.suppress(ClusterError):
+            await self._replace_backup()
+
+    async def _replace_backup(self) -> None:
         try:
             async with self._lock:
                 change_paths = list_files(self._change_directory, ".json")
@@ -312,6 +322,7 @@ class BackupService:
                     path.unlink()
         except (ClusterError, OSError) as error:
             _logger.warning("cannot write %s: %s", self._path, error)
+            raise ClusterError(f"{self._node_id} cannot write {self._path}: {error}") from error
 
     def _read_records(self, path: Path) -> dict[str, bytes]:
         return _read_node_backup(path, self._cluster_id).records
@@ -325,12 +336,15 @@ class BackupService:
         encoded = snapshot.get_value(_RECOVERY_KEY)
         if encoded and not _is_node_removed(snapshot.get_value(PLACEMENT_KEY), self._node_id):
             recovery = msgspec.msgpack.decode(encoded, type=_Recovery)
-            paths = list_files(self._change_directory, ".json")
+            paths, has_merged = list_files(self._change_directory, ".json"), False
             for records in [backup_records, *map(self._read_records, paths)]:
                 vector = _get_vector(records)
                 precedes_recovery = vector.restore_number < recovery.restore_number
                 if precedes_recovery and not recovery.vector.includes_vector(vector):
                     await merge_records(self._coordinator, records, extends_histories=True)
+                    has_merged = True
+            if has_merged:
+                await repeat_prunes(self._coordinator)
         self._restore_number = get_restore_number(snapshot.get_value(RESTORE_NUMBER_KEY))
 
 

@@ -22,6 +22,7 @@ from recell.rpc.pool import ConnectionPool
 from recell.server.administration import (
     call_all_stores,
     check_drain,
+    copy_catalog,
     evacuate_stores,
     remove_awaited_store,
     remove_store,
@@ -126,6 +127,9 @@ def remove_nodes(
         store_ids = [node_id for node_id in store_ids if not remove_awaited_store(config, node_id)]
     if store_ids:
         asyncio.run(evacuate_stores(config, store_ids, force, report))
+        # The nodes may have the only copies of recent commits, besides the coordinator's.
+        with contextlib.suppress(ClusterError) if force else contextlib.nullcontext():
+            asyncio.run(copy_catalog(config))
     with hold_lock(directory.lock_file):
         for node in nodes:
             config = load_config(directory.cluster_file)

@@ -24,8 +24,9 @@ from recell.cluster.deployment.planning import (
 )
 from recell.cluster.deployment.topology import DEFAULT_BASE_PORT, HOST_LINE_SYNTAX, HostSpec, parse_hosts
 from recell.cluster.embedded import find_cluster_directory, load_default_config
-from recell.formats.errors import InvalidInputError
+from recell.formats.errors import ClusterError, InvalidInputError
 from recell.server import coordinator_backup, launcher
+from recell.server.administration import SAVE_BACKUP, call_all_stores
 from recell.server.cluster_status import describe_replication, get_cluster_status, get_placement
 from recell.server.etcd_member import is_member_healthy
 from recell.server.hosts import measure_hosts
@@ -243,6 +244,9 @@ def restore_backup(path: Path, directory: ClusterDirectory, timeout: float) -> N
         with contextlib.closing(open_coordinator(config.coordinator, config.cluster_id)) as coordinator:
             asyncio.run(authorize_recovery(coordinator, config.credential))
             notebook_count = asyncio.run(coordinator_backup.restore_records(coordinator, config, records))
+    if notebook_count:  # Running store nodes may have recorded the deletion of these notebooks.
+        with contextlib.suppress(ClusterError):
+            call_all_stores(config, SAVE_BACKUP, None)
     click.echo(f"Notebooks restored: {notebook_count}. Run `recell cluster up`, then `recell fsck`.")
 
 

@@ -16,6 +16,7 @@ from recell.cluster.deployment.processes import get_node_pid, start_nodes, stop_
 from recell.fingerprint.environment import get_library_directories
 from recell.formats.digest import compute_short_id
 from recell.formats.errors import InvalidInputError
+from recell.storage.durability import read_file_type
 from recell.storage.lock_files import get_local_directory
 from recell.storage.space_reserve import adjust_space_reserve
 
@@ -107,7 +108,7 @@ def _write_embedded_files(directory: ClusterDirectory, worker_id: str) -> Cluste
 
     slot_count = _read_positive_integer("RECELL_WORKERS", machine.choose_slot_count())
     worker = NodeConfig(id=worker_id, roles=("worker",), address="127.0.0.1:0", slots=slot_count)
-    if not directory.cluster_file.exists():
+    if not read_file_type(directory.cluster_file):
         store = NodeConfig(id=STORE_ID, roles=("store",), address=ports.choose_loopback_address())
         return provision.create_cluster(directory, [store, worker], replicas=1)
     config = load_config(directory.cluster_file)

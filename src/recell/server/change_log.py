@@ -5,6 +5,7 @@ detects a coordinator that has lost the change, and adds it again after `recell 
 """
 
 import asyncio
+import contextlib
 
 from recell.cluster.gc.client import COLLECTOR_NAME
 from recell.cluster.replication.messages import PEER_ROLES
@@ -58,7 +59,8 @@ class ChangeLogService:
     async def _save_change(self, change: CatalogChange) -> None:
         self._coordinator.expect_change(change)
         await self._backups.save_change(change)
-        await self._store.storage.sync()
+        with contextlib.suppress(StorageFullError):  # The copy is a file of its own.
+            await self._store.storage.sync()
 
 
 async def _wait_for_first_copy(tasks: list[asyncio.Task[RecellError | None]]) -> None:

@@ -15,6 +15,7 @@ from pathlib import Path
 
 import msgspec
 
+from recell.cluster.catalog_messages import NotebookRef
 from recell.cluster.catalog_tables import NOTEBOOKS
 from recell.cluster.config import ClusterConfig
 from recell.cluster.coordinator import Coordinator, Snapshot
@@ -267,6 +268,8 @@ class BackupService:
             await _write_backup(path, self._cluster_id, records, vector)
         except OSError as error:
             _logger.warning("cannot write %s: %s", path, error)
+            if is_disk_full(error) and await asyncio.to_thread(self._has_saved_head, records):
+                return
             error_type = StorageFullError if is_disk_full(error) else ClusterUnavailableError
             raise error_type(f"{self._node_id} cannot write {path}: {error.strerror}") from error
 
@@ -323,6 +326,21 @@ class BackupService:
         except (ClusterError, OSError) as error:
             _logger.warning("cannot write %s: %s", self._path, error)
             raise ClusterError(f"{self._node_id} cannot write {self._path}: {error}") from error
+
+    def _has_saved_head(self, records: dict[str, bytes]) -> bool:
+        """Return whether `records` only commit the checkpoint that this node's files have as that head."""
+        ref_keys = [key for key in records if key.startswith(NOTEBOOKS.prefix)]
+        if len(ref_keys) != 1:
+            return False
+        saved = None
+        for path in [self._path, *list_files(self._change_directory, ".json")]:
+            saved = self._read_records(path).get(ref_keys[0], saved)
+        if saved is None:
+            return False
+        old, new = (
+            msgspec.msgpack.decode(item, type=NotebookRef).head for item in (saved, records[ref_keys[0]])
+        )
+        return (old.checkpoint, old.namespace) == (new.checkpoint, new.namespace)
 
     def _read_records(self, path: Path) -> dict[str, bytes]:
         return _read_node_backup(path, self._cluster_id).records

@@ -22,7 +22,7 @@ from recell.formats.errors import InvalidInputError
 from recell.rpc.address import join_address, split_address
 from recell.rpc.credential import Credential, create_tls_context
 from recell.server.etcd_formation import FORMATION_PATH, Formation, serve_formation
-from recell.storage.durability import list_files
+from recell.storage.durability import list_files, read_file_type
 
 _OWNER_NAME = "owner"
 _REQUEST_TIMEOUT = 2.0
@@ -87,7 +87,7 @@ def _claim_directory(config: ClusterConfig, node: NodeConfig) -> None:
     except FileNotFoundError:
         # Releases up to 0.3.0 recorded no owner, but each cluster has its own CA.
         authority_path = path.with_name("trusted-ca.pem")
-        if authority_path.exists() and authority_path.read_text() != _get_credential(config).authority:
+        if read_file_type(authority_path) and authority_path.read_text() != _get_credential(config).authority:
             recorded_owner = "another cluster"
         else:
             write_private_file(path, recorded_owner := owner)

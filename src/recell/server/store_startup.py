@@ -13,6 +13,7 @@ from recell.cluster.private_files import write_private_file
 from recell.cluster.replication.tracker import PLACEMENT_KEY, has_saved_placement
 from recell.formats.errors import ClusterError, ClusterUnavailableError
 from recell.server.coordinator_guard import GuardedCoordinator
+from recell.storage.durability import read_file_type
 from recell.storage.engine import StorageEngine
 
 
@@ -29,7 +30,7 @@ class StoreStartup:
         self, config: ClusterConfig, coordinator: GuardedCoordinator, engine: StorageEngine
     ) -> None:
         """Raise ClusterUnavailableError if the node must wait, and ClusterError if it must not run."""
-        has_marker = self.marker_file is not None and self.marker_file.exists()
+        has_marker = self.marker_file is not None and bool(read_file_type(self.marker_file))
         has_run = has_marker or coordinator.knows_instance or has_saved_placement(engine)
         store_ids = [node.id for node in config.store_nodes]
         if not has_run and (missing_ids := await coordinator.create_instance(store_ids)):

@@ -5,6 +5,7 @@ import errno
 import fcntl
 import functools
 import os
+import stat
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
@@ -51,6 +52,14 @@ def create_directory(directory: Path) -> None:
         create_directory(directory.parent)
         directory.mkdir(mode=0o700, exist_ok=True)
         sync_directory(directory.parent)
+
+
+def read_file_type(path: Path) -> int | None:
+    """Return `stat.S_IFMT` of `path`, or None if it is absent. In Python 3.14, `exists` hides errors."""
+    try:
+        return stat.S_IFMT(path.stat().st_mode)
+    except (FileNotFoundError, NotADirectoryError):
+        return None
 
 
 def list_files(directory: Path, suffix: str) -> list[Path]:

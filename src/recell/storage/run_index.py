@@ -9,6 +9,7 @@ import errno
 import functools
 import itertools
 import os
+import stat
 import sys
 import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -22,6 +23,7 @@ from recell.storage import run_merging
 from recell.storage.durability import (
     create_directory,
     list_files,
+    read_file_type,
     stage_replacement,
     sync_directory,
     write_file_durably,
@@ -80,7 +82,7 @@ class RunIndex:
     def open(self) -> None:
         """A read error is damage only if it repeats, so the first one raises OSError."""
         create_directory(self._directory)
-        if (self._directory / _LMDB_NAME).is_file():
+        if read_file_type(self._directory / _LMDB_NAME) == stat.S_IFREG:
             self._migrate_lmdb()
         names = os.listdir(self._directory)
         if {_MANIFEST_NAME, _EMPTY_NAME}.isdisjoint(names) and list_files(self._directory, ".run"):

@@ -14,6 +14,7 @@ from recell.cluster.deployment.machine import choose_slot_count, choose_store_co
 from recell.cluster.deployment.processes import get_node_pid
 from recell.formats.errors import InvalidInputError
 from recell.rpc.address import join_address, split_address
+from recell.storage.durability import read_file_type
 
 DEFAULT_STORE_COUNT = 3
 DEFAULT_REMOTE_SHELL = "ssh -o BatchMode=yes -o ConnectTimeout=10"
@@ -42,7 +43,7 @@ def configure_cluster(
     """Write the files for `request`, without starting nodes. Existing nodes are never removed."""
     if request.hosts is not None and (request.store_count or request.worker_count or request.use_etcd):
         raise InvalidInputError("--hosts cannot be combined with --stores, --workers or --etcd")
-    if directory.cluster_file.exists():
+    if read_file_type(directory.cluster_file):
         return _extend_cluster(directory, load_config(directory.cluster_file), request, probe_hosts)
     if (directory.path / "nodes").exists():
         raise InvalidInputError(f"{directory.path} has node files but no cluster.toml; restore that file")

@@ -4,6 +4,7 @@ import os
 
 import pytest
 
+from tests.support.bundles import start_saving_kernel
 from tests.support.http_server import run_http_server
 from tests.support.scenarios.bundle_exchange import read_bundle
 
@@ -135,6 +136,13 @@ def test_url_that_became_a_path_is_not_exported(author, canary, expression):
         source = expression.replace("URL", f"'{url}/' + os.environ['TOKEN'] + '/tas.txt'")
         author.run([f"{IMPORTS}, numpy", source, source])
     assert not has_canary(author, canary, "--with-inputs")
+
+
+def test_source_that_a_kernels_notebook_no_longer_shows_is_not_exported(author, canary):
+    with start_saving_kernel(author) as run_cells:
+        run_cells([f"import os\nos.umask(0o22)  # {canary}\nfirst = 1", f"second = 2  # {canary}", "first"])
+        run_cells(["import os\nthird = 3", "second = 2", "second"])
+    assert not has_canary(author, canary)
 
 
 def test_value_that_references_an_excluded_file_refuses_the_export(author, bundle_path):

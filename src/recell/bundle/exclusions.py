@@ -8,13 +8,13 @@ from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
-from recell.bundle.gate import ExportGate, hash_source
+from recell.bundle.gate import ExportGate, hash_source, list_removed_writes
 from recell.bundle.inputs import is_lazy
 from recell.bundle.loaded_variables import find_loaded_values, list_unsaved_states
 from recell.bundle.module_paths import build_substitute_entries
 from recell.bundle.paths import is_confined
 from recell.bundle.private_urls import PrivateUrls, create_withheld_observation
-from recell.bundle.sources import ExportedSources
+from recell.bundle.sources import ExportedSources, remove_outdated_sources
 from recell.bundle.staging import StagingStore
 from recell.bundle.variable_disclosure import VariableDisclosure
 from recell.cluster.reachability import find_missing_contents, load_task_tables
@@ -49,8 +49,14 @@ from recell.notebook.records import (
     split_part_name,
 )
 from recell.tracing.files.states import ABSENT
-from recell.tracing.locations.paths import NOTEBOOK_ROOT, format_subject, is_inside_root, iterate_ancestors
-from recell.tracing.observations.omitted_outputs import OMITTED_WRITE
+from recell.tracing.locations.paths import (
+    NOTEBOOK_ROOT,
+    format_subject,
+    is_inside_root,
+    iterate_ancestors,
+    strip_selector,
+)
+from recell.tracing.observations.omitted_outputs import AUTHOR_ABSENCE, OMITTED_WRITE
 
 EXCLUDED = "it was excluded from the bundle"
 
@@ -60,7 +66,8 @@ class Exclusions:
 
     `contents` collects the contents that rewriting removed, and `unconfined_paths` the latter files.
     `omitted_outputs` has the digests of the removed files that are not excluded, and `task_trees` the trees
-    of the cells that assigned an excluded variable or computed its blocks.
+    of the cells that assigned an excluded variable or computed its blocks. `withheld_paths` are the removed
+    modules, and the removed files that outlast their cell.
     """
 
     def __init__(
@@ -75,6 +82,8 @@ class Exclusions:
         self.unconfined_paths: set[str] = set()
         self.omitted_outputs: set[Observation] = set()
         self.task_trees: list[Content] = []
+        self.withheld_paths: set[str] = set()
+        self._withheld_entries: set[str] = set()
         self.private_urls = PrivateUrls(staging.store)
         self.gate = ExportGate(self.matches_file_pattern, self.private_urls)
         self._disclosure = disclosure
@@ -109,7 +118,7 @@ class Exclusions:
         self._find_withheld_modules(records)
         cells = [replace(cell, groups=list(map(self._rewrite_group, cell.groups))) for cell in records.cells]
         cells = self._remove_library_objects(list(map(self._remove_copies, cells)))
-        rewritten_source = self._rewrite_source(source, cells)
+        rewritten_source = self._rewrite_source(remove_outdated_sources(source, records.cells), cells)
         texts = [*rewritten_source.cells, *map(_decode_module, rewritten_source.modules.values())]
         sources = ExportedSources(texts)
         cells = [_redact_sources(cell, sources) for cell in cells]
@@ -123,6 +132,7 @@ class Exclusions:
             itertools.chain(*inventory, *(item.inputs for item in source.guarded_files)),
             records.list_in_place_outputs().union(written_paths),
         )
+        self._find_withheld_paths(records.effects)
         cells = [await self._redact_paths(self._remove_logged_texts(cell)) for cell in cells]
         rewritten_source.guarded_files = [
             replace(item, inputs=await self._redact_observations(item.inputs))
@@ -162,10 +172,11 @@ class Exclusions:
             if files != effects.files:
                 payloads[content] = encode_effects(replace(effects, files=files))
                 conditions[content] = self._observe_omitted_files(effects.files, set(files))
-                if not are_cells:
-                    conditions[content] = [
-                        replace(item, signature=OMITTED_WRITE) for item in conditions[content]
-                    ]
+                conditions[content] = (
+                    self._mark_absences(conditions[content])
+                    if are_cells
+                    else [replace(item, signature=OMITTED_WRITE) for item in conditions[content]]
+                )
         rewritten = dict(zip(payloads, await self._client.put(list(payloads.values())), strict=True))
         stored = await self._load_observations(
             entries, [item.observations for item in entries if item.effects in rewritten]
@@ -220,7 +231,32 @@ class Exclusions:
 
     async def _redact_observations(self, observations: list[Observation]) -> list[Observation]:
         self._disclosure.add_observations(observations)
-        return await self.private_urls.redact_observations(observations)
+        return self._mark_absences(await self.private_urls.redact_observations(observations))
+
+    def _find_withheld_paths(self, records: list[Effects]) -> None:
+        self.withheld_paths.update(f"{NOTEBOOK_ROOT}/{path}" for path in self._withheld_modules)
+        for effects in records:
+            removed = set(list_removed_writes(effects.files))
+            self.withheld_paths.update(
+                item.path
+                for item in effects.files
+                if item.kind in (EffectKind.WRITE, EffectKind.SYMLINK) and item not in removed
+                if not (self._keep_file(item) or self.private_urls.find_path_host(item.path))
+            )
+        self._withheld_entries = self.withheld_paths.union(*map(iterate_ancestors, self.withheld_paths))
+
+    def _mark_absences(self, observations: list[Observation]) -> list[Observation]:
+        """Only the author's own work may find a withheld output absent."""
+        if not self.withheld_paths:
+            return observations
+        return [
+            replace(item, signature=AUTHOR_ABSENCE)
+            if item.kind in (ObservationKind.PROBE, ObservationKind.LISTING)
+            and item.state == ABSENT
+            and (strip_selector(item.subject).rstrip("/") in self._withheld_entries)
+            else item
+            for item in observations
+        ]
 
     async def _redact_paths(self, cell: CellRecord) -> CellRecord:
         def select_paths(paths: list[str]) -> list[str]:

@@ -171,8 +171,13 @@ class Exporter:
         manifest.bases = [base.digest for base in self._bases]
         record_sizes = selection.staging.record_sizes
         data_digests = [digest for digest in selection.blob_sizes if digest not in record_sizes]
+        # `import -o` extracts these from the bundle itself.
+        extracted, _ = await selection.staging.walk_contents(
+            item.content for item in selection.earlier_outputs
+        )
         for base in self._bases:
-            data_digests = await base.select_unstored_blobs(data_digests)
+            unstored = set(await base.select_unstored_blobs(data_digests))
+            data_digests = [digest for digest in data_digests if digest in unstored or digest in extracted]
         await writer.write_metadata(
             selection.staging,
             {item: record_sizes[item] for item in selection.blob_sizes if item in record_sizes},
@@ -269,9 +274,11 @@ async def _build_manifest(selection: Selection, run: Run, inputs: list[FileEffec
     staging, inputs = selection.staging, [*inputs, *selection.earlier_outputs]
     run_roots = selection.records.source.roots
     mapper = PathMapper(msgspec.structs.replace(view, roots=run_roots | view.roots))
-    layout = await asyncio.to_thread(selection.describe_layout, mapper, [item.path for item in inputs])
     store = selection.staging.store
     imported = await load_import_details(CatalogClient(store), ContentClient(store), run.namespace)
+    layout = await asyncio.to_thread(
+        selection.describe_layout, mapper, [item.path for item in inputs], imported.layout
+    )
     layout.root_directories = [
         *(imported.layout or FileLayout()).root_directories,
         *filter(None, [view.roots] if view.roots == run_roots else [run_roots, view.roots]),

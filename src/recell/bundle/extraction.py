@@ -12,6 +12,7 @@ from pathlib import Path
 
 from recell.bundle.environment import format_lock_file
 from recell.bundle.errors import BundleAccessError, InvalidBundleError
+from recell.bundle.location import map_requests
 from recell.bundle.paths import is_confined
 from recell.bundle.reader import BundleReader
 from recell.bundle.writer import ProgressCallback
@@ -24,8 +25,9 @@ from recell.formats.errors import InvalidInputError
 from recell.formats.merkle import hash_stream
 from recell.formats.trace import EffectKind, Effects, FileEffect, ObservationKind, View
 from recell.notebook.records import NotebookSource
+from recell.storage.durability import sync_directory
 from recell.tracing.files.states import TEMPORARY_PREFIX
-from recell.tracing.locations.paths import NOTEBOOK_ROOT, PathMapper, format_subject
+from recell.tracing.locations.paths import NOTEBOOK_ROOT, PathMapper, format_subject, group_by_directory
 from recell.tracing.observations.assumptions import Assumptions
 
 
@@ -50,6 +52,8 @@ class Extractor:
             FileEffect(EffectKind.WRITE, f"{NOTEBOOK_ROOT}/{path}", INLINE_TAG + data, 0o666)
             for path, data in sources.items()
         ]
+        directories = details.layout.required_directories if details.layout else []
+        self._subjects = [item.path for item in (*files, *details.input_files)] + directories
         self._files = [
             item
             for item in (*files, *details.input_files)
@@ -63,7 +67,7 @@ class Extractor:
         self._included_inputs = assumptions.included_inputs
 
     async def extract_files(self, on_progress: ProgressCallback) -> list[str]:
-        """Write the absent files and return their paths.
+        """Write the absent files durably, because the store has no copy of the inputs. Return their paths.
 
         The notebook comes last, so that it cannot run beside a part of its files.
         """
@@ -75,7 +79,14 @@ class Extractor:
             paths.append(path)
             on_progress(next(finished_sizes), total_size)
         await asyncio.to_thread(self._create_directories)
-        return [await self._write_file(item) for item in notebooks] + paths
+        paths[:0] = [await self._write_file(item) for item in notebooks]
+        await map_requests(_sync_path, self._list_directories())
+        return paths
+
+    def _list_directories(self) -> set[str]:
+        """Return those in which this import or an interrupted one may have created an entry."""
+        paths = map(self._mapper.require_path, self._subjects)
+        return {item for item in group_by_directory(paths) if os.access(item, os.R_OK | os.W_OK)}
 
     def _create_directories(self) -> None:
         """A directory inside an absent input directory is skipped."""
@@ -150,6 +161,7 @@ class Extractor:
                 Path(temporary_path).write_bytes(item.content[1:])
             if (time_ns := self._included_inputs.get_time_ns(item.path)) is not None:
                 os.utime(temporary_path, ns=(time.time_ns(), time_ns))
+            await asyncio.to_thread(_sync_path, temporary_path)
             if self._is_legacy_notebook(item):
                 os.replace(temporary_path, path)
             else:
@@ -168,6 +180,15 @@ class Extractor:
         except FileExistsError:
             if not await asyncio.to_thread(self._is_present, item):
                 raise
+
+
+def _sync_path(path: str) -> None:
+    """`path` is a file or a directory."""
+    try:
+        sync_directory(path)
+    except OSError as error:
+        if error.errno != errno.EINVAL:  # The file system cannot synchronize directories.
+            raise BundleAccessError(f"Cannot write {path}: {error.strerror}") from error
 
 
 def _link_file(temporary_path: str, path: str) -> None:

@@ -117,10 +117,10 @@ class ExportGate:
         for effects in records.effects:
             if any(self.is_excluded(item.path) for item in _iterate_writes(effects.files)):
                 self._intermediates.update(
-                    (item.path, get_digest(item.content)) for item in _list_removed_writes(effects.files)
+                    (item.path, get_digest(item.content)) for item in list_removed_writes(effects.files)
                 )
         # Two stores may have equal coordinates, and neither is a copy of the other.
-        removed = _list_removed_writes([item for effects in records.effects for item in effects.files])
+        removed = list_removed_writes([item for effects in records.effects for item in effects.files])
         removed_paths = {item.path for item in removed}
         chunks = [
             (root, digest in self._excluded_names or subject in removed_paths)
@@ -237,7 +237,7 @@ def _iterate_writes(effects: Iterable[FileEffect]) -> Iterator[FileEffect]:
     return (item for item in effects if item.kind is EffectKind.WRITE)
 
 
-def _list_removed_writes(effects: Sequence[FileEffect]) -> list[FileEffect]:
+def list_removed_writes(effects: Sequence[FileEffect]) -> list[FileEffect]:
     """Return the writes among `effects` whose files no longer exist after them."""
     deleted_trees, final_paths, removed = set[str](), set[str](), []
     for item in reversed(effects):

@@ -57,10 +57,12 @@ class ImportReport(msgspec.Struct):
     written_files: list[str] = []
     absent_inputs: list[str] = []
     warnings: list[str] = []
+    has_unextracted_inputs: bool = False
 
 
 class _CheckedBundle(NamedTuple):
     records: CheckpointRecords
+    input_count: int
     other_differences: list[str]
     extractor: Extractor | None
 
@@ -106,7 +108,7 @@ class Importer:
             check.cancel()
             await self._catalog.close_session()
         self._journal_path.unlink(missing_ok=True)
-        records, other_differences, extractor = check.result()
+        records, input_count, other_differences, extractor = check.result()
         report_early_release(self._name, records.cells)
         report = ImportReport(
             self._name,
@@ -124,6 +126,11 @@ class Importer:
         if extractor:
             report.written_files = await extractor.extract_files(self._on_progress)
             report.absent_inputs = await asyncio.to_thread(extractor.list_absent_inputs, records.effects)
+        elif input_count:
+            report.has_unextracted_inputs = True
+            report.warnings.append(
+                f"The {input_count} included input(s) exist only in the bundle; keep it, or import it with -o"
+            )
         return report
 
     async def wait_until_durable(self, on_progress: ProgressCallback) -> None:
@@ -163,7 +170,7 @@ class Importer:
             extractor = await asyncio.to_thread(
                 Extractor, reader, records.source, details, output_view, strip_nonce(self._namespace)
             )
-        return _CheckedBundle(records, differences, extractor)
+        return _CheckedBundle(records, len(details.input_files), differences, extractor)
 
     async def _try_commit(self, check: asyncio.Task[_CheckedBundle], is_attached: bool) -> bool:
         """Return False if the GC session expired, after which everything must be confirmed again."""

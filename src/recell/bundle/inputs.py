@@ -1,5 +1,6 @@
 """Finds the input files that a partner needs: earlier outputs, what editable cells read, and whole stores."""
 
+import functools
 import os
 from collections.abc import Collection, Container, Iterable, Sequence
 
@@ -59,12 +60,16 @@ async def load_earlier_effects(
 
 
 def find_earlier_outputs(
-    earlier_effects: Sequence[Effects], inputs: Sequence[Observation]
-) -> list[FileEffect]:
-    """Return the files among `inputs` that earlier runs of the notebook wrote.
+    earlier_effects: Sequence[Effects], inputs: Sequence[Observation], mapper: PathMapper
+) -> tuple[list[FileEffect], set[str]]:
+    """Return the files among `inputs` that earlier runs of the notebook wrote. This blocks.
 
     A cell that writes an intermediate only if it is absent reads it as an input from its second run on.
+    The unread files of its Zarr store are added if they are still on disk. The second result has the unread
+    files of the stores that are not found, which nothing can confirm.
     """
+    hash_subject = functools.cache(lambda subject: hash_file_content(mapper.to_path(subject) or ""))
+    unconfirmed_paths = set[str]()
     states = {item.subject: item.state for item in inputs}
     outputs: dict[str, FileEffect] = {}
     for effects in earlier_effects:
@@ -78,10 +83,29 @@ def find_earlier_outputs(
             for root in stores
             if all(is_equal for path, is_equal in matches.items() if path.startswith(f"{root}/"))
         }
-        outputs |= {
-            item.path: item for item in files if matches.get(item.path) or is_covered(item.path, stores)
-        }
-    return list(outputs.values())
+        absent_stores = {root for root in stores if not os.path.isdir(mapper.to_path(root) or "")}
+        for item in files:
+            if item.path in states or not is_covered(item.path, stores):
+                is_current = matches.get(item.path, False)
+            elif is_covered(item.path, absent_stores):
+                is_current = False
+                unconfirmed_paths.add(item.path)
+            else:
+                is_current = hash_subject(item.path) == get_digest(item.content)
+            if is_current:
+                outputs[item.path] = item
+    return list(outputs.values()), unconfirmed_paths
+
+
+def select_topmost_paths(paths: Iterable[str], other_paths: Iterable[str]) -> set[str]:
+    """Return, for each of `paths`, the highest entry that is or holds it and none of `other_paths`."""
+    other_names = group_by_directory(other_paths)
+    return {
+        f"{directory}/{name}"
+        for directory, names in group_by_directory(paths).items()
+        if directory in other_names
+        for name in names - other_names[directory]
+    }
 
 
 async def find_updated_inputs(
@@ -118,15 +142,15 @@ def _list_created_files(records: CheckpointRecords) -> set[str]:
     return created
 
 
-def list_unread_chunks(inputs: Sequence[Observation], mapper: PathMapper) -> list[Observation]:
-    """Return, with empty states, the other files of the Zarr stores among `inputs`.
+def list_unread_chunks(input_paths: Iterable[str], mapper: PathMapper) -> list[Observation]:
+    """Return, with empty states, the other files of the Zarr stores among `input_paths`.
 
     The partner would otherwise read them as fill values.
     """
-    subjects = {item.subject for item in inputs}
+    subjects = set(input_paths)
     found: set[str] = set()
     for root in find_zarr_stores(subjects):
-        path = mapper.require_path(root)
+        path = mapper.to_path(root) or ""
         for directory, _, names in os.walk(path):
             found.update(root + os.path.join(directory, name).removeprefix(path) for name in names)
     return [Observation(ObservationKind.FILE, subject, b"") for subject in sorted(found - subjects)]

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+from collections import Counter
 from collections.abc import AsyncGenerator, Iterable, Sequence
 from dataclasses import dataclass
 
@@ -22,8 +23,10 @@ from recell.bundle.inputs import (
     load_earlier_effects,
     read_input_times,
     select_store_files,
+    select_topmost_paths,
 )
 from recell.bundle.private_urls import WITHHELD_VERSION
+from recell.bundle.sources import list_unsaved_names
 from recell.bundle.staging import StagingStore, estimate_root_size, list_required_contents
 from recell.bundle.variable_disclosure import VariableDisclosure
 from recell.client.dask.summaries.records import SUMMARY_TABLE_NAME
@@ -52,6 +55,7 @@ from recell.notebook.checkpoint_records import CheckpointRecords, load_checkpoin
 from recell.notebook.dependencies import join_phrases
 from recell.notebook.inventory import load_inventory
 from recell.notebook.records import compute_rebase_fingerprint
+from recell.tracing.files.states import hash_file_content
 from recell.tracing.locations.paths import PathMapper, format_subject, is_inside_root
 
 ENTRY_BATCH_SIZE = 16384
@@ -100,6 +104,8 @@ class Selection:
         self._view = view
         self._output_paths: set[str] = set()
         self._earlier_output_paths: set[str] = set()
+        self._replaced_inputs: set[str] = set()
+        self._unconfirmed_chunks: set[str] = set()
         self._in_place_outputs: set[str] = set()
         self._updated_inputs: set[str] = set()
         self.disclosure = VariableDisclosure(options.allowed_environment_variables, view.environ)
@@ -111,11 +117,13 @@ class Selection:
         self._observations: list[Observation] = []
         self._lost_result_count = 0
         self._invalidated_cell_count = 0
+        self._unsaved_names: list[str] = []
         self._visible_names: list[str] = []
 
     async def load_checkpoint(self, pinned_checkpoints: Sequence[Content] = ()) -> None:
         contents = self.staging.contents
         original = await load_checkpoint_records(contents, self._run.checkpoint)
+        self._unsaved_names = list_unsaved_names(original)
         self._in_place_outputs = original.list_in_place_outputs()
         self._output_paths = self._in_place_outputs.union(
             item.path
@@ -163,7 +171,9 @@ class Selection:
         sources = [source.notebook, *map(str.encode, source.cells), *source.modules.values()]
         self._find_visible_names([*sources, *(bytes(frames[0]) for frames in outputs)])
         self._earlier_output_paths = {item.path for effects in earlier_effects for item in effects.files}
-        files = find_earlier_outputs(earlier_effects, self._list_unwritten_files())
+        files, self._unconfirmed_chunks = await asyncio.to_thread(
+            find_earlier_outputs, earlier_effects, self._list_unwritten_files(), mapper
+        )
         self.earlier_outputs = await asyncio.to_thread(list, filter(self.gate.admits_effect, files))
         self.blob_sizes, missing = await self.staging.walk_contents(
             [self.checkpoint, *(item.content for item in self.earlier_outputs)]
@@ -250,8 +260,10 @@ class Selection:
             if item.kind not in SITE_KINDS and item.state != WITHHELD_VERSION
         ]
 
-    def describe_layout(self, mapper: PathMapper, included_paths: list[str]) -> FileLayout:
-        """`included_paths` lack the inputs that a base bundle holds."""
+    def describe_layout(
+        self, mapper: PathMapper, included_paths: list[str], imported: FileLayout | None
+    ) -> FileLayout:
+        """`included_paths` lack the inputs that a base bundle holds. `imported` is the run's import's."""
         all_included_paths = sorted({*included_paths, *(item.subject for item in self.input_files)})
         input_links = find_input_links(included_paths, mapper)
         layout = self._assumptions.describe_layout(
@@ -261,7 +273,14 @@ class Selection:
             self._earlier_output_paths,
             self.gate.is_excluded,
             self._run.committed_at,
+            {
+                *self._exclusions.withheld_paths,
+                *self._list_withheld_chunks(all_included_paths, mapper),
+                *(imported.withheld_paths if imported else ()),
+            },
         )
+        if imported:  # This site may lack the first author's other entries.
+            layout = _merge_unused_entries(layout, imported)
         return replace(
             layout,
             omitted_outputs=sorted(self._exclusions.omitted_outputs),
@@ -279,6 +298,13 @@ class Selection:
             ],
         )
 
+    def _list_withheld_chunks(self, included_paths: list[str], mapper: PathMapper) -> set[str]:
+        """Return what the included Zarr stores lack, which the partner would read as fill values."""
+        present_paths = [*included_paths, *self._list_written_paths()]
+        chunks = {item.subject for item in list_unread_chunks(included_paths, mapper)}
+        absent_chunks = (chunks | self._unconfirmed_chunks).difference(present_paths, self.gate.private_paths)
+        return select_topmost_paths(absent_chunks, present_paths)
+
     def list_site_inputs(self) -> list[Observation]:
         kinds = SITE_KINDS | {ObservationKind.PROGRAM, ObservationKind.SHARED_LIBRARIES}
         return [item for item in self._observations if item.kind in kinds]
@@ -291,8 +317,15 @@ class Selection:
             if (self._is_requested(item) or is_unchanged_configuration(item, mapper))
             and item.subject not in self._updated_inputs
         ]
-        chunks = list_unread_chunks(files, mapper)
-        skipped = stored | self._list_written_paths()
+        rewritten = self._assumptions.rewritten_inputs - stored
+        self._replaced_inputs = {
+            item.subject
+            for item in files
+            if item.subject in rewritten
+            and hash_file_content(mapper.require_path(item.subject)) != item.state
+        }
+        chunks = list_unread_chunks([item.subject for item in files], mapper)
+        skipped = stored | self._replaced_inputs | (self._list_written_paths() - rewritten)
         return [
             item
             for item in (*files, *chunks)
@@ -306,8 +339,8 @@ class Selection:
         return {item.path for effects in self.records.effects for item in effects.files}
 
     def _list_unwritten_files(self) -> list[Observation]:
-        """Return the files inside a root that this run read and did not write, except excluded ones."""
-        written = self._list_written_paths()
+        """Return the files inside a root that this run read before it wrote any, except excluded ones."""
+        written = self._list_written_paths() - self._assumptions.rewritten_inputs
         files = [
             item
             for item in self.list_assumed_inputs()
@@ -399,8 +432,10 @@ class Selection:
             "Edits need these files, which local modules read at import; they may hold secrets, so send "
             "them separately": sorted(map(format_subject, self._import_inputs - self._editable_subjects)),
             "The partner needs these inputs, which the run changed and no bundle holds": sorted(
-                map(format_subject, self._assumptions.updated_paths)
+                map(format_subject, self._assumptions.updated_paths | self._replaced_inputs)
             ),
+            "The saved notebook lacks the code that set these variables, so the partner's run will not give "
+            "their values; save the notebook and run all cells": self._unsaved_names,
             "The notebook's source or outputs still show the value of": self._visible_names,
             "The partner repeats the work that read from these servers, because its URLs may hold secrets "
             "and are left out; keep a public URL in the source or in a variable": sorted(
@@ -477,6 +512,20 @@ class Selection:
             return False
         is_thin = self._options.is_thin and result not in self._required_results
         return is_thin or digest in self._excluded_digests
+
+
+def _merge_unused_entries(layout: FileLayout, imported: FileLayout) -> FileLayout:
+    shapes = {
+        directory: dict(Counter(layout.unused_shapes.get(directory)) | Counter(counts))
+        for directory, counts in imported.unused_shapes.items()
+    }
+    return replace(
+        layout,
+        unused_shapes=layout.unused_shapes | shapes,
+        known_paths=sorted({*layout.known_paths, *imported.known_paths}),
+        unseen_directories=imported.unseen_directories,
+        partial_directories=imported.partial_directories,
+    )
 
 
 def _omit_result(entry: Entry) -> Entry:

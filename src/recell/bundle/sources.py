@@ -1,17 +1,22 @@
-"""Reducing the source text behind saved functions to what the exported notebook and modules show.
+"""Reducing a checkpoint's source texts to what the exported notebook and modules show.
 
-That text is part of no identity, so a restored variable keeps the version from the run that saved it. It
+The text behind a saved function is part of no identity, so a restored variable keeps an old version. It
 cannot simply be removed: fingerprints and the analyses of functions read their definitions from it.
 """
 
 import ast
 import io
+import json
 import tokenize
 import warnings
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+
+from msgspec.structs import replace
 
 from recell.formats.cached_property import cached_property
 from recell.notebook.cell_source import CellSource
+from recell.notebook.checkpoint_records import CheckpointRecords
+from recell.notebook.records import CellRecord, NotebookSource
 
 
 class ExportedSources:
@@ -39,6 +44,38 @@ class ExportedSources:
     @cached_property
     def _statements(self) -> set[str]:
         return {ast.dump(item) for text in self._texts for item in CellSource(text).list_statements()}
+
+
+def remove_outdated_sources(source: NotebookSource, cells: Sequence[CellRecord]) -> NotebookSource:
+    """Remove from a kernel's executed sources what its notebook file no longer shows, and no replay needs."""
+    texts = list(source.cells)
+    for position, shown_text in _match_outdated_sources(source).items():
+        if shown_text is not None:
+            texts[position] = shown_text
+        elif position not in (source.cell_positions or ()) and not cells[position].may_be_replayed():
+            texts[position] = ""
+    return replace(source, cells=texts)
+
+
+def list_unsaved_names(records: CheckpointRecords) -> list[str]:
+    """Return the variables that a kernel got from code which its notebook file does not have."""
+    matches = _match_outdated_sources(records.source)
+    if not (indexes := {position + 1 for position, text in matches.items() if text is None}):
+        return []
+    return sorted(
+        name for name, item in records.build_state().bindings.items() if item.origin.index in indexes
+    )
+
+
+def _match_outdated_sources(source: NotebookSource) -> dict[int, str | None]:
+    """Return, for each execution whose text the notebook file lacks, the file's cell with the same code."""
+    if source.cell_positions is None or not source.notebook:
+        return {}
+    cells = json.loads(source.notebook)["cells"]
+    shown_texts = {"", *("".join(cell["source"]) for cell in cells if cell["cell_type"] == "code")}
+    outdated = {position: text for position, text in enumerate(source.cells) if text not in shown_texts}
+    by_digest = {CellSource(text).digest: text for text in sorted(shown_texts)} if outdated else {}
+    return {position: by_digest.get(CellSource(text).digest) for position, text in outdated.items()}
 
 
 def _remove_comments(source: str) -> list[str]:

@@ -119,7 +119,9 @@ class Batch(ResultColumn):
 
     @property
     def volatile_inputs(self) -> list[Observation]:
-        return [item for item in self.volatile_observations if item.kind is ObservationKind.FILE]
+        """A URL may hold a token, and is left out."""
+        url_kinds = (ObservationKind.URL, ObservationKind.URL_LISTING)
+        return [item for item in self.volatile_observations if item.kind not in url_kinds]
 
     def get_label(self, index: int) -> str:
         """Return the `Call.label` of the task at `index`."""

@@ -71,6 +71,9 @@ class FileLayout(msgspec.Struct, omit_defaults=True):
     `copied_links` are the other links, among those inputs and their parents, that stay inside the roots.
     `input_times` has the modification time of each included input, in nanoseconds.
     `unused_shapes` counts, by directory, the shapes of the entries beside inputs that the run never saw.
+    `known_paths` are the outputs and extracted files in those directories, which pass for no such entry.
+    The export did not find `unseen_directories`, so their unused entries are unknown.
+    `withheld_paths` are the outputs, local modules and parts of included Zarr stores that the bundle lacks.
     """
 
     listings: list[ListingNames] = []
@@ -92,6 +95,9 @@ class FileLayout(msgspec.Struct, omit_defaults=True):
     copied_links: list[str] = []
     input_times: dict[str, int] = {}
     unused_shapes: dict[str, dict[str, int]] = {}
+    known_paths: list[str] = []
+    unseen_directories: list[str] = []
+    withheld_paths: list[str] = []
 
 
 def find_zarr_directories(paths: Iterable[str]) -> set[str]:

@@ -6,7 +6,7 @@ from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 
 from msgspec.structs import replace
 
-from recell.formats.assumptions import LOCK_FILE_NAME, FileLayout, ListingNames
+from recell.formats.assumptions import LOCK_FILE_NAME, FileLayout, ListingNames, find_zarr_directories
 from recell.formats.digest import hash_parts
 from recell.formats.trace import EffectKind, FileEffect, Observation, ObservationKind
 from recell.notebook.checkpoint_records import CheckpointRecords
@@ -51,6 +51,7 @@ class AssumptionSelector:
     `inputs` has the last version that the run saw of each input. The output of an earlier cell is no input:
     restoring that cell writes it, and it is rightly absent if an edited cell does not. The first
     cell that has one of `omitted_outputs` wrote it. It is an input of the later ones.
+    `rewritten_inputs` are the files that a cell found before a later cell wrote them. They stay inputs.
     """
 
     def __init__(
@@ -65,12 +66,14 @@ class AssumptionSelector:
         self._absent_paths: set[str] = set()
         self._empty_listings: set[str] = set()
         self.updated_paths: set[str] = set()
+        self.rewritten_inputs: set[str] = set()
         self.omitted_paths_by_cell: list[set[str]] = []
         # By kind, subject, and the outputs that a listing included.
         self._latest: dict[tuple[ObservationKind, str, tuple[str, ...]], list[Observation]] = {}
         positions = records.source.cell_positions
         current_positions = set(range(len(cell_observations)) if positions is None else positions)
         outputs: dict[str, set[str]] = {}
+        found_files, changed_paths = set[str](), set[str]()
         unwritten = set(omitted_outputs)
         omitted_paths = {item.subject for item in unwritten}
         self.notebook_prefix = _find_notebook_prefix([item for items in cell_observations for item in items])
@@ -99,6 +102,16 @@ class AssumptionSelector:
                     if create_changed_input_reason(item.path) in reasons
                     and not _contains_path(outputs, item.path)
                 )
+                paths = {item.path for item in records.effects[position].files}
+                self.rewritten_inputs.update(found_files.intersection(paths))
+                changed_paths |= paths
+                found_files.update(
+                    item.subject
+                    for item in observations
+                    if item.kind in (ObservationKind.FILE, ObservationKind.PROBE)
+                    and item.state not in (*_ABSENT_STATES, DIRECTORY)
+                    and item.subject not in changed_paths
+                )
                 self._effects += records.effects[position].files
                 _apply_effects(outputs, records.effects[position].files)
         self.inputs = sorted({item for items in self._latest.values() for item in items})
@@ -111,10 +124,12 @@ class AssumptionSelector:
         earlier_output_paths: Collection[str],
         is_excluded: Callable[[str], bool],
         commit_time: float,
+        withheld_paths: Collection[str] = (),
     ) -> FileLayout:
         """`included_paths` are the inputs that the bundle holds. This blocks.
 
         `written_paths` include the outputs that it does not hold. Earlier runs wrote `earlier_output_paths`.
+        That one cell found one of `withheld_paths` absent does not hold for the others.
         """
         source = self._source
         extracted = [
@@ -154,6 +169,7 @@ class AssumptionSelector:
             path
             for path in sorted(input_paths | listed_paths)
             if _contains_path(changed_names, path) or is_covered(path, deleted_trees)
+            if path not in self.rewritten_inputs
         ]
         unread_paths = sorted(listed_paths.difference(input_paths, extracted))
         # Every listing of an absent input directory fails, which a listing of an empty one may not.
@@ -163,17 +179,32 @@ class AssumptionSelector:
             | {strip_selector(item.observation.subject) + "/" for item in listings if item.has_unknown_names}
         )
         used_paths = [*listed_paths, *input_paths, *included_paths, *extracted, *directories]
+        used_names = group_by_directory([*used_paths, *written_paths, *earlier_output_paths])
+        found_inputs = (read_paths | listed_paths).difference(output_paths, extracted)
         unused_shapes = _count_unused_shapes(
-            (read_paths | listed_paths).difference(output_paths, extracted),
-            group_by_directory([*used_paths, *written_paths, *earlier_output_paths]),
-            is_excluded,
-            mapper,
+            self._list_used_directories(found_inputs, written_paths), used_names, is_excluded, mapper
         )
+        unseen_directories = [
+            f"{directory}/"
+            for directory in sorted(group_by_directory(filter(is_inside_root, found_inputs)))
+            if not any(
+                os.path.lexists(mapper.to_path(f"{directory}/{name}") or "")
+                for name in known_names.get(directory) or used_names[directory]
+            )
+        ]
+        known_paths = [
+            f"{directory}/{name}"
+            for directory, names in group_by_directory([*extracted, *written_paths, *directories]).items()
+            if f"{directory}/" in unused_shapes
+            for name in names
+            if not is_excluded(f"{directory}/{name}")
+        ]
+        withheld_names = group_by_directory(withheld_paths)
         return FileLayout(
             listings,
             unread_paths,
             output_paths,
-            sorted(self._absent_paths),
+            sorted(path for path in self._absent_paths if not _contains_path(withheld_names, path)),
             output_listings=[
                 subject
                 for item in listings
@@ -184,7 +215,32 @@ class AssumptionSelector:
             updated_paths=sorted(self.updated_paths),
             required_directories=[path for path in directories if path not in input_directories],
             unused_shapes=unused_shapes,
+            known_paths=sorted(known_paths),
+            unseen_directories=unseen_directories,
+            withheld_paths=sorted(withheld_paths),
         )
+
+    def _list_used_directories(self, input_paths: Collection[str], written_paths: Iterable[str]) -> set[str]:
+        """Return the directories in which a wider pattern may select entries that the run never saw.
+
+        Outside the roots, the parents of every system file would count, so a directory must be listed, or be
+        reached from the notebook's directory.
+        """
+        listings = [item.subject for item in self.inputs if item.kind is ObservationKind.LISTING]
+        listed = {
+            directory.rstrip("/")
+            for directory, pattern, _ in map(split_listing_subject, [*listings, *self._empty_listings])
+            if pattern not in MODULE_SEARCH_PATTERNS
+        }
+        outputs = set(filter(is_inside_root, written_paths))
+        stores = find_zarr_directories(outputs)
+        written = {
+            item for item in group_by_directory(outputs) if "/" in item and not is_covered(item, stores)
+        }
+        inputs = (
+            path for path in input_paths if is_inside_root(path) or path.startswith(f"{NOTEBOOK_ROOT}/")
+        )
+        return listed | written | {item for item in group_by_directory(inputs) if not item.endswith("/..")}
 
     def _list_found_directories(self, written_paths: Iterable[str]) -> list[str]:
         """Return the notebook's subdirectories that the run did not create, and wrote to or found empty."""
@@ -221,14 +277,14 @@ def get_observed_directory(observations: Iterable[Observation]) -> str:
 
 
 def _count_unused_shapes(
-    input_paths: Iterable[str],
+    directories: Iterable[str],
     known_names: dict[str, set[str]],
     is_excluded: Callable[[str], bool],
     mapper: PathMapper,
 ) -> dict[str, dict[str, int]]:
-    """Return `FileLayout.unused_shapes` for the directories that hold `input_paths`."""
+    """Return `FileLayout.unused_shapes` for `directories`."""
     shapes = {}
-    for directory in sorted(group_by_directory(filter(is_inside_root, input_paths))):
+    for directory in sorted(directories):
         with contextlib.suppress(OSError):
             entries = list_directory(mapper.to_path(f"{directory}/") or "")
             names = filter(is_utf8, entries.keys() - known_names.get(directory, ()))

@@ -226,7 +226,7 @@ class CellRecord(msgspec.Struct, omit_defaults=True):
     cell_version: int = 0  # The CELL_VERSION in `code`. Releases before 0.3.0 did not record it.
     appended_files: list[str] = []  # Those of the existing files that were updated without being read.
     omitted_outputs: list[str] = []  # Under an import, the subjects that its reused tasks did not write here.
-    volatile_inputs: list[Observation] = []  # The files that its volatile tasks read. Nothing validates them.
+    volatile_inputs: list[Observation] = []  # What its volatile tasks saw of files. Nothing validates it.
 
     def __post_init__(self) -> None:
         self.volatile_reasons = list(map(decode_reason, self.volatile_reasons))

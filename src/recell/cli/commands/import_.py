@@ -55,8 +55,8 @@ def command(
 ) -> None:
     """Verify BUNDLE, a directory or URL, and commit its checkpoint.
 
-    Exit status 0 means that the bundle is no longer needed. Repeating the command resumes an interrupted
-    import. Importing runs none of the bundle's code.
+    Exit status 0 means that the bundle is no longer needed, except that only -o keeps its included inputs.
+    Repeating the command resumes an interrupted import. Importing runs none of the bundle's code.
     """
     if bool(bundle) == should_wait:
         raise click.UsageError("Give either BUNDLE or --wait")
@@ -83,7 +83,10 @@ def command(
             )
             with show_progress("Imported") as on_progress:
                 store.run(importer.wait_until_durable(on_progress))
-            print_line(f"Committed {report.name}. The bundle is no longer needed.", is_notice=as_json)
+            need = (
+                "needed only for its included inputs" if report.has_unextracted_inputs else "no longer needed"
+            )
+            print_line(f"Committed {report.name}. The bundle is {need}.", is_notice=as_json)
 
 
 def _print_report(report: ImportReport, bundle: str, as_json: bool) -> None:

@@ -48,7 +48,7 @@ from recell.tracing.locations.paths import PathMapper
 from recell.tracing.observations.assumptions import select_searches
 from recell.tracing.observations.failed_requests import list_failed_requests
 from recell.tracing.observations.resolution import resolve_trace
-from recell.tracing.observations.sealed_urls import seal_urls
+from recell.tracing.observations.sealed_urls import seal_urls, shorten_url_probes
 from recell.tracing.outputs.accounts import is_foreign
 from recell.tracing.outputs.destinations import select_preconditions
 from recell.tracing.outputs.effects import BatchedFiles, discard_staged, save_effects
@@ -247,7 +247,7 @@ class ResultWriter:
                 )
                 for path in set(log.modified_in_place).intersection(log.opened_for_update)
             ]
-            read_files = [item for item in inputs if item.kind in DATA_KINDS]
+            read_files = [item for item in shorten_url_probes(inputs, group.view) if item.kind in DATA_KINDS]
             return VolatileResult(
                 task_id, entry, reasons, has_modified_in_place, updated_files, searches, read_files=read_files
             )

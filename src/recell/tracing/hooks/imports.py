@@ -21,7 +21,7 @@ from recell.tracing.hooks.patching import Function, call_untraced, wrap_function
 from recell.tracing.locations.paths import NOTEBOOK_ROOT
 from recell.tracing.observations.url_sources import record_import_read
 from recell.tracing.recording.access_log import Note, NoteKind
-from recell.tracing.scope import add_note, is_recording, record_read, resume_tracing, state
+from recell.tracing.scope import add_note, add_path_note, is_recording, record_read, resume_tracing, state
 
 _IMPORT_MODULES = frozenset(
     {
@@ -39,6 +39,7 @@ def install_import_hooks() -> None:
     wrap_function("importlib.machinery", "FileFinder.find_spec", _find_module)
     wrap_function("importlib.machinery", "SourceFileLoader.get_code", _load_code)
     wrap_function("importlib.machinery", "SourceFileLoader.exec_module", _execute_module)
+    wrap_function("pkgutil", "get_importer", _get_importer)
     wrap_function("zipimport", "zipimporter.__init__", call_untraced)
     for module_name in ("importlib.metadata", "importlib_metadata"):
         wrap_function(module_name, "FastPath.search", call_untraced)
@@ -101,6 +102,23 @@ def _find_module(original: Function, finder: Any, name: str, target: Any = None)
     if spec is None and _is_local(finder.path) and is_recording() and is_user_call(_IMPORT_MODULES):
         _add_module_probes(finder.path, name.rpartition(".")[2])
     return spec
+
+
+def record_found_module(spec: Any) -> None:
+    """Make the file of a local module an input of user code that only tests for it."""
+    if spec and spec.has_location and _is_local(spec.origin) and is_recording():
+        _mark_as_derived(spec.origin)
+        add_note(NoteKind.PROBE, spec.origin)
+
+
+def _get_importer(original: Function, path_item: Any) -> Any:
+    """`pkgutil.iter_modules` lists the absolute path of an importer, and nothing if there is none."""
+    importer = original(path_item)
+    if is_recording() and is_user_call(("pkgutil",)) and _is_local(path := os.fsdecode(path_item)):
+        add_path_note(NoteKind.PROBE, path)
+        if not os.path.isabs(path) and isinstance(getattr(importer, "path", None), str):
+            _mark_as_derived(importer.path)
+    return importer
 
 
 def check_shadowed_library(package: str) -> None:

@@ -34,7 +34,7 @@ from recell.tracing.environment.package_variables import NATIVE_VARIABLES
 from recell.tracing.environment.preimported_modules import check_preimported_modules, check_relative_import
 from recell.tracing.hooks.audit_events import set_audit_handler
 from recell.tracing.hooks.callers import find_caller, get_library_prefixes, is_user_call
-from recell.tracing.hooks.imports import check_shadowed_library
+from recell.tracing.hooks.imports import check_shadowed_library, record_found_module
 from recell.tracing.hooks.library_data import install_library_data_hooks
 from recell.tracing.hooks.patching import Function, wrap_permanently
 from recell.tracing.locations.path_literals import source_paths
@@ -165,7 +165,10 @@ def _find_module(original: Function, name: str, package: str | None = None) -> A
         _add_input(ObservationKind.MODULE, top_level_name)
     if top_level_name and top_level_name not in sys.modules and not find_caller()[1]:
         check_shadowed_library(top_level_name)
-    return original(name, package)
+    spec = original(name, package)
+    if name not in sys.modules and not find_caller()[1]:
+        record_found_module(spec)
+    return spec
 
 
 def _execute_source(original: Function, loader: Any, module: ModuleType, is_compiled: bool = False) -> None:

@@ -42,7 +42,7 @@ from recell.tracing.locations.paths import (
 from recell.tracing.observations.failed_requests import URL_KINDS, is_created_since, is_failed_request
 from recell.tracing.observations.identity import COPIED_PATH, split_copied_path
 from recell.tracing.observations.included_inputs import IncludedInputs
-from recell.tracing.observations.omitted_outputs import OmittedOutputs
+from recell.tracing.observations.omitted_outputs import AUTHOR_ABSENCE, OMITTED_WRITE, OmittedOutputs
 from recell.tracing.observations.sealed_urls import open_subject
 from recell.tracing.observations.unused_entries import count_shapes, format_shape, select_shapes
 from recell.tracing.observations.urls import EMPTY_LISTING_VERSION, VersionUnavailableError, get_url
@@ -96,12 +96,15 @@ class Assumptions:
             if item.kind in URL_KINDS and not is_failed_request(item)
         }
         self.included_inputs = IncludedInputs(self._states, layout, included_subjects)
+        self._included_subjects = included_subjects
         self.omitted_outputs = OmittedOutputs(layout)
         self.omitted_output_writers = layout.omitted_output_writers
         self._paths_by_roots: dict[tuple[tuple[str, str], ...], list[_InputPaths]] = {}
 
     def __bool__(self) -> bool:
-        return bool(self._states or self.omitted_outputs or self._layout.updated_paths)
+        return bool(
+            self._states or self.omitted_outputs or self._layout.updated_paths or self._layout.withheld_paths
+        )
 
     def describe_absent_file(self, path: str) -> str:
         """Return the first argument of an AbsentInputError."""
@@ -209,6 +212,7 @@ class Assumptions:
         roots = tuple(mapper.root_directories.items())
         if roots not in self._paths_by_roots:
             subjects = [subject for kind, subject in self._states if kind in PATH_KINDS]
+            subjects += [*self._included_subjects, *self._layout.input_times]
             views = [replace(view, roots=view.roots | item) for item in self._layout.root_directories]
             self._paths_by_roots[roots] = [
                 _InputPaths(subjects, self._list_input_listings(), self._layout, item)
@@ -216,7 +220,7 @@ class Assumptions:
             ]
         with suspend_tracing():
             for item in observations:
-                if item.kind is ObservationKind.FILE:
+                if item.kind is ObservationKind.FILE or item.signature in (AUTHOR_ABSENCE, OMITTED_WRITE):
                     continue
                 if description := self._describe_miss(item, self._paths_by_roots[roots], mapper, view):
                     missed[item] = description
@@ -351,7 +355,9 @@ class _InputPaths:
             self._author_patterns.setdefault(mapper.to_path(directory), []).append(pattern)
         omitted = [item.subject for item in layout.omitted_outputs]
         self._subjects = {*subjects, *layout.listed_paths, *omitted}.difference(layout.output_paths)
-        self._subjects.update(layout.updated_paths)
+        self._subjects.update(layout.updated_paths, layout.withheld_paths)
+        self._known_names = group_by_directory(filter(None, map(mapper.to_path, layout.known_paths)))
+        self._unseen_directories = set(map(mapper.to_path, layout.unseen_directories))
         self._absent_paths = set(map(mapper.to_path, layout.absent_paths))
         self._output_paths = set(map(mapper.to_path, layout.output_paths))
         self._updated_paths = set(map(mapper.to_path, layout.updated_paths))
@@ -424,6 +430,12 @@ class _InputPaths:
             path == directory and item.may_match(pattern) for path, item in self._partial_directories
         ):
             entries = "entries"
+        elif parent in self._unseen_directories:
+            return (
+                f"it lists {os.path.join(directory, pattern)}, and the export did not find {parent}, so the "
+                "author's other entries are unknown. Ask for an export from the notebook's directory"
+                + _describe_acceptance(directory)
+            )
         elif shapes := self._find_absent_shapes(parent, selector):
             entries = f"entries such as {os.path.join(parent, format_shape(shapes[0]))}"
         else:
@@ -443,7 +455,8 @@ class _InputPaths:
             return None
         entry = None
         for item in (path, *iterate_ancestors(path)):
-            if os.path.lexists(item):
+            # An absent directory of the author's may have unused entries too.
+            if os.path.lexists(item) or (item in self._names and item not in self._absent_paths):
                 break
             if item in self._absent_paths or item in self._output_paths:
                 return None
@@ -454,6 +467,10 @@ class _InputPaths:
         if name in self._names.get(directory, ()) or not (
             any(self._find_absent_shapes(directory, glob.escape(shape)) for shape in count_shapes([name]))
             or any(path == directory and item.may_have_name(name) for path, item in self._partial_directories)
+            or (
+                directory in self._unseen_directories
+                and count_shapes([name]).keys() & count_shapes(self._names.get(directory, ()))
+            )
         ):
             return None
         return (
@@ -466,7 +483,8 @@ class _InputPaths:
         counts = self._unused_shapes.get(directory, {})
         if not (shapes := select_shapes(counts, pattern)):
             return []
-        present_counts = count_shapes(list_directory(directory).keys() - self._names.get(directory, ()))
+        known_names = {*self._names.get(directory, ()), *self._known_names.get(directory, ())}
+        present_counts = count_shapes(list_directory(directory).keys() - known_names)
         return [shape for shape in shapes if present_counts.get(shape, 0) < counts[shape]]
 
     def _find_absent_directory(self, directory: str, pattern: str) -> str | None:

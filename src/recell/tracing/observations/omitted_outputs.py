@@ -8,6 +8,8 @@ from recell.tracing.files.states import ABSENT
 
 # The signature of the observation that replaces a task's write. A reader has the same digest.
 OMITTED_WRITE = b"omitted write"
+# That of an observation in which the author's own work found an omitted output absent, before its write.
+AUTHOR_ABSENCE = b"absent for the author"
 
 
 class OmittedOutputs:

@@ -84,7 +84,7 @@ def seal_urls(
     The others are those of its tasks. Such a URL is sealed again if the work itself provided a source. If the
     work `has_changed_input`, a source is lost and the work is never reused, so its URLs are left out.
     """
-    observations = _shorten_url_probes(observations, view)
+    observations = shorten_url_probes(observations, view)
     url_kind = ObservationKind.URL
     urls = {item for item in observations if item.kind is url_kind}
     if not (urls := {item for item in urls if item.subject.startswith(HTTP_PREFIXES)}):
@@ -107,7 +107,7 @@ def seal_urls(
         )
 
 
-def _shorten_url_probes(observations: set[Observation], view: View) -> set[Observation]:
+def shorten_url_probes(observations: set[Observation], view: View) -> set[Observation]:
     """Libraries test whether a URL is a local path. It stays absent while no entry has its scheme's name."""
     replacements = {}
     for item in [item for item in observations if item.state == ABSENT and ":/" in item.subject]:

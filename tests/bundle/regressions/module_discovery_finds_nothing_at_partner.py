@@ -2,7 +2,7 @@
 
 Trigger: the cell lists the modules of `plugins/` with `pkgutil.iter_modules`, or with `--find-spec`, tests for a local module
 with `importlib.util.find_spec`. It imports none of them. The export has `--with-inputs`.
-Cause (not verified): a bundle has only the imported modules, and a search by the import system leaves no assumed input for
+Cause, before the fix: a bundle has only the imported modules, and a search by the import system leaves no assumed input for
 `Assumptions.find_missed_inputs` (tracing/observations/assumptions.py).
 Control: the cell also imports the modules.
 """

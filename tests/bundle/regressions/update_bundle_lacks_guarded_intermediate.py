@@ -3,7 +3,7 @@
 Trigger: a cell writes an intermediate only if it is absent. The first run is exported and imported. The author edits a
 later cell, runs again and exports `--since` the first bundle. The partner imports that into a new directory, because the
 old one has another version of the notebook. `inspect --verify` accepts the bundle.
-Cause (read from the code): the second run reads the intermediate, so `_build_manifest` (bundle/exporter.py) lists it in
+Cause, before the fix: the second run reads the intermediate, so `_build_manifest` (bundle/exporter.py) lists it in
 `input_files`, while `Exporter.export_run` omits its blobs, which the base holds. `Extractor._write_file`
 (bundle/extraction.py) reads only from the bundle.
 Control: the second export has no `--since`.

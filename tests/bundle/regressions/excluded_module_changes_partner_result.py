@@ -2,7 +2,7 @@
 
 Trigger: the notebook imports `local_settings` under `try`, and the export has `--exclude-file local_settings.py`. The
 import lists no absent input. The partner's run executes every cell with "module local_settings changed".
-Cause (read from the code): `Exclusions._rewrite_source` (bundle/exclusions.py) drops the module, but a local module is a
+Cause, before the fix: `Exclusions._rewrite_source` (bundle/exclusions.py) drops the module, but a local module is a
 dependency of the cell and no file observation. So the bundle has no record that the partner lacks it.
 Control: nothing is excluded.
 """

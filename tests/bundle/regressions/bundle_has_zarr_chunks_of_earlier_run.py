@@ -4,7 +4,7 @@ Trigger: a cell writes a store with the arrays `tas` and `pr` if it is absent. A
 run reads only `tas`, and is exported `--with-inputs`. The partner's edit reads `pr`, and silently gets the values from
 before the correction. With `--deleted`, the author removes `pr` from the store before the run and exports without
 any option, and the partner receives the whole array.
-Cause (read from the code): `find_earlier_outputs` (bundle/inputs.py) takes every file of a store from an earlier
+Cause, before the fix: `find_earlier_outputs` (bundle/inputs.py) takes every file of a store from an earlier
 run's effects if the files that the exported run read are equal, and `Selection.list_input_files` then skips the
 files on disk. An export of `NAME~1` takes the files of a later run in the same way.
 Control: the store is not changed between the runs, or with `--deleted`, the notebook never writes `pr`.

@@ -3,7 +3,7 @@
 Trigger: cell 2 sums `data/*.csv`, and cell 3 saves one of those files again, with equal content. The export has
 `--with-inputs`. It leaves that file out without a warning, the import lists no absent input, and the edit of cell 2
 sums the other files. With `--probe`, cell 2 loads a settings file if it exists, and cell 3 saves it.
-Cause (read from the code): `Selection._list_unwritten_files` (bundle/selection.py) drops every path that any cell
+Cause, before the fix: `Selection._list_unwritten_files` (bundle/selection.py) drops every path that any cell
 wrote, and `_InputPaths` (tracing/observations/assumptions.py) drops `FileLayout.output_paths` from the inputs, also
 for the cells before the write. `updated_paths` has only the files that one and the same cell read and changed.
 Control: cell 3 writes another path.

@@ -3,7 +3,7 @@
 Trigger: the author edits the threshold in the browser, runs the cells, and exports before the notebook is saved. The bundle's
 checkpoint has the new threshold, and its notebook file the old one. The partner's unedited run executes the old source, prints
 another result than the author saw, and replaces the imported checkpoint as the name's head.
-Cause (read from the code): `KernelCheckpoints._start_commit` (notebook/jupyter/kernel_checkpoints.py) commits the file on disk,
+Cause, before the fix: `KernelCheckpoints._start_commit` (notebook/jupyter/kernel_checkpoints.py) commits the file on disk,
 and `Selection.list_warnings` (bundle/selection.py) never compares it with the executed sources or `cell_positions`.
 Control: the author saves the notebook.
 """

@@ -2,7 +2,7 @@
 
 Trigger: the bundle has `--with-inputs`, and the partner imports it without `-o`, as for `load_checkpoint`. No message
 mentions the inputs. Once the partner deletes the bundle, no command can produce them.
-Cause (read from the code): `Importer._ingest_packs` (bundle/importer.py) and `Attachment.ingest_results` skip the input
+Cause, before the fix: `Importer._ingest_packs` (bundle/importer.py) and `Attachment.ingest_results` skip the input
 packs, which only an `Extractor` reads.
 Control: the import has `-o`.
 """

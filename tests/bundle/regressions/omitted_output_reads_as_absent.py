@@ -3,7 +3,7 @@
 Trigger: one cell writes a file, and the edited cell applies it if it exists. The export has `--exclude-file` for it.
 With `--zarr`, the excluded files are the chunks of an array, which the partner reads as fill values.
 With `--scratch`, the export has no option: the file is an intermediate outside the roots, written only if absent.
-Cause (read from the code): `_InputPaths.find_probed_input` (tracing/observations/assumptions.py) accepts any probe
+Cause, before the fix: `_InputPaths.find_probed_input` (tracing/observations/assumptions.py) accepts any probe
 of a path in `FileLayout.absent_paths`, whichever cell found it absent. `Exclusions._observe_omitted_files`
 (bundle/exclusions.py) adds such an observation for each excluded write, and a guard adds one too.
 Control: nothing is excluded, and the intermediate is in the notebook's directory.

@@ -1,6 +1,6 @@
 """A partner widens a pattern, and the run silently uses only the files that the author's run read.
 
-Triggers and causes (read from the code; `_count_unused_shapes` is in notebook/assumption_selector.py):
+Triggers, and their causes before the fix:
 - default: the notebook writes `data/avg_1990.csv`, which has the shape of the unused `data/tas_2000.csv`.
   `_InputPaths._find_absent_shapes` (tracing/observations/assumptions.py) counts the restored output as that entry.
 - `--sibling`: the data is in `../data`, and the partner copies the file that the import lists as absent.

@@ -54,3 +54,14 @@ def test_listing_with_assumed_entries_is_not_reused_without_the_import(shared_no
     cells = build_cells("len(os.listdir('data'))")
     assert partner.run(cells).texts[-1] == "8\n"
     assert partner.copy_for_colleague().run(cells).texts[-1] == "6\n"
+
+
+def test_partner_misses_no_included_chunk(author, partner, bundle_path):
+    creation = "import numpy, zarr; zarr.create_array('tas.zarr', data=numpy.ones(4), chunks=(1,))"
+    author.run_python("-c", creation)
+    reader = "import zarr\nprint(zarr.open_array('tas.zarr', mode='r')[:{}].sum())"
+    author.run([reader.format(1)])
+    author.run_command("export", author.name, bundle_path, "--with-inputs")
+    partner.run_command("import", bundle_path, "--name", partner.name, "-o", partner.directory)
+    (partner.directory / "tas.zarr/c/3").unlink()
+    assert "tas.zarr/c/3" in partner.run([reader.format(4)], exit_code=1).process.stderr
